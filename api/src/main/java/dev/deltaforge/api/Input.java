@@ -1,0 +1,62 @@
+package dev.deltaforge.api;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * A keyed table that changes by batches of upserts and deletes. The last word on a key wins. Only
+ * the record's declared fields are read and compared, so other fields of a line never count as a
+ * change.
+ *
+ * @param keyFields how many of the record's first fields are its key
+ * @param deleteMarker the field which, when {@code true}, makes a line a delete
+ * @param keyCheck says what is wrong with a key, given its fields; applies to deletes too
+ * @param recordCheck says what is wrong with an upserted record
+ */
+public record Input<T extends Record>(
+    String name,
+    Class<T> type,
+    int keyFields,
+    String deleteMarker,
+    Optional<Check<List<Object>>> keyCheck,
+    Optional<Check<T>> recordCheck) {
+
+  /** A validation. A batch in which one line has a problem is refused whole. */
+  @FunctionalInterface
+  public interface Check<V> extends Function<V, Optional<String>> {}
+
+  /** Declares an input whose key is the record's first fields, named in order. */
+  public static <T extends Record> Input<T> of(String name, Class<T> type, String... key) {
+    checkKey("input", name, Codec.of(type), key);
+    return new Input<>(name, type, key.length, "deleted", Optional.empty(), Optional.empty());
+  }
+
+  /** Names the delete marker, which is {@code deleted} by default. */
+  public Input<T> deletedWhen(String field) {
+    return new Input<>(name, type, keyFields, field, keyCheck, recordCheck);
+  }
+
+  /** Refuses lines, deletes included, for whose key fields {@code check} reports a problem. */
+  public Input<T> checkingKeys(Check<List<Object>> check) {
+    return new Input<>(name, type, keyFields, deleteMarker, Optional.of(check), recordCheck);
+  }
+
+  /** Refuses upserts for which {@code check} reports a problem. */
+  public Input<T> checkingRecords(Check<T> check) {
+    return new Input<>(name, type, keyFields, deleteMarker, keyCheck, Optional.of(check));
+  }
+
+  static void checkKey(String kind, String name, Codec<? extends Record> codec, String... key) {
+    List<String> fields = ((Shape.Struct) codec.shape()).names();
+    if (key.length == 0
+        || key.length > fields.size()
+        || !fields.subList(0, key.length).equals(List.of(key))) {
+      throw new IllegalArgumentException(
+          "The key %s of %s '%s' must be the first of its fields, which are %s."
+              .formatted(List.of(key), kind, name, fields));
+    }
+  }
+}

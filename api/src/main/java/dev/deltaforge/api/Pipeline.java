@@ -1,0 +1,59 @@
+package dev.deltaforge.api;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.graph.Node;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Collects a job's inputs and output tables. A mistake in them fails here, before any run. */
+public final class Pipeline {
+  private final List<Input<?>> inputs = new ArrayList<>();
+  private final List<Graph.Table<?>> tables = new ArrayList<>();
+  private final Set<String> names = new HashSet<>();
+
+  private Pipeline() {}
+
+  /** Returns the graph that {@code job} declares. */
+  public static Graph graphOf(Job job) {
+    Pipeline pipeline = new Pipeline();
+    job.define(pipeline);
+    if (pipeline.tables.isEmpty()) {
+      throw new IllegalArgumentException("The job declares no output table.");
+    }
+    return new Graph(List.copyOf(pipeline.inputs), List.copyOf(pipeline.tables));
+  }
+
+  /** Returns the current records of an input: one for each key. */
+  public <T extends Record> Rows<T> input(Input<T> input) {
+    claim("input", input.name());
+    inputs.add(input);
+    return new Rows<>(new Node.Source<>(input), input.type());
+  }
+
+  /**
+   * Publishes {@code rows} as a table. Readers look rows up by the key, or by its leading fields.
+   * Rows that share a key are all kept.
+   *
+   * @param key the names of the record's first fields, in order
+   */
+  public <T extends Record> void output(String name, Rows<T> rows, String... key) {
+    claim("table", name);
+    Codec<T> codec = rows.codec();
+    Input.checkKey("table", name, codec, key);
+    tables.add(new Graph.Table<>(name, rows.node(), codec, key.length));
+  }
+
+  private void claim(String kind, String name) {
+    if (!name.matches("[A-Za-z][A-Za-z0-9_]{0,63}")) {
+      throw new IllegalArgumentException(
+          "Name the %s '%s' with a letter, then up to 63 letters, digits or underscores."
+              .formatted(kind, name));
+    }
+    if (!names.add(kind + " " + name)) {
+      throw new IllegalArgumentException("The %s '%s' is declared twice.".formatted(kind, name));
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.deltaforge.api;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Unit;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+
+/** The usual reducers, and short ways to write one's own. */
+public final class Reducers {
+  private static final Codec<Long> LONGS = Codec.of(Long.class);
+  private static final Codec<Double> DOUBLES = Codec.of(Double.class);
+
+  private Reducers() {}
+
+  /** Counts rows. */
+  public static <T> Reducer.Invertible<T, ?, Long> count() {
+    return ofCount(LONGS, rows -> rows);
+  }
+
+  /** Sums 64-bit integers, wrapping around as Java's do. */
+  public static <T> Reducer.Invertible<T, ?, Long> sum(ToLongFunction<? super T> value) {
+    return invertible(Long.class, value::applyAsLong, 0L, Long::sum, sum -> -sum);
+  }
+
+  /** Sums decimals exactly, as money needs. */
+  public static <T> Reducer.Invertible<T, ?, BigDecimal> decimalSum(
+      Function<? super T, BigDecimal> value) {
+    return ofDecimals(value, Codec.of(BigDecimal.class), (sum, rows) -> sum);
+  }
+
+  /** Sums finite doubles with no rounding but the last, so that order cannot matter. */
+  public static <T> Reducer.Invertible<T, ?, Double> exactSum(ToDoubleFunction<? super T> value) {
+    return ofDecimals(
+        row -> new BigDecimal(value.applyAsDouble(row)), DOUBLES, (sum, rows) -> sum.doubleValue());
+  }
+
+  /** Averages finite doubles, from their exact sum. */
+  public static <T> Reducer.Invertible<T, ?, Double> mean(ToDoubleFunction<? super T> value) {
+    return ofDecimals(
+        row -> new BigDecimal(value.applyAsDouble(row)),
+        DOUBLES,
+        (sum, rows) -> sum.divide(BigDecimal.valueOf(rows), MathContext.DECIMAL128).doubleValue());
+  }
+
+  /** Sums 64-bit integers and counts them, with one saved row for both. */
+  public static <T> Reducer.Invertible<T, ?, Tally> tally(ToLongFunction<? super T> value) {
+    return new Sum<T, Long, Tally>(
+        LONGS,
+        value::applyAsLong,
+        0L,
+        Long::sum,
+        sum -> -sum,
+        Codec.of(Tally.class),
+        (sum, rows) -> new Tally(rows, sum));
+  }
+
+  /** The result of {@link #tally}. */
+  public record Tally(long count, long sum) {}
+
+  /** Finds the least value. */
+  public static <T, V> Reducer.Ordered<T, V, V> min(
+      Class<V> type, Function<? super T, ? extends V> value) {
+    return new First<T, V, V>(Codec.of(type), value, 1, Codec.of(type), first -> first.get(0));
+  }
+
+  /** Finds the greatest value. */
+  public static <T, V> Reducer.Ordered<T, V, V> max(
+      Class<V> type, Function<? super T, ? extends V> value) {
+    Codec<V> codec = Codec.of(type);
+    return new First<T, V, V>(codec.descending(), value, 1, codec, first -> first.get(0));
+  }
+
+  /**
+   * Lists the first {@code k} values. Records are ordered field by field; mark a field {@link
+   * dev.deltaforge.api.codec.Descending} to put its greatest first.
+   */
+  public static <T, V> Reducer.Ordered<T, V, List<V>> top(
+      int k, Class<V> type, Function<? super T, ? extends V> value) {
+    if (k < 1) {
+      throw new IllegalArgumentException("A top-k needs a positive k, not " + k + ".");
+    }
+    Codec<V> codec = Codec.of(type);
+    return new First<T, V, List<V>>(codec, value, k, codec.list(), List::copyOf);
+  }
+
+  /** Sums values in a group of one's own, which must obey {@link Reducer.Invertible}'s laws. */
+  public static <T, V> Reducer.Invertible<T, V, V> invertible(
+      Class<V> type,
+      Function<? super T, ? extends V> value,
+      V zero,
+      BinaryOperator<V> add,
+      UnaryOperator<V> negate) {
+    Codec<V> codec = Codec.of(type);
+    return new Sum<T, V, V>(codec, value, zero, add, negate, codec, (sum, rows) -> sum);
+  }
+
+  /** Merges values with an associative and commutative function. */
+  public static <T, V> Reducer.Mergeable<T, V, V> merging(
+      Class<V> type, Function<? super T, ? extends V> value, BinaryOperator<V> merge) {
+    return new Merge<T, V>(Codec.of(type), value, merge);
+  }
+
+  /** Gives the same result for every group, so that only a key's coming or going is a change. */
+  static <T> Reducer.Invertible<T, ?, Boolean> presence() {
+    return ofCount(Codec.of(Boolean.class), rows -> true);
+  }
+
+  private static <T, R> Sum<T, Unit, R> ofCount(Codec<R> results, Function<Long, R> result) {
+    Unit unit = new Unit();
+    return new Sum<>(
+        Codec.of(Unit.class),
+        row -> unit,
+        unit,
+        (a, b) -> unit,
+        a -> unit,
+        results,
+        (sum, rows) -> result.apply(rows));
+  }
+
+  private static <T, R> Sum<T, BigDecimal, R> ofDecimals(
+      Function<? super T, BigDecimal> value,
+      Codec<R> results,
+      BiFunction<BigDecimal, Long, R> result) {
+    return new Sum<>(
+        Codec.of(BigDecimal.class),
+        value,
+        BigDecimal.ZERO,
+        BigDecimal::add,
+        BigDecimal::negate,
+        results,
+        result);
+  }
+
+  private record Sum<T, V, R>(
+      Codec<V> values,
+      Function<? super T, ? extends V> value,
+      V zero,
+      BinaryOperator<V> plus,
+      UnaryOperator<V> minus,
+      Codec<R> results,
+      BiFunction<V, Long, R> finish)
+      implements Reducer.Invertible<T, V, R> {
+    @Override
+    public V valueOf(T row) {
+      return value.apply(row);
+    }
+
+    @Override
+    public V add(V a, V b) {
+      return plus.apply(a, b);
+    }
+
+    @Override
+    public V negate(V value) {
+      return minus.apply(value);
+    }
+
+    @Override
+    public R result(V sum, long rows) {
+      return finish.apply(sum, rows);
+    }
+  }
+
+  private record First<T, V, R>(
+      Codec<V> values,
+      Function<? super T, ? extends V> value,
+      int limit,
+      Codec<R> results,
+      Function<List<V>, R> finish)
+      implements Reducer.Ordered<T, V, R> {
+    @Override
+    public V valueOf(T row) {
+      return value.apply(row);
+    }
+
+    @Override
+    public R result(List<V> first) {
+      return finish.apply(first);
+    }
+  }
+
+  private record Merge<T, V>(
+      Codec<V> values, Function<? super T, ? extends V> value, BinaryOperator<V> merger)
+      implements Reducer.Mergeable<T, V, V> {
+    @Override
+    public Codec<V> results() {
+      return values;
+    }
+
+    @Override
+    public V valueOf(T row) {
+      return value.apply(row);
+    }
+
+    @Override
+    public V merge(V a, V b) {
+      return merger.apply(a, b);
+    }
+
+    @Override
+    public V result(V merged) {
+      return merged;
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.deltaforge.api;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.graph.Node;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * An unordered collection, in which a row may occur more than once. Rows that are joined, made
+ * distinct or published need a type that has a {@link Codec}; rows on their way between two maps
+ * may be of any type.
+ */
+public final class Rows<T> {
+  private final Node<T> node;
+  private final Class<T> type;
+
+  Rows(Node<T> node, Class<T> type) {
+    this.node = node;
+    this.type = type;
+  }
+
+  /** Makes one row of each row. */
+  public <U> Rows<U> map(Class<U> result, Function<? super T, ? extends U> function) {
+    return flatMap(result, (row, out) -> out.accept(function.apply(row)));
+  }
+
+  /** Makes any number of rows of each row, by passing them to the consumer. */
+  public <U> Rows<U> flatMap(Class<U> result, BiConsumer<? super T, Consumer<U>> function) {
+    return new Rows<>(new Node.FlatMap<>(result.getSimpleName(), node, function), result);
+  }
+
+  /** Keeps the rows that pass. */
+  public Rows<T> filter(Predicate<? super T> keep) {
+    return flatMap(
+        type,
+        (row, out) -> {
+          if (keep.test(row)) {
+            out.accept(row);
+          }
+        });
+  }
+
+  /** Returns the rows of both, repeats included. */
+  public Rows<T> union(Rows<T> other) {
+    return new Rows<>(new Node.Union<>(List.of(node, other.node)), type);
+  }
+
+  /** Keeps one of each row. */
+  public Rows<T> distinct() {
+    return groupBy(type, row -> row)
+        .reduce("distinct " + type.getSimpleName(), Reducers.presence())
+        .map(type, (row, present) -> row);
+  }
+
+  /** Groups the rows by a key, to reduce or to join them. */
+  public <K> Groups<K, T> groupBy(Class<K> keyType, Function<? super T, ? extends K> key) {
+    return new Groups<>(this, Codec.of(keyType), key);
+  }
+
+  Node<T> node() {
+    return node;
+  }
+
+  Codec<T> codec() {
+    return Codec.of(type);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.deltaforge.api.codec;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+
+/**
+ * Writes and reads values of one type. There are codecs for {@code boolean}, {@code int}, {@code
+ * long}, {@code double}, their boxes, {@code String}, {@code BigDecimal}, enums, and records of
+ * these, of other records, and of {@code List}s and {@code Optional}s of them. Nothing may be null.
+ *
+ * <p>Strings sort by their UTF-8 bytes, and an unpaired surrogate becomes U+FFFD. Decimals lose
+ * their trailing zeros. Records and lists sort by their first difference. Thread-safe.
+ */
+public interface Codec<T> {
+  /** Returns the layout of what this codec writes. */
+  Shape shape();
+
+  /** Appends one value. */
+  void write(RowWriter out, T value);
+
+  /** Reads one value. */
+  T read(RowReader in);
+
+  /** Returns the codec of {@code type}, or throws with the field that can have none. */
+  static <T> Codec<T> of(Class<T> type) {
+    return Codecs.of(type);
+  }
+
+  /** Returns a codec made of two functions, which must keep to {@code shape}. */
+  static <T> Codec<T> from(
+      Shape shape, BiConsumer<RowWriter, T> writer, Function<RowReader, T> reader) {
+    return new Codec<>() {
+      @Override
+      public Shape shape() {
+        return shape;
+      }
+
+      @Override
+      public void write(RowWriter out, T value) {
+        writer.accept(out, value);
+      }
+
+      @Override
+      public T read(RowReader in) {
+        return reader.apply(in);
+      }
+    };
+  }
+
+  /** Returns the codec that sorts the same values in reverse. */
+  default Codec<T> descending() {
+    return from(
+        new Shape.Reversed(shape()),
+        (out, value) -> {
+          int start = out.length();
+          write(out, value);
+          out.invertFrom(start);
+        },
+        in -> {
+          in.invert();
+          T value = read(in);
+          in.invert();
+          return value;
+        });
+  }
+
+  /** Returns the codec of lists of these values. */
+  default Codec<List<T>> list() {
+    return from(
+        new Shape.Many(shape()),
+        (out, values) -> {
+          for (T value : values) {
+            out.writeBoolean(true);
+            write(out, value);
+          }
+          out.writeBoolean(false);
+        },
+        in -> {
+          List<T> values = new ArrayList<>();
+          while (in.readBoolean()) {
+            values.add(read(in));
+          }
+          return Collections.unmodifiableList(values);
+        });
+  }
+
+  /** Returns the codec of values that may be absent. The absent value sorts first. */
+  default Codec<Optional<T>> optional() {
+    return from(
+        new Shape.Maybe(shape()),
+        (out, value) -> {
+          out.writeBoolean(value.isPresent());
+          if (value.isPresent()) {
+            write(out, value.get());
+          }
+        },
+        in -> in.readBoolean() ? Optional.of(read(in)) : Optional.empty());
+  }
+}

@@ -1,0 +1,103 @@
+package dev.deltaforge.api.codec;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+
+/** Reads what a {@link RowWriter} wrote. It trusts the bytes, which checksums guard. */
+public final class RowReader {
+  private byte[] bytes = {};
+  private int position;
+  private int inversion;
+
+  /** Starts to read {@code source} at {@code from}. */
+  public RowReader reset(byte[] source, int from) {
+    bytes = source;
+    position = from;
+    inversion = 0;
+    return this;
+  }
+
+  /** Returns the index of the next byte. */
+  public int position() {
+    return position;
+  }
+
+  /** Starts, or stops, reading bits inverted. */
+  public void invert() {
+    inversion ^= 0xFF;
+  }
+
+  /** Reads a byte, unsigned. */
+  public int readByte() {
+    return (bytes[position++] & 0xFF) ^ inversion;
+  }
+
+  /** Reads a boolean. */
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  /** Reads a long. */
+  public long readLong() {
+    int first = readByte();
+    if (first < 0x08) {
+      int size = 0x08 - first;
+      return readFixed(size) | (size == 8 ? 0 : -1L << (8 * size));
+    }
+    return first < 0xF8 ? first - 0x08 : readFixed(first - 0xF7);
+  }
+
+  /** Reads {@code size} bytes, high to low, unsigned. */
+  public long readFixed(int size) {
+    long value = 0;
+    for (int i = 0; i < size; i++) {
+      value = value << 8 | readByte();
+    }
+    return value;
+  }
+
+  /** Reads a double. */
+  public double readDouble() {
+    long bits = readFixed(8);
+    return Double.longBitsToDouble(bits < 0 ? bits ^ Long.MIN_VALUE : ~bits);
+  }
+
+  /** Reads a decimal. */
+  public BigDecimal readDecimal() {
+    long sign = readLong();
+    if (sign == 0) {
+      return BigDecimal.ZERO;
+    }
+    int outer = inversion;
+    inversion ^= sign < 0 ? 0xFF : 0;
+    long exponent = readLong();
+    String digits = readString();
+    inversion = outer;
+    BigDecimal magnitude =
+        new BigDecimal(new BigInteger(digits), (int) (digits.length() - exponent));
+    return sign < 0 ? magnitude.negate() : magnitude;
+  }
+
+  /** Reads a string. */
+  public String readString() {
+    if (inversion == 0) {
+      int start = position;
+      int end = Bytes.indexOfZeroOrOne(bytes, start, bytes.length);
+      if (bytes[end] == 0) {
+        position = end + 1;
+        return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+      }
+    }
+    RowWriter utf8 = new RowWriter();
+    for (int next = readByte(); next != 0; next = readByte()) {
+      utf8.writeByte(next == 1 ? readByte() - 1 : next);
+    }
+    return new String(utf8.bytes(), 0, utf8.length(), StandardCharsets.UTF_8);
+  }
+
+  /** Moves past a string. */
+  public void skipString() {
+    position = Bytes.indexOf(bytes, position, bytes.length, inversion) + 1;
+  }
+}

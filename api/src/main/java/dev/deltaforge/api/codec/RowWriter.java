@@ -1,0 +1,167 @@
+package dev.deltaforge.api.codec;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing array of encoded values. The layout of each is given where it is written. */
+public final class RowWriter {
+  /** The longs from 0 up to this bound take one byte. */
+  static final int SMALL_LONGS = 0xF8 - 0x08;
+
+  /** Up to this length, a loop over a string's characters beats a bulk copy and a scan. */
+  private static final int SHORT_STRING = 64;
+
+  private byte[] bytes = new byte[256];
+  private int length;
+
+  /** Returns the array whose first {@link #length} bytes are written. A write may replace it. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Returns how many bytes are written. */
+  public int length() {
+    return length;
+  }
+
+  /** Forgets all but the first {@code kept} bytes. */
+  public RowWriter truncate(int kept) {
+    length = kept;
+    return this;
+  }
+
+  /** Returns a copy of what is written. */
+  public byte[] toArray() {
+    return Arrays.copyOf(bytes, length);
+  }
+
+  /** Appends the low eight bits of {@code value}. */
+  public void writeByte(int value) {
+    reserve(1);
+    bytes[length++] = (byte) value;
+  }
+
+  /** Appends bytes that are already encoded. */
+  public void writeBytes(byte[] source, int from, int to) {
+    reserve(to - from);
+    System.arraycopy(source, from, bytes, length, to - from);
+    length += to - from;
+  }
+
+  /** Appends 0 or 1. */
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  /**
+   * Appends a small number as one byte from 0x08 to 0xF7. Any other is a byte for its sign and its
+   * size n (0x08 - n if negative, else 0xF7 + n), then its n low bytes, high to low.
+   */
+  public void writeLong(long value) {
+    if (value >= 0 && value < SMALL_LONGS) {
+      writeByte(0x08 + (int) value);
+      return;
+    }
+    int size = Math.max(1, 8 - Long.numberOfLeadingZeros(value < 0 ? ~value : value) / 8);
+    writeByte(value < 0 ? 0x08 - size : 0xF7 + size);
+    writeFixed(value, size);
+  }
+
+  /** Appends the {@code size} low bytes of {@code value}, high to low. */
+  public void writeFixed(long value, int size) {
+    reserve(size);
+    for (int shift = 8 * (size - 1); shift >= 0; shift -= 8) {
+      bytes[length++] = (byte) (value >> shift);
+    }
+  }
+
+  /** Appends eight bytes that sort as {@link Double#compare} does. */
+  public void writeDouble(double value) {
+    long bits = Double.doubleToLongBits(value);
+    writeFixed(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE, 8);
+  }
+
+  /** Appends the sign, then the exponent and the digits, both inverted if the sign is negative. */
+  public void writeDecimal(BigDecimal value) {
+    writeLong(value.signum());
+    if (value.signum() != 0) {
+      BigDecimal magnitude = value.abs().stripTrailingZeros();
+      int start = length;
+      writeLong((long) magnitude.precision() - magnitude.scale());
+      writeString(magnitude.unscaledValue().toString());
+      if (value.signum() < 0) {
+        invertFrom(start);
+      }
+    }
+  }
+
+  /** Appends UTF-8 in which 0x00 is 0x01 0x01 and 0x01 is 0x01 0x02, then a 0x00. */
+  public void writeString(String value) {
+    int size = value.length();
+    if (size <= SHORT_STRING) {
+      reserve(size + 1);
+      byte[] target = bytes;
+      int start = length;
+      int i = 0;
+      for (char c; i < size && (c = value.charAt(i)) > 1 && c < 0x80; i++) {
+        target[start + i] = (byte) c;
+      }
+      if (i == size) {
+        target[start + size] = 0;
+        length = start + size + 1;
+        return;
+      }
+    }
+    byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
+    // The JDK turns an unpaired surrogate into '?', which must not pass for the real one.
+    if (Bytes.indexOf(utf8, 0, utf8.length, '?') < utf8.length && hasSurrogate(value)) {
+      utf8 = mendSurrogates(value).getBytes(StandardCharsets.UTF_8);
+    }
+    writeUtf8(utf8, 0, utf8.length);
+  }
+
+  /** Appends a string that is given as valid UTF-8. */
+  public void writeUtf8(byte[] utf8, int from, int to) {
+    int start = from;
+    for (int low; (low = Bytes.indexOfZeroOrOne(utf8, start, to)) < to; start = low + 1) {
+      writeBytes(utf8, start, low);
+      writeByte(1);
+      writeByte(utf8[low] + 1);
+    }
+    writeBytes(utf8, start, to);
+    writeByte(0);
+  }
+
+  /** Inverts every bit written at or after {@code start}. */
+  public void invertFrom(int start) {
+    for (int i = start; i < length; i++) {
+      bytes[i] = (byte) ~bytes[i];
+    }
+  }
+
+  private void reserve(int more) {
+    if (more > bytes.length - length) {
+      int needed = Math.addExact(length, more);
+      bytes = Arrays.copyOf(bytes, Math.max(needed, length + length / 2));
+    }
+  }
+
+  private static boolean hasSurrogate(String value) {
+    for (int i = 0; i < value.length(); i++) {
+      if (Character.isSurrogate(value.charAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static String mendSurrogates(String value) {
+    StringBuilder mended = new StringBuilder(value.length());
+    value
+        .codePoints()
+        .map(c -> Character.getType(c) == Character.SURROGATE ? 0xFFFD : c)
+        .forEach(mended::appendCodePoint);
+    return mended.toString();
+  }
+}

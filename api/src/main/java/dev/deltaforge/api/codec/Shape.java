@@ -1,0 +1,92 @@
+package dev.deltaforge.api.codec;
+
+import java.io.Serializable;
+import java.util.List;
+
+/** The layout of encoded values: enough to read or write them without the job's classes. */
+public sealed interface Shape extends Serializable {
+  /** Moves {@code in} past one value. */
+  void skip(RowReader in);
+
+  /** A single value. Both {@code INT} and {@code LONG} are written as longs. */
+  enum Scalar implements Shape {
+    BOOLEAN,
+    INT,
+    LONG,
+    DOUBLE,
+    DECIMAL,
+    STRING;
+
+    @Override
+    public void skip(RowReader in) {
+      switch (this) {
+        case BOOLEAN -> in.readBoolean();
+        case INT, LONG -> in.readLong();
+        case DOUBLE -> in.readDouble();
+        case DECIMAL -> in.readDecimal();
+        case STRING -> in.skipString();
+      }
+    }
+  }
+
+  /** One of an enum's constants, written as its position. */
+  record Choice(List<String> names) implements Shape {
+    @Override
+    public void skip(RowReader in) {
+      in.readLong();
+    }
+  }
+
+  /** False, or true and a value. */
+  record Maybe(Shape value) implements Shape {
+    @Override
+    public void skip(RowReader in) {
+      if (in.readBoolean()) {
+        value.skip(in);
+      }
+    }
+  }
+
+  /** True before each element, and false after the last. */
+  record Many(Shape element) implements Shape {
+    @Override
+    public void skip(RowReader in) {
+      while (in.readBoolean()) {
+        element.skip(in);
+      }
+    }
+  }
+
+  /** A value with all its bits inverted, so that it sorts in reverse. */
+  record Reversed(Shape value) implements Shape {
+    @Override
+    public void skip(RowReader in) {
+      in.invert();
+      value.skip(in);
+      in.invert();
+    }
+  }
+
+  /** A record: its fields, one after another. */
+  record Struct(List<Field> fields) implements Shape {
+    /** Returns the names of the fields, in order. */
+    public List<String> names() {
+      return fields.stream().map(Field::name).toList();
+    }
+
+    /** Returns the shape of the first {@code count} fields. */
+    public Struct first(int count) {
+      return new Struct(List.copyOf(fields.subList(0, count)));
+    }
+
+    @Override
+    public void skip(RowReader in) {
+      for (int i = 0; i < fields.size(); i++) {
+        fields.get(i).shape().skip(in);
+      }
+    }
+  }
+
+  /** A field of a {@link Struct}. */
+  record Field(String name, Shape shape) implements Serializable {}
+}

@@ -1,0 +1,11 @@
+package dev.deltaforge.api.graph;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.codec.Codec;
+import java.util.List;
+
+/** What a job declared. Steps are found by walking back from the tables. */
+public record Graph(List<Input<?>> inputs, List<Table<?>> tables) {
+  /** An output table, whose key is the first {@code keyFields} fields of its rows. */
+  public record Table<T>(String name, Node<T> rows, Codec<T> codec, int keyFields) {}
+}

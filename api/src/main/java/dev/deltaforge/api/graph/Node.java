@@ -1,0 +1,63 @@
+package dev.deltaforge.api.graph;
+
+import dev.deltaforge.api.GroupReducer;
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.Reducer;
+import dev.deltaforge.api.codec.Codec;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A step that yields rows of type {@code T}. Two nodes are one step only if they are identical. */
+public sealed interface Node<T> {
+  /** The records of an input. */
+  record Source<T extends Record>(Input<T> input) implements Node<T> {}
+
+  /** A function of single rows, named after what it makes. */
+  record FlatMap<S, T>(String name, Node<S> from, BiConsumer<? super S, Consumer<T>> function)
+      implements Node<T> {}
+
+  /** The rows of all the parts. */
+  record Union<T>(List<Node<T>> parts) implements Node<T> {}
+
+  /** One result for each key. */
+  record Reduce<K, S, R>(String name, Grouped<K, S> groups, Reducer<? super S, R> reducer)
+      implements Node<Pair<K, R>> {}
+
+  /** Any rows for each key, from its whole group. */
+  record ReduceWhole<K, S, T>(
+      String name, Grouped<K, S> groups, Codec<S> values, GroupReducer<K, S, T> reducer)
+      implements Node<T> {}
+
+  /** One row for each pair of rows with equal keys, and for the unmatched that the kind keeps. */
+  record Join<K, L, R, T>(
+      String name,
+      JoinKind kind,
+      Grouped<K, L> left,
+      Codec<L> leftRows,
+      Grouped<K, R> right,
+      Codec<R> rightRows,
+      BiFunction<Optional<L>, Optional<R>, T> pair)
+      implements Node<T> {}
+
+  /** One row for each key, from each column's value, which is null where a column lacks the key. */
+  record Zip<K, T>(
+      String name, Codec<K> keys, List<Column<K, ?>> columns, BiFunction<K, Object[], T> row)
+      implements Node<T> {}
+
+  /** Rows and the way to their keys. */
+  record Grouped<K, S>(Node<S> from, Codec<K> keys, Function<? super S, ? extends K> key) {}
+
+  /** One side of a {@link Zip}. */
+  record Column<K, V>(Node<Pair<K, V>> from, Codec<V> values) {}
+
+  /** Which rows without a partner a {@link Join} keeps: none, the left ones, or all. */
+  enum JoinKind {
+    INNER,
+    LEFT,
+    OUTER
+  }
+}
