@@ -1,0 +1,47 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.deltaforge</groupId>
+    <artifactId>deltaforge-dist</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>deltaforge-dist-jobs</artifactId>
+  <packaging>pom</packaging>
+  <description>lib/jobs: the built-in jobs and their libraries, never on the main class path.</description>
+
+  <properties>
+    <layout.target>jobs</layout.target>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- Only to be laid out first. -->
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-dist-core</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,84 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<!-- How each module of dist turns its dependencies into a folder of dist/target/deltaforge/lib. -->
+<project name="layout">
+  <dirname property="dist" file="${ant.file.layout}"/>
+  <property name="home" location="${dist}/target/deltaforge"/>
+  <property name="lib" location="${home}/lib"/>
+  <property name="staged" location="${project.build.directory}/jars"/>
+
+  <target name="core" depends="stage">
+    <publish folder="core"/>
+    <copy file="${dist}/../LICENSE" todir="${home}"/>
+    <delete file="${home}/deltaforge"/>
+    <copy file="${dist}/../deltaforge" todir="${home}"/>
+    <chmod file="${home}/deltaforge" perm="755"/>
+  </target>
+
+  <target name="jobs" depends="stage">
+    <!-- A job shares the API with the engine. -->
+    <delete><fileset dir="${staged}" includes="deltaforge-api-*"/></delete>
+    <publish folder="jobs"/>
+  </target>
+
+  <target name="spark" depends="stage">
+    <delete><fileset dir="${staged}"><present targetdir="${lib}/core"/></fileset></delete>
+    <copy file="${dist}/spark/jvm.options" todir="${staged}" preservelastmodified="true"/>
+    <publish folder="spark"/>
+  </target>
+
+  <!-- A jar that another folder has already is named in a manifest, and not copied again. -->
+  <target name="hdfs" depends="stage">
+    <mkdir dir="${lib}/hdfs"/>
+    <manifestclasspath property="borrowed" jarfile="${lib}/hdfs/borrowed.jar">
+      <classpath>
+        <fileset dir="${lib}/core"><present targetdir="${staged}"/></fileset>
+        <fileset dir="${lib}/spark"><present targetdir="${staged}"/></fileset>
+      </classpath>
+    </manifestclasspath>
+    <delete>
+      <fileset dir="${staged}"><present targetdir="${lib}/core"/></fileset>
+      <fileset dir="${staged}"><present targetdir="${lib}/spark"/></fileset>
+    </delete>
+    <jar destfile="${staged}/borrowed.jar">
+      <manifest><attribute name="Class-Path" value="${borrowed}"/></manifest>
+    </jar>
+    <publish folder="hdfs"/>
+  </target>
+
+  <!-- Not compressed: jars are already. -->
+  <target name="archive">
+    <tar destfile="${dist}/target/deltaforge-${project.version}.tar" longfile="posix">
+      <tarfileset dir="${home}" prefix="deltaforge" includes="LICENSE,lib/*/*.jar,lib/*/*.options"/>
+      <tarfileset dir="${home}" prefix="deltaforge" includes="deltaforge" filemode="755"/>
+    </tar>
+  </target>
+
+  <target name="stage">
+    <delete dir="${staged}"/>
+    <mkdir dir="${staged}"/>
+    <copy todir="${staged}" flatten="true" preservelastmodified="true">
+      <restrict>
+        <path refid="maven.runtime.classpath"/>
+        <name name="*.jar"/>
+      </restrict>
+    </copy>
+  </target>
+
+  <!-- A jar is replaced and never rewritten, because a running JVM may have it open. -->
+  <macrodef name="publish">
+    <attribute name="folder"/>
+    <sequential>
+      <mkdir dir="${lib}/@{folder}"/>
+      <delete>
+        <fileset dir="${lib}/@{folder}">
+          <different targetdir="${staged}" ignoreFileTimes="false" ignoreContents="true"/>
+        </fileset>
+      </delete>
+      <move todir="${lib}/@{folder}" preservelastmodified="true">
+        <fileset dir="${staged}"><present present="srconly" targetdir="${lib}/@{folder}"/></fileset>
+      </move>
+      <delete dir="${staged}"/>
+      <touch file="${dist}/target/@{folder}.built"/>
+    </sequential>
+  </macrodef>
+</project>
