@@ -1,0 +1,14 @@
+package dev.deltaforge.store.io;
+
+/**
+ * Creates and reads immutable files, by paths relative to a store. All that a task needs of the
+ * storage. Thread-safe. Failures are {@code UNAVAILABLE}, except that to read what is not there is
+ * a {@link dev.deltaforge.store.error.DamagedFileException}.
+ */
+public interface FileSystem {
+  /** Starts a file that does not exist yet, in a folder that does. */
+  NewFile create(String path);
+
+  /** Opens a finished file. */
+  OpenFile open(String path);
+}

@@ -1,0 +1,16 @@
+package dev.deltaforge.store.model;
+
+import java.io.Serializable;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * Upserts and deletes for one input, whose files are durable.
+ *
+ * @param content identifies its decoded lines and their order, to tell a repeat from a reused id
+ * @param snapshot whether it also deletes every record that it does not mention
+ * @param parts its lines, in order
+ */
+public record Batch(
+    String id, String input, String content, boolean snapshot, Instant received, List<Part> parts)
+    implements Serializable {}

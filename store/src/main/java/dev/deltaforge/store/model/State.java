@@ -1,0 +1,24 @@
+package dev.deltaforge.store.model;
+
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Every file that a version names.
+ *
+ * @param sets the segments of each set, by its name; a set that is not here is empty
+ * @param notes small things that the engine remembers between runs, which the store does not read
+ */
+public record State(Map<String, List<Segment>> sets, Map<String, byte[]> notes) {
+  public static final State EMPTY = new State(Map.of(), Map.of());
+
+  public List<Segment> segments(String set) {
+    return sets.getOrDefault(set, List.of());
+  }
+
+  public Digest digest(String set) {
+    return segments(set).stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
+  }
+}

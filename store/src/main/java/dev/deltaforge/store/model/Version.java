@@ -1,0 +1,22 @@
+package dev.deltaforge.store.model;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * A published version, without its {@link State}. Version 0 is the empty one of a new store.
+ *
+ * @param inputVersion it reflects exactly the batches from 1 to this one
+ * @param batchIds the batches that it added, in order
+ * @param job the identity of the code that computed it
+ * @param report the engine's account of the run, which the store does not read
+ */
+public record Version(
+    long number,
+    long inputVersion,
+    Instant published,
+    List<String> batchIds,
+    String job,
+    List<Table> tables,
+    JsonNode report) {}

@@ -1,0 +1,67 @@
+package dev.deltaforge.store.sorted;
+
+import dev.deltaforge.api.codec.RowWriter;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Packs the blocks of one segment, and checks and unpacks any. */
+final class Blocks {
+  private static final int TRAILER = 9;
+  private static final Compression[] COMPRESSIONS = Compression.values();
+
+  /** After a block that would not shrink, so many are not even tried. */
+  private static final int RESPITE = 15;
+
+  private final int segmentId;
+  private byte[] packed = {};
+  private int respite;
+
+  Blocks(int segmentId) {
+    this.segmentId = segmentId;
+  }
+
+  /** Appends {@code raw} as a block, compressed if that saves a quarter, and returns its size. */
+  int pack(RowWriter raw, Compression wanted, RowWriter out) {
+    int start = out.length();
+    Compression used = Compression.NONE;
+    if (wanted != Compression.NONE && --respite < 0) {
+      if (packed.length < Compression.bound(raw.length())) {
+        packed = new byte[Compression.bound(raw.length() + raw.length() / 8)];
+      }
+      int size = wanted.compress(raw.bytes(), raw.length(), packed);
+      if (size <= raw.length() - raw.length() / 4) {
+        out.writeBytes(packed, 0, size);
+        used = wanted;
+      }
+      respite = used == wanted ? 0 : RESPITE;
+    }
+    if (used == Compression.NONE) {
+      out.writeBytes(raw.bytes(), 0, raw.length());
+    }
+    out.writeByte(used.ordinal());
+    out.writeFixed(raw.length(), Integer.BYTES);
+    out.writeFixed(checksum(out.bytes(), start, out.length() - start) ^ segmentId, Integer.BYTES);
+    return out.length() - start;
+  }
+
+  static boolean isSound(byte[] bytes, int offset, int size, int segmentId) {
+    int covered = size - Integer.BYTES;
+    return (checksum(bytes, offset, covered) ^ segmentId)
+        == ByteBuffer.wrap(bytes).getInt(offset + covered);
+  }
+
+  static int rawSize(byte[] bytes, int offset, int size) {
+    return ByteBuffer.wrap(bytes).getInt(offset + size - 2 * Integer.BYTES);
+  }
+
+  static void unpack(byte[] bytes, int offset, int size, byte[] into) {
+    COMPRESSIONS[bytes[offset + size - TRAILER]].decompress(
+        bytes, offset, size - TRAILER, into, rawSize(bytes, offset, size));
+  }
+
+  private static int checksum(byte[] bytes, int offset, int size) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, offset, size);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.deltaforge.store.sorted;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.Serializable;
+
+/**
+ * A summary of weighted rows that depends on neither their order nor their partitions. It is
+ * linear: the digest of a sum of sets is the sum of their digests.
+ *
+ * @param rows the sum of the weights
+ * @param hash the sum of each row's weight times its hash
+ */
+public record Digest(long rows, long hash) implements Serializable {
+  public static final Digest EMPTY = new Digest(0, 0);
+
+  private static final Hasher64 HASH = Hashing.komihash5_0();
+
+  public Digest plus(Digest other) {
+    return new Digest(rows + other.rows, hash + other.hash);
+  }
+
+  public Digest minus(Digest other) {
+    return new Digest(rows - other.rows, hash - other.hash);
+  }
+
+  /** Returns the hash as 16 hexadecimal digits. */
+  public String hex() {
+    return "%016x".formatted(hash);
+  }
+
+  /** A digest in the making. */
+  public static final class Sum {
+    private long rows;
+    private long hash;
+
+    /** Adds a row, which starts with its partition. */
+    public void add(byte[] row, int length, long weight) {
+      add(row, 0, length, weight);
+    }
+
+    /** Adds the row that starts, with its partition, at {@code offset}. */
+    public void add(byte[] bytes, int offset, int length, long weight) {
+      int prefix = Partitions.PREFIX;
+      rows += weight;
+      // Odd, so that no weight can multiply it to zero.
+      hash += weight * (HASH.hashBytesToLong(bytes, offset + prefix, length - prefix) | 1);
+    }
+
+    public Digest digest() {
+      return new Digest(rows, hash);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.deltaforge.store.sorted;
+
+import dev.deltaforge.api.codec.RowWriter;
+import java.util.Arrays;
+
+/**
+ * Says which block, or which chunk, a row belongs in. Each has a separator that is above all rows
+ * before it, and at most its own first. A chunk's index gives offsets backwards from itself.
+ */
+final class Index {
+  private final byte[] raw;
+  private final int[] separatorStarts;
+  private final int[] separatorEnds;
+  private final long[] offsets;
+  private final int[] sizes;
+
+  Index(byte[] raw) {
+    this.raw = raw;
+    Varints in = new Varints();
+    in.bytes = raw;
+    int count = in.readInt();
+    separatorStarts = new int[count];
+    separatorEnds = new int[count];
+    offsets = new long[count];
+    sizes = new int[count];
+    for (int i = 0; i < count; i++) {
+      int size = in.readInt();
+      separatorStarts[i] = in.position;
+      in.position += size;
+      separatorEnds[i] = in.position;
+      offsets[i] = in.readLong();
+      sizes[i] = in.readInt();
+    }
+  }
+
+  /** One line of an index. */
+  record Entry(byte[] separator, long offset, int size) {
+    void writeTo(RowWriter out) {
+      Varints.write(out, separator.length);
+      out.writeBytes(separator, 0, separator.length);
+      Varints.write(out, offset);
+      Varints.write(out, size);
+    }
+  }
+
+  int size() {
+    return sizes.length;
+  }
+
+  long offset(int entry) {
+    return offsets[entry];
+  }
+
+  int bytes(int entry) {
+    return sizes[entry];
+  }
+
+  /** Returns the last entry, {@code from} or later, whose separator is at most the target. */
+  int find(byte[] target, int length, int from) {
+    int low = from;
+    int high = size() - 1;
+    // Ascending lookups mostly stay where they are, so that is tried first.
+    for (int probe = low + 1; low < high; probe = (low + high + 1) >>> 1) {
+      int order =
+          Arrays.compareUnsigned(
+              raw, separatorStarts[probe], separatorEnds[probe], target, 0, length);
+      if (order <= 0) {
+        low = probe;
+      } else {
+        high = probe - 1;
+      }
+    }
+    return low;
+  }
+}

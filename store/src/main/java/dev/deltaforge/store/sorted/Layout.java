@@ -1,0 +1,17 @@
+package dev.deltaforge.store.sorted;
+
+/** How a segment trades the cost of a lookup against its size. */
+public enum Layout {
+  /** Small blocks, lightly compressed, for short rows that are looked up often. */
+  PROBED(4 << 10, Compression.LZ4),
+  /** Larger blocks, well compressed, for long rows that are seldom read. */
+  BULKY(32 << 10, Compression.ZSTD);
+
+  final int blockBytes;
+  final Compression compression;
+
+  Layout(int blockBytes, Compression compression) {
+    this.blockBytes = blockBytes;
+    this.compression = compression;
+  }
+}

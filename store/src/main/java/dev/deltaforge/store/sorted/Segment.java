@@ -1,0 +1,29 @@
+package dev.deltaforge.store.sorted;
+
+import java.io.Serializable;
+
+/**
+ * Names a sorted run of different rows within a file.
+ *
+ * @param id mixed into each block's checksum, so that no other segment's bytes pass for this one's
+ * @param lastPartition inclusive
+ * @param entries how many different rows it holds
+ * @param bytes how much of the file it takes
+ */
+public record Segment(
+    String file,
+    int id,
+    long rootOffset,
+    int rootSize,
+    int firstPartition,
+    int lastPartition,
+    long entries,
+    long bytes,
+    Digest digest)
+    implements Serializable {
+
+  /** Returns whether it may hold rows of a partition from {@code first} to {@code last}. */
+  public boolean overlaps(int first, int last) {
+    return firstPartition <= last && first <= lastPartition;
+  }
+}

@@ -1,0 +1,63 @@
+package dev.deltaforge.store.sorted;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.NewFile;
+
+/**
+ * A file that segments are written into, several at a time and from several threads if need be. It
+ * comes to exist with its first bytes. Its segments may be named once {@link #finish} returns.
+ */
+public final class SegmentFile implements AutoCloseable {
+  private static final byte[] MAGIC = {'D', 'F', 'S', 'E', 'G', 0, 0, 1};
+
+  private final FileSystem files;
+  private final String path;
+  private NewFile file;
+  private long size;
+
+  public SegmentFile(FileSystem files, String path) {
+    this.files = files;
+    this.path = path;
+  }
+
+  /** Starts a segment. */
+  public SegmentWriter segment(Layout layout) {
+    return new SegmentWriter(this, layout);
+  }
+
+  /** Returns how many bytes are written. */
+  public synchronized long size() {
+    return size;
+  }
+
+  /** Makes the finished segments durable. */
+  public synchronized void finish() {
+    if (file != null) {
+      file.finish();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  String path() {
+    return path;
+  }
+
+  /** Appends the bytes, and returns their offset. */
+  synchronized long append(RowWriter bytes) {
+    if (file == null) {
+      file = files.create(path);
+      file.write(MAGIC, 0, MAGIC.length);
+      size = MAGIC.length;
+    }
+    file.write(bytes.bytes(), 0, bytes.length());
+    size += bytes.length();
+    return size - bytes.length();
+  }
+}

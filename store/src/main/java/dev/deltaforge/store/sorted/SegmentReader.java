@@ -1,0 +1,47 @@
+package dev.deltaforge.store.sorted;
+
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.OpenFile;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Makes cursors, and keeps open the files that they read. For one task or request, one thread. */
+public final class SegmentReader implements AutoCloseable {
+  private final FileSystem files;
+  private final Map<String, OpenFile> open = new HashMap<>();
+  private long bytesRead;
+
+  public SegmentReader(FileSystem files) {
+    this.files = files;
+  }
+
+  /** Returns a cursor over one segment. */
+  public SegmentCursor cursor(Segment segment) {
+    return new SegmentCursor(new BlockReader(this, segment));
+  }
+
+  /** Returns a cursor for lookups in the sum of {@code segments}. */
+  public SetCursor set(List<Segment> segments) {
+    return new SetCursor(this, segments);
+  }
+
+  /** Returns how many bytes its cursors have read from files. */
+  public long bytesRead() {
+    return bytesRead;
+  }
+
+  @Override
+  public void close() {
+    open.values().forEach(OpenFile::close);
+    open.clear();
+  }
+
+  OpenFile file(String path) {
+    return open.computeIfAbsent(path, files::open);
+  }
+
+  void count(int bytes) {
+    bytesRead += bytes;
+  }
+}

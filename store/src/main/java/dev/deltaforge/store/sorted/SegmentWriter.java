@@ -1,0 +1,121 @@
+package dev.deltaforge.store.sorted;
+
+import dev.deltaforge.api.codec.RowWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Writes one segment from rows in strictly ascending order, holding one chunk in memory. */
+public final class SegmentWriter {
+  private static final int CHUNK_BYTES = 256 << 10;
+
+  private final SegmentFile file;
+  private final Layout layout;
+  private final int id = ThreadLocalRandom.current().nextInt();
+  private final Blocks blocks = new Blocks(id);
+  private final Digest.Sum digest = new Digest.Sum();
+  private final RowWriter last = new RowWriter();
+  private final RowWriter block = new RowWriter();
+  private final RowWriter chunk = new RowWriter();
+  private final List<Index.Entry> blocksOfChunk = new ArrayList<>();
+  private final List<Index.Entry> chunks = new ArrayList<>();
+  private byte[] separator;
+  private int firstPartition;
+  private long entries;
+  private long bytes;
+
+  SegmentWriter(SegmentFile file, Layout layout) {
+    this.file = file;
+    this.layout = layout;
+  }
+
+  /** Appends the row that {@code cursor} stands on. */
+  public void add(Cursor cursor) {
+    add(cursor.row(), cursor.length(), cursor.weight());
+  }
+
+  /** Appends a row, which starts with its partition. */
+  public void add(byte[] row, int length, long weight) {
+    int shared = Cursor.common(last.bytes(), 0, last.length(), row, 0, length);
+    if (weight == 0
+        || shared == length
+        || (shared < last.length() && (row[shared] & 0xFF) < (last.bytes()[shared] & 0xFF))) {
+      throw new IllegalArgumentException(
+          "Row %d for %s is out of order or has no weight.".formatted(entries, file.path()));
+    }
+    if (entries++ == 0) {
+      firstPartition = Partitions.of(row);
+    }
+    boolean startsBlock = block.length() == 0;
+    if (startsBlock) {
+      separator = Arrays.copyOf(row, shared + 1);
+    }
+    Varints.writeRow(block, row, 0, length, startsBlock ? 0 : shared, weight);
+    last.truncate(shared).writeBytes(row, shared, length);
+    digest.add(row, length, weight);
+    if (block.length() >= layout.blockBytes) {
+      endBlock();
+      if (chunk.length() >= CHUNK_BYTES) {
+        endChunk();
+      }
+    }
+  }
+
+  /** Returns about how many bytes the segment has so far. */
+  public long size() {
+    return bytes + chunk.length();
+  }
+
+  /** Ends the segment, and returns it unless it has no rows. */
+  public Optional<Segment> finish() {
+    if (entries == 0) {
+      return Optional.empty();
+    }
+    if (block.length() > 0) {
+      endBlock();
+    }
+    if (chunk.length() > 0) {
+      endChunk();
+    }
+    int rootSize = packIndex(chunks);
+    return Optional.of(
+        new Segment(
+            file.path(),
+            id,
+            file.append(chunk),
+            rootSize,
+            firstPartition,
+            Partitions.of(last.bytes()),
+            entries,
+            bytes + rootSize,
+            digest.digest()));
+  }
+
+  private void endBlock() {
+    int offset = chunk.length();
+    blocksOfChunk.add(
+        new Index.Entry(separator, offset, blocks.pack(block, layout.compression, chunk)));
+    block.truncate(0);
+  }
+
+  private void endChunk() {
+    int indexAt = chunk.length();
+    blocksOfChunk.replaceAll(
+        entry -> new Index.Entry(entry.separator(), indexAt - entry.offset(), entry.size()));
+    int indexSize = packIndex(blocksOfChunk);
+    long offset = file.append(chunk);
+    chunks.add(new Index.Entry(blocksOfChunk.get(0).separator(), offset + indexAt, indexSize));
+    bytes += chunk.length();
+    chunk.truncate(0);
+    blocksOfChunk.clear();
+  }
+
+  private int packIndex(List<Index.Entry> index) {
+    RowWriter raw = new RowWriter();
+    Varints.write(raw, index.size());
+    index.forEach(entry -> entry.writeTo(raw));
+    return blocks.pack(raw, Compression.NONE, chunk);
+  }
+}

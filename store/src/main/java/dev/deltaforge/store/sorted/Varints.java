@@ -1,0 +1,58 @@
+package dev.deltaforge.store.sorted;
+
+import dev.deltaforge.api.codec.RowWriter;
+
+/** Reads and writes numbers of seven bits a byte, low bits first. */
+public final class Varints {
+  public byte[] bytes;
+  public int position;
+
+  public static void write(RowWriter out, long value) {
+    long rest = value;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      out.writeByte((int) rest | 0x80);
+    }
+    out.writeByte((int) rest);
+  }
+
+  /** Appends a row that shares its first bytes with the row before it. */
+  public static void writeRow(
+      RowWriter out, byte[] bytes, int offset, int length, int shared, long weight) {
+    write(out, shared);
+    write(out, length - shared);
+    out.writeBytes(bytes, offset + shared, offset + length);
+    write(out, weight << 1 ^ weight >> 63);
+  }
+
+  public int readInt() {
+    int first = bytes[position];
+    if (first < 0) {
+      return (int) readLong();
+    }
+    position++;
+    return first;
+  }
+
+  public long readLong() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = bytes[position++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+
+  /** Reads a row's weight. */
+  public long readSigned() {
+    long zigzag = readLong();
+    return zigzag >>> 1 ^ -(zigzag & 1);
+  }
+
+  void skip() {
+    while (bytes[position++] < 0) {
+      // The last byte of a number is the first without its high bit.
+    }
+  }
+}
