@@ -1,0 +1,110 @@
+package dev.deltaforge.engine.task;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Holds blocks until it is closed: in memory while a budget lasts, and then in a temporary file
+ * that not even a crash leaves behind. Thread-safe.
+ */
+public final class Spool implements AutoCloseable {
+  private final Path folder;
+  private final AtomicLong budget;
+  private final AtomicLong taken = new AtomicLong();
+  private final AtomicLong fileSize = new AtomicLong();
+  private FileChannel file;
+
+  /** Takes memory from {@code budget}, which spools may share, and returns it on closing. */
+  public Spool(Path folder, AtomicLong budget) {
+    this.folder = folder;
+    this.budget = budget;
+  }
+
+  /** Takes over {@code bytes}. */
+  public Block add(byte[] bytes) {
+    if (budget.addAndGet(-bytes.length) >= 0) {
+      taken.addAndGet(bytes.length);
+      return Block.of(bytes);
+    }
+    budget.addAndGet(bytes.length);
+    long start = fileSize.getAndAdd(bytes.length);
+    try {
+      FileChannel channel = file();
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+        channel.write(rest, start + rest.position());
+      }
+      return new Spilled(channel, start, bytes.length);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    budget.addAndGet(taken.getAndSet(0));
+    try {
+      if (file != null) {
+        file.close();
+      }
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  private synchronized FileChannel file() throws IOException {
+    if (file == null) {
+      file =
+          FileChannel.open(
+              Files.createTempFile(folder, "deltaforge-", ".spool"),
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
+    }
+    return file;
+  }
+
+  private DeltaForgeException failure(IOException cause) {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "Cannot use a temporary file in %s: %s.".formatted(folder, cause.getMessage()),
+        cause);
+  }
+
+  private final class Spilled implements Block {
+    private final FileChannel channel;
+    private final long start;
+    private final int size;
+
+    Spilled(FileChannel channel, long start, int size) {
+      this.channel = channel;
+      this.start = start;
+      this.size = size;
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+
+    @Override
+    public void read(int position, byte[] into, int offset, int length) {
+      try {
+        for (ByteBuffer rest = ByteBuffer.wrap(into, offset, length); rest.hasRemaining(); ) {
+          if (channel.read(rest, start + position + rest.position() - offset) < 0) {
+            throw new EOFException("it ends early");
+          }
+        }
+      } catch (IOException e) {
+        throw failure(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package dev.deltaforge.engine.task;
+
+import java.io.Serializable;
+
+/** A piece of a stage. It holds no class of the job's, and nor does its result. */
+public interface Task<R extends Serializable> extends Serializable {
+  /** Returns its lane, which decides the blocks it gets and the machine that suits it best. */
+  int lane();
+
+  R run(TaskContext context);
+}

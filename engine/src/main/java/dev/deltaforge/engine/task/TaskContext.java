@@ -1,0 +1,27 @@
+package dev.deltaforge.engine.task;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.store.io.FileSystem;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What one attempt of a task can reach. */
+public interface TaskContext {
+  /** Returns the store's files, perhaps through a cache. */
+  FileSystem files();
+
+  /** Returns the job's pipeline, which other tasks share. */
+  Graph graph();
+
+  /** Returns how much of the heap the attempt may fill with its own buffers. */
+  long memoryBytes();
+
+  /** Returns a local folder for temporary files. */
+  Path scratch();
+
+  /** Returns the blocks sent to this task, in any order. */
+  List<Block> inbox();
+
+  /** Sends bytes, which now belong to the runner, to a lane of a later stage. */
+  void send(int stage, int lane, byte[] block);
+}

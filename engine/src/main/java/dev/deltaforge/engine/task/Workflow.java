@@ -1,0 +1,23 @@
+package dev.deltaforge.engine.task;
+
+import java.io.Serializable;
+import java.util.List;
+
+/** Stages in ascending order, with the blocks that earlier ones sent to later ones. One thread. */
+public interface Workflow extends AutoCloseable {
+  /**
+   * Runs a stage to its end, retrying tasks that fail by circumstance. A task gets the blocks that
+   * exactly one attempt of each earlier task sent to this stage and its lane.
+   *
+   * @return the result of one finished attempt of each task, in order
+   * @throws dev.deltaforge.store.error.DeltaForgeException a task's own, if retrying is no use
+   */
+  <R extends Serializable> List<R> run(Stage<R> stage);
+
+  /** Returns what has been run so far. */
+  TaskCounts counts();
+
+  /** Stops what still runs, and drops all blocks. */
+  @Override
+  void close();
+}
