@@ -14,6 +14,7 @@
     <module>api</module>
     <module>store</module>
     <module>engine</module>
+    <module>spark</module>
     <module>dist</module>
   </modules>
 

@@ -17,19 +17,9 @@
 
   <dependencies>
     <dependency>
-      <groupId>org.apache.spark</groupId>
-      <artifactId>spark-core_2.13</artifactId>
-      <version>${spark.version}</version>
-      <exclusions>
-        <exclusion>
-          <groupId>org.rocksdb</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.apache.logging.log4j</groupId>
-          <artifactId>log4j-slf4j2-impl</artifactId>
-        </exclusion>
-      </exclusions>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-spark</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <!-- Only to be laid out first. -->
     <dependency>
