@@ -15,6 +15,7 @@
     <module>store</module>
     <module>engine</module>
     <module>spark</module>
+    <module>cli</module>
     <module>dist</module>
   </modules>
 

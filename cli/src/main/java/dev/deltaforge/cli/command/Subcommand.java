@@ -1,0 +1,61 @@
+package dev.deltaforge.cli.command;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Callable;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** What all commands share. {@link #call} returns the exit code, or throws a failure to report. */
+@Command(sortOptions = false, sortSynopsis = false, abbreviateSynopsis = true)
+public abstract class Subcommand implements Callable<Integer> {
+  protected static final int DONE = 0;
+  protected static final int FAILED = 1;
+
+  @Spec protected CommandSpec spec;
+
+  @Option(names = "--json", order = 97, description = "Print the result as JSON.")
+  protected boolean json;
+
+  @Option(names = "--stack-trace", order = 98, description = "Show where a failure arose.")
+  boolean stackTrace;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      order = 99,
+      description = "Show this help.")
+  boolean help;
+
+  /** Returns where results go. */
+  protected final PrintWriter out() {
+    return spec.commandLine().getOut();
+  }
+
+  /** Returns where progress goes. */
+  protected final PrintWriter err() {
+    return spec.commandLine().getErr();
+  }
+
+  /** Prints the result: {@code value} as JSON with snake_case names if asked, or else the text. */
+  protected final int report(Object value, Supplier<String> text) {
+    try {
+      out()
+          .println(
+              json
+                  ? new ObjectMapper()
+                      .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+                      .writeValueAsString(value)
+                  : text.get().stripTrailing());
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+    return DONE;
+  }
+}
