@@ -15,6 +15,7 @@
     <module>store</module>
     <module>engine</module>
     <module>spark</module>
+    <module>examples</module>
     <module>cli</module>
     <module>dist</module>
   </modules>
@@ -43,6 +44,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-examples</artifactId>
         <version>${project.version}</version>
       </dependency>
 

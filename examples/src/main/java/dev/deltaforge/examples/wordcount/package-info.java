@@ -1,0 +1,2 @@
+/** The smallest useful job. */
+package dev.deltaforge.examples.wordcount;
