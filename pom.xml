@@ -14,6 +14,7 @@
     <module>api</module>
     <module>store</module>
     <module>engine</module>
+    <module>client</module>
     <module>spark</module>
     <module>examples</module>
     <module>cli</module>
@@ -44,6 +45,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,9 @@
+package dev.deltaforge.client;
+
+/**
+ * A batch is durable, and will be published.
+ *
+ * @param inputVersion its place in the input order: a version with at least this one reflects it
+ * @param duplicate whether it was there already, perhaps from a try whose answer was lost
+ */
+public record Accepted(long inputVersion, boolean duplicate) {}

@@ -1,0 +1,215 @@
+package dev.deltaforge.client;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Talks to the servers of one store. Thread-safe. Failures are {@link DeltaForgeException}s with
+ * the server's code and message.
+ *
+ * <pre>{@code
+ * Client client = Client.connect("http://a:8080,http://b:8080");
+ * Accepted accepted = client.submit(NewBatch.of("crawl"), List.of(Path.of("pages.jsonl")));
+ * client.run("auto");
+ * client.forEachRow(Query.of("domains", "example.com"), System.out::println);
+ * }</pre>
+ */
+public final class Client {
+  private final Failover servers;
+
+  /**
+   * @param token null where the servers need none
+   * @param patience how long to keep trying once every server has failed
+   */
+  public Client(List<URI> urls, String token, Duration patience) {
+    HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    servers =
+        new Failover(urls.stream().map(url -> new Server(http, url, token)).toList(), patience);
+  }
+
+  /** Takes URLs joined by commas, and the token in {@code DELTAFORGE_TOKEN}. */
+  public static Client connect(String urls) {
+    return new Client(
+        Arrays.stream(urls.split(",", -1)).map(Client::parse).toList(),
+        System.getenv("DELTAFORGE_TOKEN"),
+        Duration.ofMinutes(2));
+  }
+
+  /** Submits JSON Lines as one batch. */
+  public Accepted submit(NewBatch batch, byte[] lines) {
+    return ask(
+        Uploads.request("PUT", batch).sending(BodyPublishers.ofByteArray(lines)), Accepted.class);
+  }
+
+  /** Submits files, in this order, as one batch. They go to all the servers in parallel. */
+  public Accepted submit(NewBatch batch, List<Path> files) {
+    return new Uploads(servers).submit(batch, files);
+  }
+
+  /** Uploads one file of a future batch. Returns a receipt that any machine can {@link #accept}. */
+  public String stage(String input, Path file) {
+    return new Uploads(servers).stage(input, file, 0);
+  }
+
+  /** Accepts staged files, in this order, as one batch: all of them or none. */
+  public Accepted accept(NewBatch batch, List<String> receipts) {
+    return new Uploads(servers).accept(batch, receipts);
+  }
+
+  /** Publishes all that was accepted so far, in mode auto, incremental or full, and reports. */
+  public JsonNode run(String mode) {
+    return ask(new Request("POST", "/v1/runs").with("mode", mode), JsonNode.class);
+  }
+
+  public Status status() {
+    return ask(new Request("GET", "/v1/status"), Status.class);
+  }
+
+  /** Waits, for as long as it takes, until there is a version newer than {@code version}. */
+  public Status awaitAfter(long version) {
+    while (true) {
+      Status status = ask(new Request("GET", "/v1/status").with("after", version), Status.class);
+      if (status.version() > version) {
+        return status;
+      }
+    }
+  }
+
+  /** Describes a version: its batches, its tables with their rows and digests, and its run. */
+  public JsonNode version(long number) {
+    return ask(new Request("GET", "/v1/versions/%s", number), JsonNode.class);
+  }
+
+  /** Describes the newest versions, newest first, under {@code versions}. */
+  public JsonNode history(int limit) {
+    return ask(new Request("GET", "/v1/versions").with("limit", limit), JsonNode.class);
+  }
+
+  /** Returns the names of the job's inputs. */
+  public List<String> inputs() {
+    return ask(new Request("GET", "/v1/inputs"), JsonNode.class).findValuesAsText("name");
+  }
+
+  public JsonNode explain() {
+    return ask(new Request("GET", "/v1/explanation"), JsonNode.class);
+  }
+
+  /** Has the servers recompute a version from its input, and compare. */
+  public JsonNode verify(long version) {
+    return ask(new Request("POST", "/v1/versions/%s/verifications", version), JsonNode.class);
+  }
+
+  /** Keeps a version from clean-up for {@code lease}. To keep it longer, pin it again. */
+  public void pin(long version, Duration lease) {
+    ask(
+        new Request("POST", "/v1/versions/%s/pins", version).with("seconds", lease.toSeconds()),
+        JsonNode.class);
+  }
+
+  public Page rows(Query query) {
+    var request = new Request("GET", "/v1/tables/%s/rows", query.table());
+    query.key().forEach(field -> request.with("key", field));
+    request.with("version", query.version()).with("limit", query.limit());
+    return ask(request.with("after", query.after()), Page.class);
+  }
+
+  /** Reads every page, all of one version. */
+  public void forEachRow(Query query, Consumer<JsonNode> action) {
+    Page page = rows(query);
+    page.rows().forEach(action);
+    while (page.next() != null) {
+      page = rows(query.following(page));
+      page.rows().forEach(action);
+    }
+  }
+
+  /**
+   * Returns the rows that went and came, as JSON Lines. They are first fetched whole, to a
+   * temporary file, so a server that fails half-way can neither cut them short nor repeat any.
+   */
+  public InputStream changes(String table, long from, long to) throws IOException {
+    Path spool = Files.createTempFile("deltaforge-changes", ".jsonl");
+    try {
+      var request = new Request("GET", "/v1/tables/%s/changes", table);
+      download(request.with("from", from).with("to", to), spool, 0);
+      return Files.newInputStream(spool, StandardOpenOption.DELETE_ON_CLOSE);
+    } catch (RuntimeException e) {
+      Files.deleteIfExists(spool);
+      throw e;
+    }
+  }
+
+  /** Passes on a table's changes since version {@code from}, until the follower says stop. */
+  public void follow(String table, long from, Follower follower) {
+    long version = from;
+    do {
+      long next = awaitAfter(version).version();
+      try (MappingIterator<JsonNode> changes =
+          Json.MAPPER.readerFor(JsonNode.class).readValues(changes(table, version, next))) {
+        while (changes.hasNextValue()) {
+          JsonNode change = changes.nextValue();
+          if (change.path("op").asText().equals("+")) {
+            follower.added(change.get("row"));
+          } else {
+            follower.removed(change.get("row"));
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      version = next;
+    } while (follower.reached(version));
+  }
+
+  /** Saves one of {@code shards} disjoint parts of a table, in format jsonl or parquet. */
+  public void downloadShard(
+      String table, long version, String format, int shard, int shards, Path file) {
+    var request = new Request("GET", "/v1/tables/%s/shards/%s", table, shard).with("of", shards);
+    download(request.with("version", version).with("format", format), file, shard);
+  }
+
+  /** Has the cluster write tables (all, if none is named) to a folder that the servers allow. */
+  public JsonNode export(long version, List<String> tables, String format, String folder) {
+    var request = new Request("POST", "/v1/versions/%s/exports", version);
+    tables.forEach(table -> request.with("table", table));
+    return ask(request.with("format", format).with("out", folder), JsonNode.class);
+  }
+
+  private void download(Request request, Path file, int offset) {
+    servers.send(request, BodyHandlers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING), offset);
+  }
+
+  private <T> T ask(Request request, Class<T> type) {
+    return Json.read(servers.send(request, BodyHandlers.ofByteArray()), type);
+  }
+
+  private static URI parse(String url) {
+    String base = url.strip().replaceAll("/+$", "");
+    if (!base.matches("https?://[\\w.:\\[\\]-]+(/[\\w.~/-]*)?")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "'%s' is not a server's URL. Write it as http://HOST:PORT.".formatted(url));
+    }
+    return URI.create(base);
+  }
+}

@@ -1,0 +1,17 @@
+package dev.deltaforge.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** Receives a table's changes. It hears of a step between versions whole, or not at all. */
+public interface Follower {
+  void removed(JsonNode row);
+
+  void added(JsonNode row);
+
+  /**
+   * The changes so far lead exactly to {@code version}, which is the place to resume from.
+   *
+   * @return whether to go on following
+   */
+  boolean reached(long version);
+}

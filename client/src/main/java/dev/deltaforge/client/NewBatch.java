@@ -1,0 +1,33 @@
+package dev.deltaforge.client;
+
+import java.util.UUID;
+
+/**
+ * A batch to submit, without its lines. However often it is sent, it is accepted at most once.
+ *
+ * @param id the same id with the same lines is a duplicate; with other lines it is refused
+ */
+public record NewBatch(String input, String id, Kind kind) {
+  /** What becomes of the records that a batch does not mention. */
+  public enum Kind {
+    /** They stay. */
+    CHANGES,
+    /** They are deleted, but the batch is refused if they are most of the input. */
+    SNAPSHOT,
+    /** They are deleted, however many they are. */
+    CONFIRMED_SNAPSHOT
+  }
+
+  /** Returns a batch of changes with an id that no other batch has. */
+  public static NewBatch of(String input) {
+    return new NewBatch(input, UUID.randomUUID().toString(), Kind.CHANGES);
+  }
+
+  public NewBatch withId(String newId) {
+    return new NewBatch(input, newId, kind);
+  }
+
+  public NewBatch withKind(Kind newKind) {
+    return new NewBatch(input, id, newKind);
+  }
+}

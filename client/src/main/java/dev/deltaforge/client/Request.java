@@ -1,0 +1,55 @@
+package dev.deltaforge.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Arrays;
+import java.util.StringJoiner;
+
+/** A request that is not yet addressed, and can be sent to any server any number of times. */
+final class Request {
+  private final String method;
+  private final String path;
+  private final StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+  private BodyPublisher body = BodyPublishers.noBody();
+
+  /** Each {@code %s} in {@code path} stands for one of {@code segments}. */
+  Request(String method, String path, Object... segments) {
+    this.method = method;
+    this.path = path.formatted(Arrays.stream(segments).map(Request::encode).toArray());
+  }
+
+  /** Adds a parameter, unless {@code value} is null. */
+  Request with(String name, Object value) {
+    if (value != null) {
+      query.add(name + "=" + encode(value));
+    }
+    return this;
+  }
+
+  Request sending(BodyPublisher content) {
+    body = content;
+    return this;
+  }
+
+  boolean isRead() {
+    return method.equals("GET");
+  }
+
+  HttpRequest.Builder to(URI server) {
+    return HttpRequest.newBuilder(URI.create(server + path + query)).method(method, body);
+  }
+
+  @Override
+  public String toString() {
+    return method + " " + path;
+  }
+
+  private static String encode(Object value) {
+    return URLEncoder.encode(value.toString(), UTF_8).replace("+", "%20");
+  }
+}

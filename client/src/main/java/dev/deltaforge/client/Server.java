@@ -1,0 +1,114 @@
+package dev.deltaforge.client;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscribers;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * One server. A request has no time limit, since a run or an upload may rightly take an hour.
+ * Instead, while an answer is late, the server must keep showing that it is alive.
+ */
+final class Server {
+  private static final long CHECK_EVERY_MILLIS = 500;
+
+  private final HttpClient http;
+  private final URI url;
+  private final String token;
+
+  /** Shared by all waiting requests, so that a thousand uploads ask once. */
+  private CompletableFuture<?> pulse = CompletableFuture.completedFuture(null);
+
+  private long pulseAskedNanos = System.nanoTime();
+
+  Server(HttpClient http, URI url, String token) {
+    this.http = http;
+    this.url = url;
+    this.token = token;
+  }
+
+  /**
+   * Returns the whole body of a successful answer, or throws a {@link Refusal}.
+   *
+   * @throws IOException if the connection broke, or the server was silent for {@code silence}
+   */
+  <T> T send(Request request, BodyHandler<T> success, Duration silence)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder addressed = request.to(url);
+    if (token != null) {
+      addressed.header("Authorization", "Bearer " + token);
+    }
+    var refusal = new AtomicReference<Refusal>();
+    BodyHandler<T> handler =
+        response ->
+            response.statusCode() == 200
+                ? success.apply(response)
+                : BodySubscribers.mapping(
+                    BodySubscribers.ofByteArray(),
+                    body -> {
+                      refusal.set(Refusal.of(response, body));
+                      return null;
+                    });
+    T body = await(http.sendAsync(addressed.build(), handler), silence).body();
+    if (refusal.get() != null) {
+      throw refusal.get();
+    }
+    return body;
+  }
+
+  private <T> HttpResponse<T> await(CompletableFuture<HttpResponse<T>> answer, Duration silence)
+      throws IOException, InterruptedException {
+    try {
+      while (!finishes(answer, CHECK_EVERY_MILLIS)) {
+        if (!finishes(CompletableFuture.anyOf(answer, pulse()), silence.toMillis())) {
+          throw new IOException("no sign of life for %d ms".formatted(silence.toMillis()));
+        }
+      }
+      return answer.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException broken ? broken : new IOException(e.getCause());
+    } finally {
+      answer.cancel(true);
+    }
+  }
+
+  /** Returns something that completes once the server has answered lately, whatever it said. */
+  private synchronized CompletableFuture<?> pulse() {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - pulseAskedNanos);
+    if (ageMillis >= CHECK_EVERY_MILLIS) {
+      HttpRequest probe =
+          new Request("GET", "/healthz").to(url).timeout(Duration.ofMinutes(1)).build();
+      // A probe that fails says nothing: a server that is stopping still finishes its requests.
+      var answered = new CompletableFuture<>();
+      http.sendAsync(probe, BodyHandlers.discarding()).thenAccept(answered::complete);
+      pulse = answered;
+      pulseAskedNanos = System.nanoTime();
+    }
+    return pulse;
+  }
+
+  private static boolean finishes(CompletableFuture<?> future, long millis)
+      throws ExecutionException, InterruptedException {
+    try {
+      future.get(millis, TimeUnit.MILLISECONDS);
+      return true;
+    } catch (TimeoutException notYet) {
+      return false;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return url.toString();
+  }
+}

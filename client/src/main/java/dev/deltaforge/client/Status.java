@@ -1,0 +1,11 @@
+package dev.deltaforge.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/**
+ * Where a store stands.
+ *
+ * @param accepted the batches after {@code inputVersion}, up to this one, are pending
+ * @param lastFailure why the last run failed; null if it did not
+ */
+public record Status(long version, long inputVersion, long accepted, JsonNode lastFailure) {}

@@ -1,0 +1,75 @@
+package dev.deltaforge.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.FileNotFoundException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+
+/** Sends files as one batch: each is staged by itself, and one last request accepts them all. */
+final class Uploads {
+  private static final int AT_ONCE = 16;
+
+  private final Failover servers;
+
+  Uploads(Failover servers) {
+    this.servers = servers;
+  }
+
+  static Request request(String method, NewBatch batch) {
+    return new Request(method, "/v1/inputs/%s/batches/%s", batch.input(), batch.id())
+        .with("snapshot", batch.kind() == NewBatch.Kind.CHANGES ? null : true)
+        .with("confirm", batch.kind() == NewBatch.Kind.CONFIRMED_SNAPSHOT ? true : null);
+  }
+
+  Accepted submit(NewBatch batch, List<Path> files) {
+    if (files.size() == 1) {
+      return Json.read(upload(request("PUT", batch), files.get(0), 0), Accepted.class);
+    }
+    ExecutorService pool = Executors.newFixedThreadPool(AT_ONCE);
+    try {
+      List<CompletableFuture<String>> receipts =
+          IntStream.range(0, files.size())
+              .mapToObj(
+                  i ->
+                      CompletableFuture.supplyAsync(
+                          () -> stage(batch.input(), files.get(i), i), pool))
+              .toList();
+      return accept(batch, receipts.stream().map(CompletableFuture::join).toList());
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      pool.shutdownNow();
+    }
+  }
+
+  String stage(String input, Path file, int offset) {
+    byte[] answer = upload(new Request("POST", "/v1/inputs/%s/files", input), file, offset);
+    return Json.read(answer, JsonNode.class).path("receipt").asText();
+  }
+
+  Accepted accept(NewBatch batch, List<String> receipts) {
+    String body = Json.MAPPER.valueToTree(Map.of("receipts", receipts)).toString();
+    Request request = request("POST", batch).sending(BodyPublishers.ofString(body));
+    return Json.read(servers.send(request, BodyHandlers.ofByteArray()), Accepted.class);
+  }
+
+  private byte[] upload(Request request, Path file, int offset) {
+    try {
+      request.with("name", file.getFileName()).sending(BodyPublishers.ofFile(file));
+    } catch (FileNotFoundException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file), e);
+    }
+    return servers.send(request, BodyHandlers.ofByteArray(), offset);
+  }
+}

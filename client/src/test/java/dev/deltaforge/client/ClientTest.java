@@ -1,0 +1,144 @@
+package dev.deltaforge.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Against scripted servers. The real server's tests drive this client too. */
+class ClientTest {
+  private static final String ACCEPTED = "{\"input_version\": 7, \"duplicate\": true}";
+
+  private final List<HttpServer> started = new ArrayList<>();
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    started.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void batchKeepsItsIdWhenAnAnswerIsLost() throws IOException {
+    Client client = client(serve(HttpExchange::close), serve(call -> reply(call, 200, ACCEPTED)));
+
+    Accepted accepted = client.submit(NewBatch.of("crawl"), "{}".getBytes(UTF_8));
+
+    assertThat(accepted).isEqualTo(new Accepted(7, true));
+    assertThat(requests).hasSize(2).containsOnly(requests.get(0));
+  }
+
+  @Test
+  void overloadIsRetriedAndBadInputIsNot() throws IOException {
+    String overloaded = "{\"code\": \"overloaded\", \"detail\": \"Busy.\"}";
+    String bad = "{\"code\": \"bad_input\", \"detail\": \"Line 3.\"}";
+    Client client = client(serve(call -> reply(call, 429, requests.size() < 3 ? overloaded : bad)));
+
+    assertThatThrownBy(() -> client.submit(NewBatch.of("crawl"), new byte[0]))
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_INPUT))
+        .hasMessage("Line 3.");
+    assertThat(requests).hasSize(3);
+  }
+
+  @Test
+  void readerLeavesAFrozenServer() throws IOException {
+    try (var frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      URI url = URI.create("http://127.0.0.1:" + frozen.getLocalPort());
+      Client client = client(url, serve(call -> reply(call, 200, "{\"version\": 4}")));
+
+      assertThat(client.status().version()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void slowAnswerOfALiveServerIsAwaited() throws IOException {
+    var waiting = new AtomicReference<HttpExchange>();
+    var probes = new AtomicInteger();
+    URI slow =
+        serve(
+            call -> {
+              if (waiting.compareAndSet(null, call)) {
+                return;
+              }
+              reply(call, 200, "{}");
+              if (probes.incrementAndGet() == 6) {
+                reply(waiting.get(), 200, "{\"version\": 1}");
+              }
+            });
+
+    Client client = client(slow, serve(call -> reply(call, 200, "{\"version\": 2}")));
+
+    assertThat(client.status().version()).isEqualTo(1);
+  }
+
+  @Test
+  void changesThatBreakOffAreFetchedAgainWhole() throws IOException {
+    URI breaking =
+        serve(
+            call -> {
+              call.sendResponseHeaders(200, 0);
+              call.getResponseBody().write("a long first line\n".getBytes(UTF_8));
+              call.getResponseBody().flush();
+              throw new IOException("the disk failed");
+            });
+    Client client = client(breaking, serve(call -> reply(call, 200, "whole\n")));
+
+    try (InputStream changes = client.changes("pages", 1, 2)) {
+      assertThat(changes).hasContent("whole\n");
+    }
+    assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void givingUpNamesEachServersProblem() throws IOException {
+    URI url = serve(call -> reply(call, 502, "<html>"));
+
+    assertThatThrownBy(new Client(List.of(url), null, Duration.ZERO)::status)
+        .hasMessageContainingAll("GET /v1/status", url.toString(), "502");
+  }
+
+  private static Client client(URI... urls) {
+    return new Client(List.of(urls), null, Duration.ofMinutes(1));
+  }
+
+  private URI serve(HttpHandler handler) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        call -> {
+          if (call.getRequestURI().getPath().startsWith("/v1/")) {
+            requests.add(call.getRequestURI().toString());
+          }
+          handler.handle(call);
+        });
+    server.start();
+    started.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private static void reply(HttpExchange call, int status, String body) throws IOException {
+    byte[] bytes = body.getBytes(UTF_8);
+    call.sendResponseHeaders(status, bytes.length);
+    call.getResponseBody().write(bytes);
+    call.close();
+  }
+}
