@@ -16,6 +16,7 @@
     <module>engine</module>
     <module>client</module>
     <module>spark</module>
+    <module>corpus</module>
     <module>examples</module>
     <module>cli</module>
     <module>dist</module>
@@ -55,6 +56,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-examples</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-corpus</artifactId>
         <version>${project.version}</version>
       </dependency>
 

@@ -1,0 +1,8 @@
+/**
+ * A synthetic crawl and its changes. Start at {@link dev.deltaforge.corpus.Corpus}.
+ *
+ * <p>A page is a pure function of the seed, its number and the list of loads so far. Nothing is
+ * remembered, so any machine can write any shard of any batch, in constant memory. All arithmetic
+ * is in integers or {@link java.lang.StrictMath}, so that every machine writes the same lines.
+ */
+package dev.deltaforge.corpus;
