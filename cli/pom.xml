@@ -16,6 +16,10 @@
       <artifactId>deltaforge-engine</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-corpus</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

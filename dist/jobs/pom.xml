@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.deltaforge</groupId>
-      <artifactId>deltaforge-api</artifactId>
+      <artifactId>deltaforge-examples</artifactId>
       <version>${project.version}</version>
     </dependency>
     <!-- Only to be laid out first. -->

@@ -1,6 +1,7 @@
 package dev.deltaforge.cli;
 
 import dev.deltaforge.cli.command.CompletionCommand;
+import dev.deltaforge.cli.command.GenerateCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
@@ -23,7 +24,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // One to a line.
-          CompletionCommand.class);
+          GenerateCommand.class, CompletionCommand.class);
 
   private Main() {}
 
