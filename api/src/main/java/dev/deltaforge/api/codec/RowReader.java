@@ -90,10 +90,20 @@ public final class RowReader {
       }
     }
     RowWriter utf8 = new RowWriter();
+    readUtf8(utf8);
+    return new String(utf8.bytes(), 0, utf8.length(), StandardCharsets.UTF_8);
+  }
+
+  /** Reads a string, and appends it to {@code utf8} as plain UTF-8. */
+  public void readUtf8(RowWriter utf8) {
+    if (inversion == 0) {
+      int end = Bytes.indexOfZeroOrOne(bytes, position, bytes.length);
+      utf8.writeBytes(bytes, position, end);
+      position = end;
+    }
     for (int next = readByte(); next != 0; next = readByte()) {
       utf8.writeByte(next == 1 ? readByte() - 1 : next);
     }
-    return new String(utf8.bytes(), 0, utf8.length(), StandardCharsets.UTF_8);
   }
 
   /** Moves past a string. */

@@ -1,6 +1,9 @@
 package dev.deltaforge.store.model;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
 import java.time.Instant;
 import java.util.List;
 
@@ -19,4 +22,20 @@ public record Version(
     List<String> batchIds,
     String job,
     List<Table> tables,
-    JsonNode report) {}
+    JsonNode report) {
+
+  /** Returns the table called {@code name}, or fails naming the nearest real one. */
+  public Table table(String name) {
+    for (Table table : tables) {
+      if (table.name().equals(name)) {
+        return table;
+      }
+    }
+    String hint =
+        number == 0
+            ? "Tables appear with the first run."
+            : Names.hint(name, tables.stream().map(Table::name).toList());
+    throw new DeltaForgeException(
+        ErrorCode.NOT_FOUND, "Version %d has no table '%s'. %s".formatted(number, name, hint));
+  }
+}
