@@ -1,0 +1,19 @@
+package dev.deltaforge.engine.ingest;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A file on this machine. */
+record LocalFile(Path path) implements Source {
+  @Override
+  public String name() {
+    return path.toString();
+  }
+
+  @Override
+  public InputStream open() throws IOException {
+    return Files.newInputStream(path);
+  }
+}

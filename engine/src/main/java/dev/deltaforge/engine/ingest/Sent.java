@@ -1,0 +1,18 @@
+package dev.deltaforge.engine.ingest;
+
+import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.engine.ingest.stream.ReadAhead;
+import java.io.InputStream;
+
+/** What a client is sending. */
+record Sent(String name, Packing packing, ReadAhead bytes) implements Source {
+  @Override
+  public InputStream open() {
+    return bytes;
+  }
+
+  @Override
+  public void gather(long count) {
+    bytes.gather(count);
+  }
+}

@@ -1,0 +1,68 @@
+package dev.deltaforge.engine.ingest;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Threads that help if they are free. Nothing is queued: when all are busy the caller does the work
+ * itself, which holds it back just enough, and means that work may wait for other work safely.
+ */
+final class Workers implements AutoCloseable {
+  private final int threads;
+  private final Semaphore free;
+  private final ExecutorService pool =
+      Executors.newCachedThreadPool(
+          work -> {
+            Thread thread = new Thread(work, "ingest");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  /** The caller counts as one of the threads. */
+  Workers(int threads) {
+    this.threads = threads;
+    this.free = new Semaphore(threads - 1);
+  }
+
+  int threads() {
+    return threads;
+  }
+
+  /** Starts the work on a free thread, or else does it. */
+  <T> CompletableFuture<T> share(Supplier<T> work) {
+    if (!free.tryAcquire()) {
+      return doHere(work);
+    }
+    return CompletableFuture.supplyAsync(work, pool).whenComplete((r, e) -> free.release());
+  }
+
+  static <T> CompletableFuture<T> doHere(Supplier<T> work) {
+    return CompletableFuture.supplyAsync(work, Runnable::run);
+  }
+
+  /** Waits for all the work, failed or not. Returns its results, or throws its first failure. */
+  static <T> List<T> join(List<CompletableFuture<T>> work) {
+    CompletableFuture.allOf(work.toArray(CompletableFuture[]::new)).exceptionally(e -> null).join();
+    List<T> results = new ArrayList<>();
+    try {
+      work.forEach(piece -> results.add(piece.join()));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw (RuntimeException) e.getCause();
+    }
+    return results;
+  }
+
+  @Override
+  public void close() {
+    pool.shutdown();
+  }
+}

@@ -1,0 +1,83 @@
+package dev.deltaforge.engine.ingest.json;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/** Runs an input's own checks, and decodes no more than they ask for. For one thread. */
+public final class Checks<T extends Record> {
+  private static final int LONGEST_PROBLEM = 500;
+
+  private final Input<T> input;
+  private final Codec<T> records;
+  private final List<Codec<?>> keyFields;
+  private final RowWriter row = new RowWriter();
+  private final RowReader in = new RowReader();
+
+  public Checks(Input<T> input) {
+    this.input = input;
+    records = Codec.of(input.type());
+    keyFields =
+        Arrays.stream(input.type().getRecordComponents())
+            .limit(input.keyFields())
+            .<Codec<?>>map(Checks::codecOf)
+            .toList();
+  }
+
+  /** Throws if a check finds fault with the line that {@code line} has just read. */
+  public void check(LineReader line) {
+    line.writeKey(row.truncate(0));
+    boolean whole = input.recordCheck().isPresent() && !line.isDelete();
+    if (whole) {
+      line.writeRest(row);
+    }
+    Optional<String> problem;
+    try {
+      problem = input.keyCheck().flatMap(check -> check.apply(key()));
+      if (whole && problem.isEmpty()) {
+        problem = input.recordCheck().get().apply(records.read(in.reset(row.bytes(), 0)));
+      }
+    } catch (RuntimeException | StackOverflowError e) {
+      problem = Optional.of("its code threw " + e);
+    }
+    if (problem.isPresent()) {
+      String words = problem.get().replaceFirst("\\.$", "");
+      throw new BadLineException(
+          "fails the job's check: "
+              + (words.length() > LONGEST_PROBLEM
+                  ? words.substring(0, LONGEST_PROBLEM) + "…"
+                  : words));
+    }
+  }
+
+  private List<Object> key() {
+    in.reset(row.bytes(), 0);
+    List<Object> key = new ArrayList<>(keyFields.size());
+    for (Codec<?> field : keyFields) {
+      key.add(field.read(in));
+    }
+    return key;
+  }
+
+  private static Codec<?> codecOf(RecordComponent field) {
+    Codec<?> codec = codecOf(field.getGenericType());
+    return field.isAnnotationPresent(Descending.class) ? codec.descending() : codec;
+  }
+
+  private static Codec<?> codecOf(Type type) {
+    if (type instanceof ParameterizedType generic) {
+      Codec<?> inner = codecOf(generic.getActualTypeArguments()[0]);
+      return generic.getRawType() == List.class ? inner.list() : inner.optional();
+    }
+    return Codec.of((Class<?>) type);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.deltaforge.engine.ingest.json;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+
+/** Reads JSON Lines from an array, as upserts and deletes of one input. For one thread. */
+public final class LineReader {
+  /** How many bytes, of any value, the array must have after the last line's line feed. */
+  public static final int PADDING = Long.BYTES;
+
+  /** Room for a text of 64 MiB and a key of 1 MiB, even if every byte of them takes two. */
+  static final int LARGEST_RECORD = 132 << 20;
+
+  private final Scanner in;
+  private final int end;
+  private final ObjectEncoder object;
+  private final byte[] deleteMarker;
+  private final int keyFields;
+  private final int fields;
+  private boolean delete;
+  private int line;
+
+  /** Reads the bytes from {@code from} to {@code to}, the last of which is a line feed. */
+  public LineReader(Input<?> input, byte[] bytes, int from, int to) {
+    Shape.Struct shape = (Shape.Struct) Codec.of(input.type()).shape();
+    in = new Scanner(bytes);
+    in.position = from;
+    end = to;
+    object = new ObjectEncoder(shape);
+    deleteMarker = ObjectEncoder.encoded(input.deleteMarker());
+    keyFields = input.keyFields();
+    fields = shape.fields().size();
+  }
+
+  /** Reads the next line that is not blank, and returns whether there is one. */
+  public boolean next() {
+    while (in.position < end) {
+      line++;
+      if (in.take('\n')) {
+        continue;
+      }
+      if (in.peek() != '{') {
+        in.skipValue();
+        throw new BadLineException("is not a JSON object");
+      }
+      delete = object.read(in, deleteMarker);
+      if (!in.take('\n')) {
+        throw in.expected("the end of the line");
+      }
+      return true;
+    }
+    return false;
+  }
+
+  /** Returns how many lines it has begun to read, blank ones included. */
+  public int line() {
+    return line;
+  }
+
+  public boolean isDelete() {
+    return delete;
+  }
+
+  /** Appends the line's key fields. */
+  public void writeKey(RowWriter out) {
+    object.write(0, keyFields, out);
+  }
+
+  /** Appends the other fields of an upsert. */
+  public void writeRest(RowWriter out) {
+    object.write(keyFields, fields, out);
+  }
+
+  static BadLineException tooLarge() {
+    return new BadLineException("holds a record of over " + (LARGEST_RECORD >> 20) + " MiB");
+  }
+}

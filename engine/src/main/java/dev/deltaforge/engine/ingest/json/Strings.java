@@ -1,0 +1,149 @@
+package dev.deltaforge.engine.ingest.json;
+
+import dev.deltaforge.api.codec.RowWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.HexFormat;
+
+/** Checks and unescapes JSON strings, eight bytes at a time. Nearly all input passes here. */
+final class Strings {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long ONES = 0x0101010101010101L;
+  private static final int REPLACEMENT = 0xFFFD;
+
+  private Strings() {}
+
+  /**
+   * Reads from just inside a string, and returns the position after it. Appends what {@link
+   * RowWriter#writeString} would, unless {@code out} is null.
+   */
+  static int read(byte[] bytes, int from, RowWriter out) {
+    for (int start = from; ; ) {
+      int at = endOfLiteral(bytes, start);
+      if (out != null) {
+        if (at - start > LineReader.LARGEST_RECORD - out.length()) {
+          throw LineReader.tooLarge();
+        }
+        out.writeBytes(bytes, start, at);
+      }
+      if (bytes[at] == '\\') {
+        start = unescape(bytes, at + 1, out);
+      } else if (bytes[at] == '"') {
+        write(0, out);
+        return at + 1;
+      } else {
+        throw new BadLineException(
+            bytes[at] == '\n'
+                ? "is not JSON: it ends inside a string"
+                : "is not JSON: a string holds the unescaped byte 0x%02X".formatted(bytes[at]));
+      }
+    }
+  }
+
+  /** Passes valid UTF-8 up to a quote, a backslash or a control character. */
+  private static int endOfLiteral(byte[] bytes, int from) {
+    for (int at = from; ; ) {
+      long word = (long) LONGS.get(bytes, at);
+      // A borrow can flag a byte falsely, but only after one that is flagged rightly.
+      long flags =
+          (word | word - ' ' * ONES | (word ^ '"' * ONES) - ONES | (word ^ '\\' * ONES) - ONES)
+              & ONES << 7;
+      if (flags == 0) {
+        at += Long.BYTES;
+        continue;
+      }
+      at += Long.numberOfTrailingZeros(flags) / Byte.SIZE;
+      if (bytes[at] >= 0) {
+        return at;
+      }
+      while (bytes[at] < 0) {
+        at += sequenceLength(bytes, at);
+      }
+    }
+  }
+
+  /** Refuses overlong forms, surrogates and what lies beyond U+10FFFF, as RFC 3629 does. */
+  private static int sequenceLength(byte[] bytes, int at) {
+    int lead = bytes[at] & 0xFF;
+    int second = bytes[at + 1] & 0xFF;
+    int length = lead < 0xE0 ? 2 : lead < 0xF0 ? 3 : 4;
+    int lowest = lead == 0xE0 ? 0xA0 : lead == 0xF0 ? 0x90 : 0x80;
+    int highest = lead == 0xED ? 0x9F : lead == 0xF4 ? 0x8F : 0xBF;
+    if (lead < 0xC2
+        || lead > 0xF4
+        || second < lowest
+        || second > highest
+        || (length > 2 && (bytes[at + 2] & 0xC0) != 0x80)
+        || (length > 3 && (bytes[at + 3] & 0xC0) != 0x80)) {
+      throw new BadLineException("is not valid UTF-8");
+    }
+    return length;
+  }
+
+  private static int unescape(byte[] bytes, int at, RowWriter out) {
+    switch (bytes[at]) {
+      case '"', '\\', '/' -> write(bytes[at], out);
+      case 'n' -> write('\n', out);
+      case 't' -> write('\t', out);
+      case 'r' -> write('\r', out);
+      case 'b' -> write('\b', out);
+      case 'f' -> write('\f', out);
+      case 'u' -> {
+        return unescapeUnicode(bytes, at + 1, out);
+      }
+      default -> throw badEscape();
+    }
+    return at + 1;
+  }
+
+  private static int unescapeUnicode(byte[] bytes, int at, RowWriter out) {
+    char unit = hex(bytes, at);
+    if (Character.isHighSurrogate(unit) && bytes[at + 4] == '\\' && bytes[at + 5] == 'u') {
+      char low = hex(bytes, at + 6);
+      if (Character.isLowSurrogate(low)) {
+        writeCodePoint(Character.toCodePoint(unit, low), out);
+        return at + 10;
+      }
+    }
+    writeCodePoint(Character.isSurrogate(unit) ? REPLACEMENT : unit, out);
+    return at + 4;
+  }
+
+  private static char hex(byte[] bytes, int from) {
+    int value = 0;
+    for (int at = from; at < from + 4; at++) {
+      if (!HexFormat.isHexDigit(bytes[at])) {
+        throw badEscape();
+      }
+      value = value << 4 | HexFormat.fromHexDigit(bytes[at]);
+    }
+    return (char) value;
+  }
+
+  private static void writeCodePoint(int codePoint, RowWriter out) {
+    if (codePoint <= 1) {
+      write(1, out);
+      write(codePoint + 1, out);
+    } else if (codePoint < 0x80) {
+      write(codePoint, out);
+    } else {
+      int more = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+      write(0xFF80 >> more | codePoint >> 6 * more, out);
+      while (--more >= 0) {
+        write(0x80 | (codePoint >> 6 * more & 0x3F), out);
+      }
+    }
+  }
+
+  private static void write(int value, RowWriter out) {
+    if (out != null) {
+      out.writeByte(value);
+    }
+  }
+
+  private static BadLineException badEscape() {
+    return new BadLineException("is not JSON: a string holds a bad escape");
+  }
+}

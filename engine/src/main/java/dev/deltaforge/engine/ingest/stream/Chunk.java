@@ -1,0 +1,26 @@
+package dev.deltaforge.engine.ingest.stream;
+
+/** Whole lines, each with its line feed, in a borrowed array that closing gives back. */
+public final class Chunk implements AutoCloseable {
+  private final Buffers.Loan loan;
+  private final int length;
+
+  Chunk(Buffers.Loan loan, int length) {
+    this.loan = loan;
+    this.length = length;
+  }
+
+  /** Returns the array, which has at least {@link Chunker#PADDING} bytes after the lines. */
+  public byte[] bytes() {
+    return loan.bytes;
+  }
+
+  public int length() {
+    return length;
+  }
+
+  @Override
+  public void close() {
+    loan.close();
+  }
+}

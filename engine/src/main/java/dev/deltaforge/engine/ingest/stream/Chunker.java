@@ -1,0 +1,117 @@
+package dev.deltaforge.engine.ingest.stream;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+
+/** Cuts a stream into chunks of whole lines. Between chunks it holds only a few kilobytes. */
+public final class Chunker implements AutoCloseable {
+  /** How many spare bytes follow a chunk. */
+  public static final int PADDING = 8;
+
+  /** Room for 65 MiB of text in which every byte is escaped as six. */
+  private static final int LONGEST_LINE = 400 << 20;
+
+  private static final int BULK_READ = 256 << 10;
+  private static final int TAIL_READ = 16 << 10;
+
+  /** Opens the stream. */
+  @FunctionalInterface
+  public interface Opener {
+    InputStream open() throws IOException;
+  }
+
+  private final Opener opener;
+  private final Buffers buffers;
+  private InputStream in;
+  private byte[] carried = {};
+  private int length;
+  private boolean ended;
+  private IOException failure;
+
+  public Chunker(Opener opener, Buffers buffers) {
+    this.opener = opener;
+    this.buffers = buffers;
+  }
+
+  public boolean hasNext() {
+    return !ended;
+  }
+
+  /** Throws if the stream ended too soon. The chunks hold all the whole lines up to there. */
+  public void checkEnd() throws IOException {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Returns the next lines, of which there may be none, in an array of about {@code mib} MiB. */
+  public Chunk next(int mib) {
+    Buffers.Loan loan = buffers.borrow(mib);
+    try {
+      System.arraycopy(carried, 0, loan.bytes, 0, carried.length);
+      length = carried.length;
+      return new Chunk(loan, fill(loan));
+    } catch (RuntimeException | Error e) {
+      loan.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (in != null) {
+      in.close();
+    }
+  }
+
+  /** Fills three quarters of the array, goes on to the end of a line, and returns where that is. */
+  private int fill(Buffers.Loan loan) {
+    try {
+      if (in == null) {
+        in = opener.open();
+      }
+      for (int bulk = loan.bytes.length / 4 * 3; length < bulk && !ended; ) {
+        read(loan, Math.min(BULK_READ, bulk - length));
+      }
+      while (!ended) {
+        int from = length;
+        read(loan, TAIL_READ);
+        int end = endOfLastLine(loan.bytes, from);
+        if (end > from) {
+          carried = Arrays.copyOfRange(loan.bytes, end, length);
+          return end;
+        }
+      }
+      if (length > 0 && loan.bytes[length - 1] != '\n') {
+        loan.bytes[length++] = '\n';
+      }
+      return length;
+    } catch (IOException e) {
+      failure = e;
+      ended = true;
+      return endOfLastLine(loan.bytes, 0);
+    }
+  }
+
+  private void read(Buffers.Loan loan, int most) throws IOException {
+    if (length + most + 1 + PADDING > loan.bytes.length) {
+      if (loan.bytes.length == LONGEST_LINE) {
+        throw new IOException("it is longer than " + (LONGEST_LINE >> 20) + " MiB");
+      }
+      // Few and uneven steps, as the old array and the new must fit the heap together.
+      loan.grow(length < 1 << 24 ? 20 << 20 : length < 1 << 26 ? 100 << 20 : LONGEST_LINE);
+    }
+    int count = in.read(loan.bytes, length, most);
+    ended = count < 0;
+    length += Math.max(0, count);
+  }
+
+  private int endOfLastLine(byte[] bytes, int from) {
+    int end = length;
+    while (end > from && bytes[end - 1] != '\n') {
+      end--;
+    }
+    return end;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.deltaforge.engine.job;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileSystem;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URL;
+import java.nio.file.Files;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeSet;
+
+/** A job as this machine has it. Its jars are read once, so what is checked is what is copied. */
+final class Candidate {
+  private static final String NAMES = "META-INF/deltaforge/jobs.properties";
+
+  private final Origin origin;
+  private final List<String> stamps;
+  private final Map<StoredJar, byte[]> jars = new LinkedHashMap<>();
+  private final String className;
+  private final Graph graph;
+
+  Candidate(Origin origin) {
+    List<File> files = origin.jarsHere();
+    if (files.isEmpty()) {
+      throw origin.notHere();
+    }
+    this.origin = origin;
+    stamps = Origin.stamps(files);
+    JobLoader loader = new JobLoader();
+    try {
+      for (File file : files) {
+        byte[] bytes = Files.readAllBytes(file.toPath());
+        jars.put(StoredJar.of(file.getName(), bytes), bytes);
+        loader.add(file.toString(), bytes);
+      }
+      className = classOf(origin.pipeline(), loader);
+    } catch (IOException e) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "Cannot read the job: " + e + ".", e);
+    }
+    graph = loader.graphOf(className);
+  }
+
+  Origin origin() {
+    return origin;
+  }
+
+  List<String> stamps() {
+    return stamps;
+  }
+
+  String className() {
+    return className;
+  }
+
+  Graph graph() {
+    return graph;
+  }
+
+  /** Returns what tells this code from all other, on any version of Java. */
+  String code() {
+    return String.join(" ", jars.keySet().stream().map(StoredJar::hash).toList()) + " " + className;
+  }
+
+  /** Copies those jars of which {@code stored} has no sound copy, and returns the paths of all. */
+  List<String> copyTo(FileSystem files, List<String> stored) {
+    return jars.keySet().stream().map(jar -> copy(jar, files, stored).path()).toList();
+  }
+
+  private StoredJar copy(StoredJar jar, FileSystem files, List<String> stored) {
+    for (String path : stored) {
+      StoredJar old = StoredJar.at(path);
+      if (old.hash().equals(jar.hash()) && old.name().equals(jar.name()) && isSound(old, files)) {
+        return old;
+      }
+    }
+    jar.write(files, jars.get(jar));
+    return jar;
+  }
+
+  private static boolean isSound(StoredJar jar, FileSystem files) {
+    try {
+      jar.read(files);
+      return true;
+    } catch (DamagedFileException e) {
+      return false;
+    }
+  }
+
+  private static String classOf(String pipeline, JobLoader loader) throws IOException {
+    Properties names = new Properties();
+    for (URL resource : Collections.list(loader.findResources(NAMES))) {
+      try (InputStream in = resource.openStream()) {
+        names.load(in);
+      }
+    }
+    if (names.containsKey(pipeline) || loader.hasClass(pipeline)) {
+      return names.getProperty(pipeline, pipeline);
+    }
+    throw new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "There is no pipeline '%s'. %s"
+            .formatted(
+                pipeline,
+                names.isEmpty()
+                    ? "Give the full name of a class in the jar."
+                    : "Choose one of %s, or give a class and its jar with --jar."
+                        .formatted(new TreeSet<>(names.stringPropertyNames()))));
+  }
+}

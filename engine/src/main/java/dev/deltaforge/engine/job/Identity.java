@@ -1,0 +1,49 @@
+package dev.deltaforge.engine.job;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * What makes a job the job it is, as one line: its class, Java's feature version, and its jars'
+ * hashes in order, as in {@code com.example.Count java17 count.jar=5f0c…}.
+ */
+public final class Identity {
+  private static final int FIRST_JAR = 2;
+  private static final int HASH_DIGITS = 16;
+
+  private Identity() {}
+
+  static String of(String className, List<StoredJar> jars) {
+    return jars.stream()
+        .map(jar -> " " + jar.name() + "=" + jar.hash().substring(0, HASH_DIGITS))
+        .collect(Collectors.joining("", className + " java" + Runtime.version().feature(), ""));
+  }
+
+  /** Says how two identities differ, as in "jsoup.jar changed, and java17 became java21". */
+  public static String difference(String before, String after) {
+    List<String> old = Arrays.asList(before.split(" "));
+    List<String> now = Arrays.asList(after.split(" "));
+    List<String> changes = new ArrayList<>();
+    for (int i = 0; i < Math.min(FIRST_JAR, Math.min(old.size(), now.size())); i++) {
+      if (!old.get(i).equals(now.get(i))) {
+        changes.add(old.get(i) + " became " + now.get(i));
+      }
+    }
+    List<String> gone = jarsOnlyIn(old, now);
+    for (String jar : jarsOnlyIn(now, old)) {
+      changes.add(jar + (gone.remove(jar) ? " changed" : " was added"));
+    }
+    gone.forEach(jar -> changes.add(jar + " was removed"));
+    return changes.isEmpty() ? "the order of its jars changed" : String.join(", and ", changes);
+  }
+
+  private static List<String> jarsOnlyIn(List<String> these, List<String> those) {
+    return these.stream()
+        .skip(FIRST_JAR)
+        .filter(jar -> !those.contains(jar))
+        .map(jar -> jar.replaceFirst("=.*", ""))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+}

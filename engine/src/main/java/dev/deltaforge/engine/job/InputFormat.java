@@ -1,0 +1,39 @@
+package dev.deltaforge.engine.job;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Says how an input's records are kept. Jobs that agree in this can share the records. */
+public final class InputFormat {
+  private InputFormat() {}
+
+  /** Returns, for instance, {@code {url: string, html: string} keyed by [url]}. */
+  public static String of(Input<?> input) {
+    Shape.Struct shape = (Shape.Struct) Codec.of(input.type()).shape();
+    return describe(shape) + " keyed by " + shape.first(input.keyFields()).names();
+  }
+
+  private static String describe(Shape shape) {
+    if (shape instanceof Shape.Struct struct) {
+      return struct.fields().stream()
+          .map(field -> field.name() + ": " + describe(field.shape()))
+          .collect(Collectors.joining(", ", "{", "}"));
+    }
+    if (shape instanceof Shape.Choice choice) {
+      return "one of " + choice.names();
+    }
+    if (shape instanceof Shape.Maybe maybe) {
+      return "optional " + describe(maybe.value());
+    }
+    if (shape instanceof Shape.Many many) {
+      return "list of " + describe(many.element());
+    }
+    if (shape instanceof Shape.Reversed reversed) {
+      return "descending " + describe(reversed.value());
+    }
+    return shape.toString().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,157 @@
+package dev.deltaforge.engine.job;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.reflect.InvocationTargetException;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.zip.ZipException;
+
+/**
+ * Loads a job from the bytes of its jars. Beyond them it sees only the JDK and our API, so a job's
+ * libraries never meet ours or Spark's. It leaves no files behind, even after a crash.
+ */
+final class JobLoader extends ClassLoader {
+  private static final String API = Job.class.getPackageName() + ".";
+
+  static {
+    registerAsParallelCapable();
+  }
+
+  private final List<JarFile> jars = new ArrayList<>();
+
+  JobLoader() {
+    super("job", getPlatformClassLoader());
+  }
+
+  /** Adds a jar, to be searched after the others. */
+  void add(String name, byte[] bytes) {
+    try {
+      File file = Files.write(Files.createTempFile("deltaforge-", ".jar"), bytes).toFile();
+      try {
+        int mode = JarFile.OPEN_READ | JarFile.OPEN_DELETE;
+        jars.add(new JarFile(file, false, mode, Runtime.version()));
+      } finally {
+        Files.deleteIfExists(file.toPath());
+      }
+    } catch (IOException e) {
+      throw new DeltaForgeException(
+          e instanceof ZipException ? ErrorCode.BAD_USAGE : ErrorCode.UNAVAILABLE,
+          "Cannot open %s as a jar: %s.".formatted(name, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Runs a job's {@code define}. */
+  Graph graphOf(String className) {
+    ClassLoader before = Thread.currentThread().getContextClassLoader();
+    Thread.currentThread().setContextClassLoader(this);
+    try {
+      if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
+        return Pipeline.graphOf(job);
+      }
+      throw unfit(className, "it does not implement " + Job.class.getName(), null);
+    } catch (NoSuchMethodException | IllegalAccessException | InstantiationException e) {
+      throw unfit(className, "it must be public, with a public constructor without arguments", e);
+    } catch (NoClassDefFoundError | ClassNotFoundException e) {
+      throw unfit(className, "no jar has " + e.getMessage() + "; add its library with --jar", e);
+    } catch (DeltaForgeException e) {
+      throw e;
+    } catch (InvocationTargetException | ExceptionInInitializerError e) {
+      throw unfit(className, String.valueOf(e.getCause()), e);
+    } catch (RuntimeException | LinkageError e) {
+      throw unfit(className, e.toString(), e);
+    } finally {
+      Thread.currentThread().setContextClassLoader(before);
+    }
+  }
+
+  /** The API is always ours, even if a jar has a copy. */
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    if (name.startsWith(API)) {
+      return Job.class.getClassLoader().loadClass(name);
+    }
+    URL resource = findResource(classFile(name));
+    if (resource == null) {
+      throw new ClassNotFoundException(name);
+    }
+    try (InputStream in = resource.openStream()) {
+      byte[] bytes = in.readAllBytes();
+      return defineClass(name, bytes, 0, bytes.length);
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  boolean hasClass(String name) {
+    return findResource(classFile(name)) != null;
+  }
+
+  @Override
+  protected URL findResource(String name) {
+    Enumeration<URL> found = findResources(name);
+    return found.hasMoreElements() ? found.nextElement() : null;
+  }
+
+  @Override
+  protected Enumeration<URL> findResources(String name) {
+    List<URL> found = new ArrayList<>();
+    for (JarFile jar : jars) {
+      JarEntry entry = jar.getJarEntry(name);
+      if (entry != null) {
+        found.add(url(jar, entry));
+      }
+    }
+    return Collections.enumeration(found);
+  }
+
+  private static String classFile(String name) {
+    return name.replace('.', '/') + ".class";
+  }
+
+  private static URL url(JarFile jar, JarEntry entry) {
+    URLStreamHandler handler =
+        new URLStreamHandler() {
+          @Override
+          protected URLConnection openConnection(URL url) {
+            return new URLConnection(url) {
+              @Override
+              public void connect() {}
+
+              @Override
+              public InputStream getInputStream() throws IOException {
+                return jar.getInputStream(entry);
+              }
+            };
+          }
+        };
+    try {
+      return new URL("job", null, -1, jar.getName() + "/" + entry.getName(), handler);
+    } catch (MalformedURLException e) {
+      throw new AssertionError("A URL that brings its handler is not parsed.", e);
+    }
+  }
+
+  private static DeltaForgeException unfit(String className, String problem, Throwable cause) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "Cannot load the job %s: %s.".formatted(className, problem.replaceFirst("\\.$", "")),
+        cause);
+  }
+}
