@@ -1,0 +1,60 @@
+package dev.deltaforge.store.io;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The folders of a store, and how things in them are named. Part of the store's format. */
+public final class Folders {
+  /** The store's description and its logs. */
+  public static final String LOGS = "logs";
+
+  /** A folder for each batch that is on its way in, or not yet folded into the kept input. */
+  public static final String UPLOADS = "uploads";
+
+  /** The kept input: a folder for each draft of a version. */
+  public static final String INPUT = "input";
+
+  /** What can be computed again from the kept input: a folder for each draft of a version. */
+  public static final String STATE = "state";
+
+  /** The ids of the batches whose log entries are gone. */
+  public static final String IDS = "ids";
+
+  /** The jars of jobs. Never cleaned. */
+  public static final String JOBS = "jobs";
+
+  /** All folders that hold data, which is all but the logs. */
+  public static final List<String> DATA = List.of(UPLOADS, INPUT, STATE, IDS, JOBS);
+
+  private static final Pattern UNIQUE_NAME = Pattern.compile("([0-9]{1,18})-[0-9a-z]+");
+
+  private Folders() {}
+
+  /** Returns whether the loss of this file would cost only a rebuild. */
+  public static boolean isDerived(String path) {
+    return path.startsWith(STATE + "/");
+  }
+
+  /** Returns a name that nobody else will choose, and that tells clean-up its {@code number}. */
+  public static String uniqueName(long number) {
+    return number + "-" + Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), 36);
+  }
+
+  /** Returns the number in the unique name that ends {@code path}, or -1 if it is no such name. */
+  public static long numberIn(String path) {
+    Matcher name = UNIQUE_NAME.matcher(nameOf(path));
+    return name.matches() ? Long.parseLong(name.group(1)) : -1;
+  }
+
+  /** Returns the folder that holds {@code path}. The store's own is the empty string. */
+  public static String parentOf(String path) {
+    return path.substring(0, Math.max(0, path.lastIndexOf('/')));
+  }
+
+  /** Returns the last part of {@code path}. */
+  public static String nameOf(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.deltaforge.store.io;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.EOFException;
+import java.io.FileNotFoundException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+
+/**
+ * Files on a local disk. None is a {@code FileChannel}, which an interrupt of one thread would
+ * close for all.
+ */
+final class LocalFiles {
+  private LocalFiles() {}
+
+  /** Makes the names in a folder durable. A folder that is gone has none. */
+  static void syncFolder(Path folder) throws IOException {
+    try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(folder)) {
+      channel.force(true);
+    } catch (NoSuchFileException gone) {
+      // Whoever deleted it synced its parent.
+    }
+  }
+
+  static DeltaForgeException failure(String action, Path path, IOException cause) {
+    String advice =
+        String.valueOf(cause.getMessage()).matches(".*(No space left|quota exceeded).*")
+            ? "The disk is full: free some space, then try again"
+            : "Check the disk and its permissions, then try again";
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "Cannot %s %s (%s). What the store held is intact. %s."
+            .formatted(action, path, cause, advice),
+        cause);
+  }
+
+  /** A file being written. It has no buffer: writers bring whole chunks. */
+  static final class Writer implements NewFile {
+    private final Path path;
+    private final FileOutputStream out;
+
+    Writer(Path path) {
+      this.path = path;
+      try {
+        out = new FileOutputStream(Files.createFile(path).toFile(), true);
+      } catch (IOException e) {
+        throw failure("create", path, e);
+      }
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      try {
+        out.write(bytes, offset, length);
+      } catch (IOException e) {
+        throw failure("write", path, e);
+      }
+    }
+
+    @Override
+    public void finish() {
+      try (out) {
+        out.getFD().sync();
+        syncFolder(path.getParent());
+        if (!Files.exists(path)) {
+          throw new NoSuchFileException(path.toString(), null, "deleted while it was written");
+        }
+      } catch (IOException e) {
+        throw failure("finish", path, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        out.close();
+      } catch (IOException e) {
+        throw failure("close", path, e);
+      }
+    }
+  }
+
+  /** A finished file. */
+  static final class Reader implements OpenFile {
+    private final String name;
+    private final Path path;
+    private final RandomAccessFile in;
+
+    Reader(String name, Path path) {
+      this.name = name;
+      this.path = path;
+      try {
+        in = new RandomAccessFile(path.toFile(), "r");
+      } catch (FileNotFoundException e) {
+        // The same exception reports a lack of permission or of file descriptors.
+        throw Files.notExists(path)
+            ? new DamagedFileException(name, "it is missing")
+            : failure("open", path, e);
+      }
+    }
+
+    @Override
+    public synchronized void read(long position, byte[] into, int offset, int length) {
+      try {
+        in.seek(position);
+        in.readFully(into, offset, length);
+      } catch (EOFException e) {
+        throw new DamagedFileException(name, "it ends before byte " + (position + length));
+      } catch (IOException e) {
+        throw "Input/output error".equals(e.getMessage())
+            ? new DamagedFileException(name, "the disk cannot read byte " + position)
+            : failure("read", path, e);
+      }
+    }
+
+    @Override
+    public synchronized void close() {
+      try {
+        in.close();
+      } catch (IOException e) {
+        throw failure("close", path, e);
+      }
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package dev.deltaforge.store.io;
+
+import static dev.deltaforge.store.io.LocalFiles.failure;
+import static dev.deltaforge.store.io.LocalFiles.syncFolder;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+
+/** A directory on a local POSIX file system, where create-if-absent is a hard link. */
+public final class LocalStorage implements Storage {
+  /** A folder is moved here before it is emptied, so that nobody finds it half deleted. */
+  private static final String TRASH = ".trash";
+
+  private final Path root;
+
+  public LocalStorage(Path root) {
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  @Override
+  public String location() {
+    return root.toString();
+  }
+
+  @Override
+  public NewFile create(String path) {
+    return new LocalFiles.Writer(resolve(path));
+  }
+
+  @Override
+  public OpenFile open(String path) {
+    return new LocalFiles.Reader(path, resolve(path));
+  }
+
+  @Override
+  public void makeRoot() {
+    try {
+      Path existing = root;
+      while (!Files.exists(existing)) {
+        existing = existing.getParent();
+      }
+      Files.createDirectories(root);
+      for (Path made = root; !made.equals(existing); made = made.getParent()) {
+        syncFolder(made.getParent());
+      }
+    } catch (IOException e) {
+      throw failure("create", root, e);
+    }
+  }
+
+  @Override
+  public boolean makeFolder(String folder) {
+    Path path = resolve(folder);
+    try {
+      try {
+        Files.createDirectory(path);
+      } catch (FileAlreadyExistsException made) {
+        // Its maker may not have synced it yet.
+      }
+      syncFolder(path.getParent());
+      return true;
+    } catch (NoSuchFileException noParent) {
+      return false;
+    } catch (IOException e) {
+      throw failure("create", path, e);
+    }
+  }
+
+  @Override
+  public boolean putIfAbsent(String path, byte[] content) {
+    Path target = resolve(path);
+    Path staged = target.resolveSibling("." + UUID.randomUUID());
+    try {
+      try (FileOutputStream out = new FileOutputStream(staged.toFile())) {
+        out.write(content);
+        out.getFD().sync();
+        Files.createLink(target, staged);
+      } finally {
+        Files.deleteIfExists(staged);
+      }
+      syncFolder(target.getParent());
+      return true;
+    } catch (IOException e) {
+      if (e instanceof FileAlreadyExistsException || Files.notExists(target.getParent())) {
+        return false;
+      }
+      throw failure("write", target, e);
+    }
+  }
+
+  @Override
+  public boolean moveFolder(String from, String to) {
+    Path source = resolve(from);
+    Path target = resolve(to);
+    try {
+      try {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      } catch (IOException e) {
+        if (Files.exists(target) || Files.notExists(source)) {
+          return false;
+        }
+        throw e;
+      }
+      syncFolder(target.getParent());
+      return true;
+    } catch (IOException e) {
+      throw failure("rename", source, e);
+    }
+  }
+
+  @Override
+  public OptionalLong stamp(String path) {
+    Path file = resolve(path);
+    try {
+      return OptionalLong.of(
+          Objects.hashCode(Files.readAttributes(file, BasicFileAttributes.class).fileKey()));
+    } catch (NoSuchFileException missing) {
+      return OptionalLong.empty();
+    } catch (IOException e) {
+      throw failure("look for", file, e);
+    }
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(resolve(folder))) {
+      children.forEach(child -> names.add(child.getFileName().toString()));
+      return names;
+    } catch (NoSuchFileException missing) {
+      return List.of();
+    } catch (IOException e) {
+      throw failure("list", resolve(folder), e);
+    }
+  }
+
+  @Override
+  public void delete(Collection<String> paths) {
+    Path trash = root.resolve(TRASH);
+    Set<Path> parents = new HashSet<>();
+    try {
+      for (String name : paths) {
+        Path path = resolve(name);
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+          discard(path, Files.createDirectories(trash));
+          parents.add(path.getParent());
+        } else {
+          Files.deleteIfExists(path);
+        }
+      }
+      for (Path parent : parents) {
+        syncFolder(parent);
+      }
+    } catch (IOException e) {
+      throw failure("delete files in", root, e);
+    }
+    if (!parents.isEmpty()) {
+      empty(trash.toFile());
+    }
+  }
+
+  /** A local disk has no deposed twin. */
+  @Override
+  public <T> T confirm(Supplier<T> look) {
+    return look.get();
+  }
+
+  @Override
+  public void sync(String folder) {
+    try {
+      syncFolder(resolve(folder));
+    } catch (IOException e) {
+      throw failure("sync", resolve(folder), e);
+    }
+  }
+
+  @Override
+  public void close() {}
+
+  private Path resolve(String path) {
+    Path resolved = root.resolve(path).normalize();
+    if (!resolved.startsWith(root)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "The path %s is outside the store.".formatted(path));
+    }
+    return resolved;
+  }
+
+  private static void discard(Path folder, Path trash) throws IOException {
+    try {
+      Files.move(
+          folder, trash.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException gone) {
+      // Another cleaner was first.
+    }
+  }
+
+  /** Others may empty the trash too, and what stays in it now goes the next time. */
+  private static void empty(File folder) {
+    for (File child : Objects.requireNonNullElse(folder.listFiles(), new File[0])) {
+      if (!child.delete()) {
+        empty(child);
+        child.delete();
+      }
+    }
+  }
+}

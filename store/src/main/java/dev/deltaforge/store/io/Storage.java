@@ -1,0 +1,86 @@
+package dev.deltaforge.store.io;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.ServiceLoader;
+import java.util.function.Supplier;
+
+/**
+ * The directory that holds a store. Thread-safe.
+ *
+ * <p>A change that returns is durable, unless its method says otherwise. A change that throws has
+ * an unknown outcome: it may have happened, or happen later. Others may see a change before it is
+ * durable. Nothing here ever creates a missing parent folder, which is what shuts out a late
+ * writer.
+ */
+public interface Storage extends FileSystem, AutoCloseable {
+  /** Returns the storage at a local path, or at a URL such as {@code hdfs://…}. */
+  static Storage at(String location) {
+    int colon = location.indexOf("://");
+    if (colon < 0) {
+      return new LocalStorage(Path.of(location));
+    }
+    String scheme = location.substring(0, colon);
+    for (StorageProvider provider :
+        ServiceLoader.load(StorageProvider.class, Storage.class.getClassLoader())) {
+      if (provider.scheme().equals(scheme)) {
+        return provider.connect(location);
+      }
+    }
+    throw new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "No storage for '%s://' is on the class path, so %s cannot be opened."
+            .formatted(scheme, location));
+  }
+
+  /** Returns what another process passes to {@link #at} to reach the same directory. */
+  String location();
+
+  /** Makes the directory itself, with its parents, unless it exists. */
+  void makeRoot();
+
+  /** Makes a folder unless it exists. Returns false if its parent is missing. */
+  boolean makeFolder(String folder);
+
+  /**
+   * Makes a whole file appear in one step. Returns false if the path is taken, or its folder is
+   * missing. May leave behind, in that folder, a file whose name starts with a dot.
+   */
+  boolean putIfAbsent(String path, byte[] content);
+
+  /**
+   * Renames a folder in one step. Returns false if it is missing, or the target is a folder that
+   * holds something.
+   */
+  boolean moveFolder(String from, String to);
+
+  /** Returns a number that tells this file from any other of its name, or none if it is missing. */
+  OptionalLong stamp(String path);
+
+  /** Returns the names in a folder, in no order. A missing folder has none. */
+  List<String> list(String folder);
+
+  /**
+   * Deletes those of the files and folders that exist, in no order. A folder goes in one step, and
+   * for good; a file may be back after a loss of power.
+   */
+  void delete(Collection<String> paths);
+
+  /**
+   * Returns the result of {@code look} once it is sure that the look saw the present, not the past
+   * of a deposed server. May look more than once.
+   */
+  <T> T confirm(Supplier<T> look);
+
+  /**
+   * Within a look: has the names now in the folder made durable before {@link #confirm} returns.
+   */
+  void sync(String folder);
+
+  @Override
+  void close();
+}
