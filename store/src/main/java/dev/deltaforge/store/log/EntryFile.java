@@ -1,0 +1,109 @@
+package dev.deltaforge.store.log;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.OpenFile;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * A checksummed file of two sections: a small summary, and a body that is read only when needed.
+ *
+ * <pre>
+ * file    = header, summary, body
+ * header  = "DFLG", format (4 bytes), number (8), writer (8), two section sizes (4 each), CRC32C (4)
+ * section = bytes, CRC32C (4)
+ * </pre>
+ */
+public final class EntryFile implements AutoCloseable {
+  private static final int MAGIC = 0x44464C47;
+  private static final int FORMAT = 1;
+  private static final int HEADER = 32;
+  private static final int CHECKSUM = Integer.BYTES;
+
+  private final String path;
+  private final OpenFile file;
+  private final long writer;
+  private final int summarySize;
+  private final int bodySize;
+
+  /** Opens the file, which must have been written as entry {@code number}. */
+  public EntryFile(FileSystem files, String path, long number) {
+    this.path = path;
+    this.file = files.open(path);
+    try {
+      ByteBuffer header = ByteBuffer.wrap(section(0, HEADER));
+      check(header.getInt(), header.getInt(), header.getLong(), number);
+      writer = header.getLong();
+      summarySize = header.getInt();
+      bodySize = header.getInt();
+    } catch (RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Returns the bytes of a file. {@code writer} tells it from any other with that number. */
+  public static byte[] encode(long number, long writer, byte[] summary, byte[] body) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER);
+    header.putInt(MAGIC).putInt(FORMAT).putLong(number).putLong(writer);
+    header.putInt(summary.length).putInt(body.length);
+    ByteBuffer out = ByteBuffer.allocate(HEADER + summary.length + body.length + 3 * CHECKSUM);
+    for (byte[] section : new byte[][] {header.array(), summary, body}) {
+      out.put(section).putInt(checksum(section, section.length));
+    }
+    return out.array();
+  }
+
+  public byte[] summary() {
+    return section(HEADER + CHECKSUM, summarySize);
+  }
+
+  public byte[] body() {
+    return section(HEADER + 2L * CHECKSUM + summarySize, bodySize);
+  }
+
+  long writer() {
+    return writer;
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+
+  private void check(int magic, int format, long number, long expected) {
+    if (magic == MAGIC && format != FORMAT) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s has format %d, and this DeltaForge reads format %d. Use the release that wrote it."
+              .formatted(path, format, FORMAT));
+    }
+    if (magic != MAGIC || number != expected) {
+      throw new DamagedFileException(path, "it does not hold entry " + expected);
+    }
+  }
+
+  private byte[] section(long offset, int size) {
+    byte[] bytes = new byte[size + CHECKSUM];
+    for (boolean retried = false; ; retried = true) {
+      file.read(offset, bytes, 0, bytes.length);
+      if (ByteBuffer.wrap(bytes).getInt(size) == checksum(bytes, size)) {
+        return Arrays.copyOf(bytes, size);
+      }
+      if (retried || !file.distrust()) {
+        throw new DamagedFileException(
+            path, "the section at byte " + offset + " fails its checksum");
+      }
+    }
+  }
+
+  private static int checksum(byte[] bytes, int size) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, size);
+    return (int) crc.getValue();
+  }
+}

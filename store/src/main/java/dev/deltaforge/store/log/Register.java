@@ -1,0 +1,68 @@
+package dev.deltaforge.store.log;
+
+import dev.deltaforge.store.io.Storage;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/** A small record that processes change one at a time: a log whose last entry is its value. */
+public final class Register<T> {
+  private static final byte[] NO_BODY = {};
+
+  private final Log log;
+  private final Class<T> type;
+  private volatile Held<T> held;
+
+  private record Held<T>(long number, T value) {}
+
+  public Register(Storage storage, String folder, Class<T> type) {
+    this.log = new Log(storage, folder);
+    this.type = type;
+  }
+
+  /** Makes a register in a folder that no other process knows yet. */
+  public static void create(Storage storage, String folder, Object value) {
+    Log.create(storage, folder, Json.write(value), NO_BODY);
+  }
+
+  /** Returns the confirmed value. */
+  public T get() {
+    return current().value;
+  }
+
+  /**
+   * Commits a change, and returns the value after it. The change is applied anew after each lost
+   * race, perhaps to a value that has it already.
+   */
+  public synchronized T update(UnaryOperator<T> change) {
+    while (true) {
+      Held<T> before = current();
+      Held<T> after = new Held<>(before.number + 1, change.apply(before.value));
+      if (after.value.equals(before.value)) {
+        return before.value;
+      }
+      if (log.append(after.number, Json.write(after.value), NO_BODY) == Log.Outcome.WON) {
+        held = after;
+        if (Log.firstSpared(after.number) == after.number) {
+          log.dropBefore(after.number);
+        }
+        return after.value;
+      }
+    }
+  }
+
+  private Held<T> current() {
+    while (true) {
+      long number = log.head();
+      Held<T> last = held;
+      if (last != null && last.number >= number) {
+        return last;
+      }
+      Optional<Held<T>> read =
+          log.read(number, entry -> new Held<>(number, Json.read(entry.summary(), type)));
+      if (read.isPresent()) {
+        held = read.get();
+        return read.get();
+      }
+    }
+  }
+}
