@@ -2,8 +2,10 @@ package dev.deltaforge.store.model;
 
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Every file that a version names.
@@ -16,6 +18,13 @@ public record State(Map<String, List<Segment>> sets, Map<String, byte[]> notes) 
 
   public List<Segment> segments(String set) {
     return sets.getOrDefault(set, List.of());
+  }
+
+  /** Returns the paths of its files. */
+  public Set<String> files() {
+    Set<String> files = new HashSet<>();
+    sets.values().forEach(segments -> segments.forEach(segment -> files.add(segment.file())));
+    return files;
   }
 
   public Digest digest(String set) {

@@ -1,0 +1,61 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.clean.DraftSweep;
+import dev.deltaforge.store.clean.IdSweep;
+import dev.deltaforge.store.clean.UploadSweep;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Upkeep;
+import dev.deltaforge.store.ledger.Upkeep.Progress;
+import dev.deltaforge.store.model.Version;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** One clean-up: commit the fence, delete what lies behind it, record that, shorten the logs. */
+final class Cleaner {
+  /** An upload that is not accepted within this time is taken for abandoned. */
+  private static final Duration PATIENCE = Duration.ofDays(1);
+
+  private final Storage storage;
+  private final Ledger ledger;
+  private final Instant now;
+  private int deleted;
+
+  Cleaner(Storage storage, Ledger ledger, Instant now) {
+    this.storage = storage;
+    this.ledger = ledger;
+    this.now = now;
+  }
+
+  CleanUp clean(int keepVersions) {
+    long keptBefore = ledger.upkeep().get().oldestKept();
+    Version head = ledger.versions().head();
+    long wanted = head.number() - keepVersions + 1;
+    Upkeep fenced = ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now));
+    try {
+      sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
+    } catch (DamagedFileException e) {
+      // Another cleaner, which knew of more, may have deleted a file that this one wanted to read.
+      if (ledger.versions().head().number() == head.number()
+          && ledger.upkeep().get().ids().equals(fenced.ids())) {
+        throw e;
+      }
+    }
+    return new CleanUp(fenced.oldestKept(), fenced.oldestKept() - keptBefore, deleted);
+  }
+
+  private void sweep(Progress done, Progress goal) {
+    delete(new DraftSweep(storage, ledger.versions(), done, goal).garbage());
+    delete(new UploadSweep(storage, ledger.batches(), done, goal).garbage(now.minus(PATIENCE)));
+    Upkeep swept = ledger.upkeep().update(upkeep -> upkeep.having(goal));
+    ledger.versions().dropBefore(swept.done().oldestKept());
+    delete(new IdSweep(storage, ledger).garbage(swept));
+  }
+
+  private void delete(List<String> garbage) {
+    storage.delete(garbage);
+    deleted += garbage.size();
+  }
+}

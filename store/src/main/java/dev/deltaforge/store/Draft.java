@@ -1,0 +1,106 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.VersionLog;
+import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import java.util.Set;
+
+/**
+ * An attempt at the version after its base: folders for new files, and one commit. It may stay open
+ * for as long as it likes, and clean-up leaves it alone until that version is published.
+ */
+public final class Draft implements AutoCloseable {
+  private final VersionLog versions;
+  private final Workspace workspace;
+  private final Version base;
+  private final String inputFolder;
+  private final String stateFolder;
+  private boolean offered;
+
+  Draft(Storage storage, VersionLog versions, Version base) {
+    this.versions = versions;
+    this.workspace = new Workspace(storage);
+    this.base = base;
+    String name = Folders.uniqueName(base.number() + 1);
+    this.inputFolder = Folders.INPUT + "/" + name;
+    this.stateFolder = Folders.STATE + "/" + name;
+  }
+
+  public Version base() {
+    return base;
+  }
+
+  /** Returns the folder for kept input, which is precious. Files lie directly in it. */
+  public String inputFolder() {
+    return workspace.made(inputFolder);
+  }
+
+  /** Returns the folder for all that can be computed again. Files lie directly in it. */
+  public String stateFolder() {
+    return workspace.made(stateFolder);
+  }
+
+  /**
+   * Throws {@code LOST_RACE} if the version has been published. Clean-up may then have taken this
+   * draft's folders and its batches, so ask this before blaming a missing file on damage.
+   */
+  public void checkNotOvertaken() {
+    if (versions.has(base.number() + 1)) {
+      throw lostRace();
+    }
+  }
+
+  /**
+   * Publishes the version, or throws {@code LOST_RACE}. Its state may name finished files of this
+   * draft, and files that the base names. After {@code UNAVAILABLE} the outcome is unknown: close
+   * the draft, and start again from the head.
+   */
+  public synchronized void commit(Version version, State state) {
+    check(version, state);
+    offered = true;
+    workspace.mayBeNamed(true);
+    Log.Outcome outcome = versions.append(version, state);
+    workspace.mayBeNamed(outcome != Log.Outcome.LOST);
+    if (outcome != Log.Outcome.WON) {
+      throw lostRace();
+    }
+  }
+
+  /** Deletes its files, unless it was published, or may have been. */
+  @Override
+  public synchronized void close() {
+    workspace.tidy();
+  }
+
+  /** Clean-up relies on all of this. */
+  private void check(Version version, State state) {
+    if (offered) {
+      throw new IllegalStateException("A draft is committed only once.");
+    }
+    if (version.number() != base.number() + 1 || version.inputVersion() < base.inputVersion()) {
+      throw new IllegalArgumentException(
+          "Version %d of input %d cannot follow version %d of input %d."
+              .formatted(
+                  version.number(), version.inputVersion(), base.number(), base.inputVersion()));
+    }
+    Set<String> inherited = versions.state(base.number()).orElseThrow(this::lostRace).files();
+    for (String file : state.files()) {
+      String folder = Folders.parentOf(file);
+      if (!inherited.contains(file) && !folder.equals(inputFolder) && !folder.equals(stateFolder)) {
+        throw new IllegalArgumentException(file + " belongs to neither the draft nor its base.");
+      }
+    }
+  }
+
+  private DeltaForgeException lostRace() {
+    return new DeltaForgeException(
+        ErrorCode.LOST_RACE,
+        "Version %d has been published meanwhile. Nothing is lost: run again from the newest version."
+            .formatted(base.number() + 1));
+  }
+}

@@ -1,0 +1,50 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.ledger.Upkeep;
+import dev.deltaforge.store.log.Register;
+import java.time.Clock;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a version, and all after it, from expiring, in every process. The lease frees the version
+ * if its holder dies. A holder that outstays its lease may get {@code EXPIRED}, but never wrong
+ * rows.
+ */
+public final class Pin implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Pin.class);
+
+  private final Register<Upkeep> upkeep;
+  private final Clock clock;
+  private final long version;
+  private final String name;
+
+  Pin(Register<Upkeep> upkeep, Clock clock, long version) {
+    this.upkeep = upkeep;
+    this.clock = clock;
+    this.version = version;
+    this.name = Folders.uniqueName(version);
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** Makes the lease last from now on, or throws {@code EXPIRED}. */
+  public void renew(Duration lease) {
+    Upkeep.Lease renewed = new Upkeep.Lease(version, clock.instant().plus(lease));
+    upkeep.update(before -> before.withPin(name, renewed)).checkKept(version);
+  }
+
+  @Override
+  public void close() {
+    try {
+      upkeep.update(before -> before.withoutPin(name));
+    } catch (DeltaForgeException e) {
+      LOG.warn("Version {} stays pinned until its lease ends: {}", version, e.getMessage());
+    }
+  }
+}

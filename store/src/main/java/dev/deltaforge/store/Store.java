@@ -1,0 +1,212 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Partitions;
+import java.security.SecureRandom;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/**
+ * The accepted batches and the published versions in one directory. Thread-safe, and any number of
+ * processes may have the same store open: none is special, and none holds a lock.
+ *
+ * <p>A <em>confirmed</em> answer is durable, and at least as new as any that a process got before
+ * the call began. Concurrent callers share the barrier that this takes.
+ */
+public final class Store implements AutoCloseable {
+  private static final int SECRET_BYTES = 32;
+
+  private final Storage storage;
+  private final Clock clock;
+  private final Ledger ledger;
+
+  private Store(Storage storage, Clock clock) {
+    this.storage = storage;
+    this.clock = clock;
+    this.ledger = Ledger.open(storage);
+  }
+
+  /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
+  public static Store create(Storage storage, int partitions) {
+    if (partitions < 1 || partitions > Partitions.MAX) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "A store has from 1 to %d partitions, not %d.".formatted(Partitions.MAX, partitions));
+    }
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    Ledger.Charter charter =
+        new Ledger.Charter(partitions, Base64.getEncoder().encodeToString(secret));
+    Ledger.create(storage, charter, Clock.systemUTC().instant());
+    return open(storage);
+  }
+
+  /** Opens a store, or throws {@code NOT_FOUND}. To close the store closes the storage. */
+  public static Store open(Storage storage) {
+    return open(storage, Clock.systemUTC());
+  }
+
+  /** Opens a store with a clock for its leases. No promise depends on that clock being right. */
+  public static Store open(Storage storage, Clock clock) {
+    return new Store(storage, clock);
+  }
+
+  /** Returns whether the loss of this file would cost only a rebuild. */
+  public static boolean isDerived(String path) {
+    return Folders.isDerived(path);
+  }
+
+  public Storage storage() {
+    return storage;
+  }
+
+  public int partitions() {
+    return ledger.charter().partitions();
+  }
+
+  /** Returns the random bytes that salt this store's fingerprints. */
+  public byte[] secret() {
+    return Base64.getDecoder().decode(ledger.charter().secret());
+  }
+
+  /** Returns the confirmed description of the current job, which the store does not read. */
+  public Optional<byte[]> deployment() {
+    return Optional.ofNullable(ledger.deployment().get().job()).map(Base64.getDecoder()::decode);
+  }
+
+  /** Replaces the description of the current job. */
+  public void deploy(byte[] job) {
+    Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
+    ledger.deployment().update(before -> next);
+  }
+
+  /** Starts a batch. */
+  public Upload upload() {
+    // A clock that is behind must not put every upload behind the fence.
+    long number = Math.max(clock.millis(), ledger.batches().knownUploadFence());
+    return new Upload(storage, ledger.batches(), number);
+  }
+
+  /** Returns the confirmed number of accepted batches. */
+  public long accepted() {
+    return ledger.batches().head().accepted();
+  }
+
+  /** Returns the batches after one input version, up to another. Only pending ones surely exist. */
+  public List<Batch> batches(long after, long upTo) {
+    return ledger.batches().between(after, upTo);
+  }
+
+  /** Returns an input's newest snapshot batch, whose parts the next snapshot may name again. */
+  public Optional<Batch> lastSnapshot(String input) {
+    return ledger.batches().lastSnapshot(input);
+  }
+
+  /** Returns the confirmed newest version. */
+  public Version head() {
+    return ledger.versions().head();
+  }
+
+  /** Returns a version, or throws {@code NOT_FOUND} or {@code EXPIRED}. Cached. */
+  public Version version(long number) {
+    return kept(number, ledger.versions()::version);
+  }
+
+  /** Returns a version's state, or throws {@code NOT_FOUND} or {@code EXPIRED}. Cached. */
+  public State state(long number) {
+    return kept(number, ledger.versions()::state);
+  }
+
+  /**
+   * Runs a read of a version's files, and throws {@code EXPIRED} if clean-up took one meanwhile.
+   */
+  public <T> T reading(long version, Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (DamagedFileException e) {
+      ledger.upkeep().get().checkKept(version);
+      throw e;
+    }
+  }
+
+  /** Returns the confirmed number of the oldest version that has not expired. */
+  public long oldestKept() {
+    return ledger.upkeep().get().oldestKept();
+  }
+
+  /** Returns at most {@code limit} kept versions, newest first, and never the empty version 0. */
+  public List<Version> history(int limit) {
+    long oldest = Math.max(1, oldestKept());
+    long head = head().number();
+    List<Version> history = new ArrayList<>();
+    for (long number = head; number >= oldest && number > head - limit; number--) {
+      ledger.versions().version(number).ifPresent(history::add);
+    }
+    return history;
+  }
+
+  /** Starts an attempt at the version after {@code base}. */
+  public Draft draft(Version base) {
+    return new Draft(storage, ledger.versions(), base);
+  }
+
+  /** Keeps a version from expiring, or throws {@code NOT_FOUND} or {@code EXPIRED}. A commit. */
+  public Pin pin(long version, Duration lease) {
+    checkPublished(version);
+    Pin pin = new Pin(ledger.upkeep(), clock, version);
+    pin.renew(lease);
+    return pin;
+  }
+
+  /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */
+  public CleanUp clean(int keepVersions) {
+    if (keepVersions < 1) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "At least one version must be kept.");
+    }
+    return new Cleaner(storage, ledger, clock.instant()).clean(keepVersions);
+  }
+
+  @Override
+  public void close() {
+    try (storage) {
+      ledger.batches().close();
+    }
+  }
+
+  /** The newest known version is spared the look at the fence: most reads are of that one. */
+  private <T> T kept(long number, LongFunction<Optional<T>> lookup) {
+    checkPublished(number);
+    if (ledger.versions().isSuperseded(number)) {
+      ledger.upkeep().get().checkKept(number);
+    }
+    return reading(
+        number,
+        () ->
+            lookup
+                .apply(number)
+                .orElseThrow(
+                    () -> new DamagedFileException(Folders.LOGS, "it lacks version " + number)));
+  }
+
+  private void checkPublished(long number) {
+    if (!ledger.versions().has(number)) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND,
+          "There is no version %d; the newest is %d.".formatted(number, head().number()));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.BatchLog;
+import dev.deltaforge.store.ledger.Receipt;
+import dev.deltaforge.store.model.Batch;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A folder for the files of one batch, until it is accepted. Thread-safe. */
+public final class Upload implements AutoCloseable {
+  private final BatchLog batches;
+  private final Workspace workspace;
+  private final String folder;
+  private final AtomicInteger files = new AtomicInteger();
+  private String offeredId;
+
+  Upload(Storage storage, BatchLog batches, long number) {
+    this.batches = batches;
+    this.workspace = new Workspace(storage);
+    this.folder = Folders.UPLOADS + "/" + Folders.uniqueName(number);
+  }
+
+  /** Returns the folder, which exists. The batch's files lie directly in it. */
+  public String folder() {
+    return workspace.made(folder);
+  }
+
+  /** Returns a path in the folder that it has not returned before. */
+  public String newPath() {
+    return folder() + "/" + files.incrementAndGet() + ".seg";
+  }
+
+  /**
+   * Puts the batch in the log, unless it is there. Its files must be finished. A snapshot may also
+   * name parts of {@link Store#lastSnapshot}, and is refused if another snapshot comes between.
+   *
+   * <p>After {@code UNAVAILABLE} the batch is there once or not at all, and may be offered again.
+   */
+  public synchronized Accepted accept(Batch batch) {
+    if (offeredId != null && !offeredId.equals(batch.id())) {
+      throw new IllegalStateException("This upload belongs to batch '" + offeredId + "'.");
+    }
+    offeredId = batch.id();
+    workspace.mayBeNamed(true);
+    Receipt receipt = batches.accept(batch.snapshot() ? folder() : folder, batch);
+    boolean own = receipt.upload().equals(folder);
+    workspace.mayBeNamed(own);
+    if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {
+      throw new DeltaForgeException(
+          ErrorCode.ID_REUSED,
+          """
+          Cannot accept batch '%s': that id was accepted before, as input version %d, with other \
+          content. None of this batch was accepted. Submit it under a new id."""
+              .formatted(batch.id(), receipt.number()));
+    }
+    return new Accepted(receipt.number(), !own);
+  }
+
+  /** Deletes the files, unless the batch was accepted with them, or may yet be. */
+  @Override
+  public synchronized void close() {
+    workspace.tidy();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The folders of one upload or draft. Each is made when it is first asked for, and only once. */
+final class Workspace {
+  private static final Logger LOG = LoggerFactory.getLogger(Workspace.class);
+
+  private final Storage storage;
+  private final List<String> made = new ArrayList<>();
+  private boolean mayBeNamed;
+
+  Workspace(Storage storage) {
+    this.storage = storage;
+  }
+
+  synchronized String made(String folder) {
+    if (!made.contains(folder)) {
+      // Derived state may be deleted by hand, its top folder and all.
+      if (!storage.makeFolder(folder)
+          && !(storage.makeFolder(Folders.parentOf(folder)) && storage.makeFolder(folder))) {
+        throw new DeltaForgeException(
+            ErrorCode.NOT_FOUND, "The store at %s is gone.".formatted(storage.location()));
+      }
+      made.add(folder);
+    }
+    return folder;
+  }
+
+  /** Says whether a log entry names these files, or might come to. */
+  synchronized void mayBeNamed(boolean named) {
+    mayBeNamed = named;
+  }
+
+  /** Deletes the folders, if surely nothing names them. A failure only leaves them to clean-up. */
+  synchronized void tidy() {
+    if (!mayBeNamed) {
+      try {
+        storage.delete(made);
+      } catch (DeltaForgeException e) {
+        LOG.warn("Left {} to a later clean-up: {}", made, e.getMessage());
+      }
+    }
+  }
+}

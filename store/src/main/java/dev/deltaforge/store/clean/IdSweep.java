@@ -1,0 +1,55 @@
+package dev.deltaforge.store.clean;
+
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.BatchEntry;
+import dev.deltaforge.store.ledger.FoldedIds;
+import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Receipt;
+import dev.deltaforge.store.ledger.Upkeep;
+import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.List;
+import java.util.NavigableMap;
+
+/** Shortens the batch log, but first folds the ids of its old entries into the sorted set. */
+public final class IdSweep {
+  private final Storage storage;
+  private final Ledger ledger;
+
+  public IdSweep(Storage storage, Ledger ledger) {
+    this.storage = storage;
+    this.ledger = ledger;
+  }
+
+  /** Folds and drops the entries whose uploads are gone, and returns the dead files of ids. */
+  public List<String> garbage(Upkeep upkeep) {
+    FoldedIds ids = fold(upkeep.ids(), upkeep.done().inputVersion());
+    ledger.batches().drop(ids);
+    List<String> live = ids.segments().stream().map(Segment::file).toList();
+    // A file with a higher number may be that of a fold that is still under way.
+    return Sweeps.numberedIn(storage, Folders.IDS).stream()
+        .filter(file -> Folders.numberIn(file) <= ids.slot() && !live.contains(file))
+        .toList();
+  }
+
+  private FoldedIds fold(FoldedIds before, long swept) {
+    NavigableMap<Long, BatchEntry> entries = ledger.batches().entries();
+    long firstNeeded =
+        entries.keySet().stream()
+            .filter(slot -> entries.get(slot).accepted() > swept)
+            .findFirst()
+            .orElse(entries.lastKey());
+    long end = Log.firstSpared(firstNeeded);
+    // Entries that start later mean that another cleaner has folded meanwhile.
+    if (end <= before.slot() || entries.firstKey() > before.slot()) {
+      return before;
+    }
+    List<Receipt> receipts =
+        entries.subMap(before.slot(), end).values().stream()
+            .flatMap(entry -> entry.receipts().stream())
+            .toList();
+    FoldedIds after = before.plus(receipts, end, storage);
+    return ledger.upkeep().update(upkeep -> upkeep.replacing(before, after)).ids();
+  }
+}

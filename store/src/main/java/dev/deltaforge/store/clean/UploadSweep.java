@@ -1,0 +1,107 @@
+package dev.deltaforge.store.clean;
+
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.BatchEntry;
+import dev.deltaforge.store.ledger.BatchLog;
+import dev.deltaforge.store.ledger.KeptSnapshot;
+import dev.deltaforge.store.ledger.Receipt;
+import dev.deltaforge.store.ledger.Upkeep.Progress;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+
+/**
+ * Finds the uploads that are folded into the kept input, or abandoned.
+ *
+ * <p>The clock only chooses which uploads to give up. What makes that safe is the fence in the
+ * batch log: an upload behind it was accepted before, where the sweep sees it, or never will be.
+ */
+public final class UploadSweep {
+  private final Storage storage;
+  private final BatchLog batches;
+  private final Progress done;
+  private final Progress goal;
+
+  // What the batch log said at the last look.
+  private final Set<String> pending = new HashSet<>();
+  private final Set<String> released = new HashSet<>();
+  private final Set<String> inSnapshots = new HashSet<>();
+  private BatchEntry head;
+
+  public UploadSweep(Storage storage, BatchLog batches, Progress done, Progress goal) {
+    this.storage = storage;
+    this.batches = batches;
+    this.done = done;
+    this.goal = goal;
+  }
+
+  /** Gives up the uploads that began before {@code stale}, and returns dead files and folders. */
+  public List<String> garbage(Instant stale) {
+    List<String> uploads = Sweeps.numberedIn(storage, Folders.UPLOADS);
+    look();
+    long fence =
+        uploads.stream()
+            .filter(upload -> !isNeeded(upload) && !released.contains(upload))
+            .mapToLong(Folders::numberIn)
+            .filter(began -> began < stale.toEpochMilli())
+            .map(began -> began + 1)
+            .reduce(0, Math::max);
+    if (fence > head.uploadFence()) {
+      batches.fenceUploads(fence);
+      look();
+    }
+    List<String> garbage = new ArrayList<>();
+    for (String upload : uploads) {
+      if (!isNeeded(upload)
+          && (released.contains(upload) || Folders.numberIn(upload) < head.uploadFence())) {
+        garbage.add(upload);
+      }
+    }
+    head.snapshots().values().forEach(snapshot -> garbage.addAll(leftBehindBy(snapshot)));
+    return garbage;
+  }
+
+  private boolean isNeeded(String upload) {
+    return pending.contains(upload) || inSnapshots.contains(upload);
+  }
+
+  private void look() {
+    NavigableMap<Long, BatchEntry> entries = batches.entries();
+    head = entries.lastEntry().getValue();
+    List.of(pending, released, inSnapshots).forEach(Set::clear);
+    for (BatchEntry entry : entries.values()) {
+      for (Receipt receipt : entry.receipts()) {
+        classify(receipt.number(), Set.of(receipt.upload()));
+      }
+      classify(entry.accepted(), entry.superseded());
+    }
+    head.snapshots().values().forEach(snapshot -> inSnapshots.addAll(snapshot.uploads()));
+  }
+
+  /** Notes uploads that are needed until {@code batch} is folded. */
+  private void classify(long batch, Set<String> uploads) {
+    if (batch > goal.inputVersion()) {
+      pending.addAll(uploads);
+    } else if (batch > done.inputVersion()) {
+      released.addAll(uploads);
+    }
+  }
+
+  /** Returns the files that a snapshot did not take over, in folders where it took some. */
+  private List<String> leftBehindBy(KeptSnapshot snapshot) {
+    List<String> folders = new ArrayList<>(snapshot.uploads());
+    folders.remove(Folders.parentOf(snapshot.manifest()));
+    folders.removeIf(folder -> pending.contains(folder) || !released.contains(folder));
+    if (folders.isEmpty()) {
+      return List.of();
+    }
+    Set<String> live = snapshot.partFiles(storage);
+    return folders.stream()
+        .flatMap(folder -> Sweeps.filesBesides(live, storage, folder).stream())
+        .toList();
+  }
+}

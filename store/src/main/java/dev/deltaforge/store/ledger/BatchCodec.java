@@ -1,0 +1,33 @@
+package dev.deltaforge.store.ledger;
+
+import com.github.luben.zstd.Zstd;
+import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Batches as they are saved: a JSON array, compressed with zstd. */
+final class BatchCodec {
+  private BatchCodec() {}
+
+  static byte[] encode(List<Batch> batches) {
+    return Zstd.compress(Json.write(batches), 1);
+  }
+
+  static List<Batch> decode(byte[] bytes) {
+    byte[] json = Zstd.decompress(bytes, Math.toIntExact(Zstd.getFrameContentSize(bytes)));
+    return List.of(Json.read(json, Batch[].class));
+  }
+
+  /** Returns every file that a batch names. */
+  static Set<String> filesOf(Batch batch) {
+    Set<String> files = new HashSet<>();
+    for (Part part : batch.parts()) {
+      files.add(part.index().file());
+      files.add(part.bodies().file());
+    }
+    return files;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.deltaforge.store.ledger;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The summary of an entry of the batch log. Its body holds the batches themselves.
+ *
+ * @param accepted how many batches the log holds, up to and with this entry
+ * @param receipts the batches that this entry adds, in order
+ * @param uploadFence no later entry accepts an upload whose name has a number below this one
+ * @param snapshots the newest snapshot batch of each input, up to and with this entry
+ * @param superseded the uploads of the snapshots that this entry's snapshots replace
+ */
+public record BatchEntry(
+    long accepted,
+    List<Receipt> receipts,
+    long uploadFence,
+    Map<String, KeptSnapshot> snapshots,
+    Set<String> superseded) {
+  static final BatchEntry FIRST = new BatchEntry(0, List.of(), 0, Map.of(), Set.of());
+
+  /** Returns how many batches the log held before this entry. */
+  public long acceptedBefore() {
+    return accepted - receipts.size();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.deltaforge.store.ledger;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.model.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/** The accepted batches, in their one order. Input version n is batches 1 to n. Thread-safe. */
+public final class BatchLog implements AutoCloseable {
+  private final Storage storage;
+  private final Log log;
+  private final BatchTail tail;
+  private final Committer committer;
+
+  BatchLog(Storage storage, String folder, Register<Upkeep> upkeep) {
+    this.storage = storage;
+    this.log = new Log(storage, folder);
+    this.tail = new BatchTail(storage, log, upkeep);
+    this.committer = new Committer(log, tail);
+  }
+
+  static void create(Storage storage, String folder) {
+    Log.create(storage, folder, Json.write(BatchEntry.FIRST), new byte[0]);
+  }
+
+  /** Returns the confirmed last entry. */
+  public BatchEntry head() {
+    return tail.advanceTo(log.head()).getValue();
+  }
+
+  /** Returns the upload fence as this process last saw it. */
+  public long knownUploadFence() {
+    return tail.advanceTo(log.knownHead()).getValue().uploadFence();
+  }
+
+  /** Returns by their slots all confirmed entries that are not folded, and at least one. */
+  public NavigableMap<Long, BatchEntry> entries() {
+    return tail.upTo(log.head());
+  }
+
+  /**
+   * Gives the batch its place, unless its id has one, and returns that id's receipt. If this
+   * throws, the batch may have been accepted, or may yet be.
+   */
+  public Receipt accept(String upload, Batch batch) {
+    Set<String> borrowed = Offer.borrowedBy(batch, upload);
+    Optional<KeptSnapshot> lender = Optional.empty();
+    if (!borrowed.isEmpty()) {
+      if (!batch.snapshot()) {
+        throw new IllegalArgumentException("Only a snapshot may name files outside its upload.");
+      }
+      lender =
+          withSnapshot(
+              batch.input(), kept -> kept.partFiles(storage).containsAll(borrowed) ? kept : null);
+      if (lender.isEmpty()) {
+        return tail.find(batch.id()).orElseThrow(() -> Offer.refusal(batch));
+      }
+    }
+    return committer
+        .offer(Offer.of(storage, upload, batch, lender))
+        .orElseThrow(() -> Offer.refusal(batch));
+  }
+
+  /** Returns the newest snapshot batch of an input. */
+  public Optional<Batch> lastSnapshot(String input) {
+    return withSnapshot(input, kept -> kept.read(storage));
+  }
+
+  /** Returns the batches numbered above {@code after}, up to and with {@code upTo}. */
+  public List<Batch> between(long after, long upTo) {
+    NavigableMap<Long, BatchEntry> entries = tail.upTo(log.knownHead());
+    if (entries.lastEntry().getValue().accepted() < upTo) {
+      entries = entries();
+    }
+    if (entries.lastEntry().getValue().accepted() < upTo) {
+      throw new DeltaForgeException(ErrorCode.NOT_FOUND, "There is no batch " + upTo + " yet.");
+    }
+    List<Batch> batches = new ArrayList<>();
+    for (Map.Entry<Long, BatchEntry> entry : entries.entrySet()) {
+      long first = entry.getValue().acceptedBefore();
+      long from = Math.max(after, first) - first;
+      long to = Math.min(upTo, entry.getValue().accepted()) - first;
+      if (from < to) {
+        log.read(entry.getKey(), file -> BatchCodec.decode(file.body()))
+            .ifPresent(all -> batches.addAll(all.subList((int) from, (int) to)));
+      }
+    }
+    if (batches.size() < upTo - after) {
+      throw new DeltaForgeException(
+          ErrorCode.EXPIRED,
+          "Batch %d is part of a published version, and has been cleaned up.".formatted(after + 1));
+    }
+    return batches;
+  }
+
+  /** Returns once no upload with a number below {@code fence} can be accepted any more. */
+  public void fenceUploads(long fence) {
+    committer.fenceUploads(fence);
+  }
+
+  /** Deletes the entries whose ids are in the confirmed {@code folded}. */
+  public void drop(FoldedIds folded) {
+    log.dropBefore(folded.slot());
+  }
+
+  @Override
+  public void close() {
+    tail.close();
+  }
+
+  /** Reads an input's newest snapshot, and starts over if it is replaced and cleaned meanwhile. */
+  private <T> Optional<T> withSnapshot(String input, Function<KeptSnapshot, T> reader) {
+    while (true) {
+      KeptSnapshot kept = head().snapshots().get(input);
+      try {
+        return Optional.ofNullable(kept).map(reader);
+      } catch (DamagedFileException e) {
+        if (kept.equals(head().snapshots().get(input))) {
+          throw e;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.deltaforge.store.ledger;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * This process's copy of the batch log: the entries that are not folded yet, in memory, and a
+ * cursor over the ids of all before them. Thread-safe.
+ *
+ * <p>Invariant: the entries run without a gap from the slot where the folded ids end, so between
+ * them they know every id up to the last entry.
+ */
+final class BatchTail implements AutoCloseable {
+  private final Log log;
+  private final Register<Upkeep> upkeep;
+  private final NavigableMap<Long, BatchEntry> entries = new TreeMap<>();
+  private final Map<String, Receipt> receipts = new HashMap<>();
+  private final SegmentReader reader;
+  private FoldedIds folded = FoldedIds.NONE;
+  private SetCursor foldedCursor;
+
+  BatchTail(FileSystem files, Log log, Register<Upkeep> upkeep) {
+    this.log = log;
+    this.upkeep = upkeep;
+    this.reader = new SegmentReader(files);
+  }
+
+  /** Reads on to a confirmed slot, or beyond, and returns the last entry by its slot. */
+  synchronized Map.Entry<Long, BatchEntry> advanceTo(long head) {
+    while (entries.isEmpty() || entries.lastKey() < head) {
+      if (entries.isEmpty() || nextSlot() == Log.firstSpared(nextSlot())) {
+        followFold();
+      }
+      long slot = nextSlot();
+      Optional<BatchEntry> entry =
+          log.read(slot, file -> Json.read(file.summary(), BatchEntry.class));
+      if (entry.isPresent()) {
+        add(slot, entry.get());
+      } else if (!followFold()) {
+        throw new DamagedFileException(Folders.LOGS, "entry " + slot + " of the batch log is gone");
+      }
+    }
+    return entries.lastEntry();
+  }
+
+  /** Takes in an entry that this process has just committed. */
+  synchronized void appended(long slot, BatchEntry entry) {
+    if (slot == nextSlot() && slot != Log.firstSpared(slot)) {
+      add(slot, entry);
+    }
+  }
+
+  /** Returns the entries that are not folded, up to a confirmed slot or beyond. */
+  synchronized NavigableMap<Long, BatchEntry> upTo(long head) {
+    advanceTo(head);
+    return new TreeMap<>(entries);
+  }
+
+  /** Returns the receipt of an id, if it is in the entries read so far, or before them. */
+  synchronized Optional<Receipt> find(String id) {
+    while (true) {
+      Receipt recent = receipts.get(id);
+      if (recent != null) {
+        return Optional.of(recent);
+      }
+      try {
+        return findFolded(id);
+      } catch (DamagedFileException e) {
+        if (!followFold()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    foldedCursor = null;
+    reader.close();
+  }
+
+  private Optional<Receipt> findFolded(String id) {
+    if (foldedCursor == null) {
+      foldedCursor = reader.set(folded.segments());
+    }
+    try {
+      return FoldedIds.find(foldedCursor, id);
+    } catch (RuntimeException e) {
+      // A cursor that failed stands nowhere.
+      close();
+      throw e;
+    }
+  }
+
+  private long nextSlot() {
+    return entries.isEmpty() ? folded.slot() : entries.lastKey() + 1;
+  }
+
+  private void add(long slot, BatchEntry entry) {
+    entries.put(slot, entry);
+    entry.receipts().forEach(receipt -> receipts.put(receipt.id(), receipt));
+  }
+
+  /** Forgets the entries that clean-up has folded, and returns whether it has folded more. */
+  private boolean followFold() {
+    FoldedIds current = upkeep.get().ids();
+    if (current.slot() <= folded.slot()) {
+      return false;
+    }
+    close();
+    folded = current;
+    Map<Long, BatchEntry> old = entries.headMap(folded.slot());
+    old.values().forEach(entry -> entry.receipts().forEach(gone -> receipts.remove(gone.id())));
+    old.clear();
+    return true;
+  }
+}

@@ -1,0 +1,124 @@
+package dev.deltaforge.store.ledger;
+
+import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.log.Rounds;
+import dev.deltaforge.store.model.Batch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Appends to the batch log, one entry for all the batches that are waiting.
+ *
+ * <p>Invariant: an id is in at most one entry. An entry is built from all the entries before its
+ * slot, and is built anew after each lost race.
+ */
+final class Committer {
+  private static final long LONGEST_PAUSE_NANOS = 100_000_000;
+
+  private final Log log;
+  private final BatchTail tail;
+  private final Rounds<Offer, Map<String, Receipt>> rounds = new Rounds<>(this::commitInTurn);
+  private long pauseNanos;
+
+  Committer(Log log, BatchTail tail) {
+    this.log = log;
+    this.tail = tail;
+  }
+
+  /** Returns the receipt for the offer's id, whoever earned it, or none if the offer is refused. */
+  Optional<Receipt> offer(Offer offer) {
+    return Optional.ofNullable(rounds.join(offer).get(offer.batch().id()));
+  }
+
+  /** Returns once the log accepts no more uploads with a number below {@code fence}. */
+  void fenceUploads(long fence) {
+    while (true) {
+      Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
+      BatchEntry before = last.getValue();
+      if (before.uploadFence() >= fence) {
+        return;
+      }
+      BatchEntry entry =
+          new BatchEntry(before.accepted(), List.of(), fence, before.snapshots(), Set.of());
+      append(last.getKey() + 1, entry, List.of());
+    }
+  }
+
+  /**
+   * A winner knows of its win first, and under load would win every race. So with a queue behind
+   * it, it leaves a gap of up to one commit for the other processes.
+   */
+  private Map<String, Receipt> commitInTurn(List<Offer> offers) {
+    LockSupport.parkNanos(pauseNanos);
+    while (true) {
+      long start = System.nanoTime();
+      Optional<Map<String, Receipt>> receipts = tryCommit(offers);
+      if (receipts.isPresent()) {
+        long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
+        pauseNanos = rounds.hasQueue() ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
+        return receipts.get();
+      }
+    }
+  }
+
+  /** Returns the receipts by id, or nothing after a lost race. */
+  private Optional<Map<String, Receipt>> tryCommit(List<Offer> offers) {
+    Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
+    BatchEntry before = last.getValue();
+    Map<String, Receipt> receipts = receiptsSoFar(offers);
+    Map<String, KeptSnapshot> snapshots = new TreeMap<>(before.snapshots());
+    Set<String> superseded = new TreeSet<>();
+    List<Receipt> added = new ArrayList<>();
+    List<Batch> batches = new ArrayList<>();
+    for (Offer offer : offers) {
+      Batch batch = offer.batch();
+      if (receipts.containsKey(batch.id())
+          || !offer.isIntact(before.uploadFence(), snapshots.get(batch.input()))) {
+        continue;
+      }
+      long number = before.accepted() + added.size() + 1;
+      Receipt receipt =
+          new Receipt(batch.id(), number, batch.input(), batch.content(), offer.upload());
+      receipts.put(batch.id(), receipt);
+      added.add(receipt);
+      batches.add(batch);
+      offer
+          .snapshot()
+          .map(snapshot -> snapshots.put(batch.input(), snapshot))
+          .ifPresent(replaced -> superseded.addAll(replaced.uploads()));
+    }
+    BatchEntry entry =
+        new BatchEntry(
+            before.accepted() + added.size(), added, before.uploadFence(), snapshots, superseded);
+    return added.isEmpty() || append(last.getKey() + 1, entry, batches)
+        ? Optional.of(receipts)
+        : Optional.empty();
+  }
+
+  /** Looks the ids up in order, so that those which are alike share a block. */
+  private Map<String, Receipt> receiptsSoFar(List<Offer> offers) {
+    Map<String, Receipt> receipts = new HashMap<>();
+    for (String id : offers.stream().map(offer -> offer.batch().id()).sorted().toList()) {
+      tail.find(id).ifPresent(receipt -> receipts.put(id, receipt));
+    }
+    return receipts;
+  }
+
+  private boolean append(long slot, BatchEntry entry, List<Batch> batches) {
+    boolean won =
+        log.append(slot, Json.write(entry), BatchCodec.encode(batches)) == Log.Outcome.WON;
+    if (won) {
+      tail.appended(slot, entry);
+    }
+    return won;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.deltaforge.store.ledger;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Layout;
+import dev.deltaforge.store.sorted.Merge;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SegmentWriter;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The receipts of all entries of the batch log before {@code slot}, as a sorted set. Each segment
+ * is {@value #GROWTH} times the size of the next, so a hundred million ids make at most seven.
+ */
+public record FoldedIds(long slot, List<Segment> segments) {
+  static final FoldedIds NONE = new FoldedIds(0, List.of());
+
+  private static final int GROWTH = 8;
+
+  /** Writes the set that also has {@code receipts}, which are those before {@code nextSlot}. */
+  public FoldedIds plus(List<Receipt> receipts, long nextSlot, FileSystem files) {
+    int spared = segments.size();
+    for (long size = receipts.size();
+        spared > 0 && segments.get(spared - 1).entries() < GROWTH * size; ) {
+      size += segments.get(--spared).entries();
+    }
+    List<Segment> next = new ArrayList<>(segments.subList(0, spared));
+    String path = Folders.IDS + "/" + Folders.uniqueName(nextSlot);
+    try (SegmentReader reader = new SegmentReader(files);
+        SegmentFile file = new SegmentFile(files, path)) {
+      List<Cursor> sources = new ArrayList<>(List.of(new Rows(receipts)));
+      segments.subList(spared, segments.size()).forEach(old -> sources.add(reader.cursor(old)));
+      SegmentWriter writer = file.segment(Layout.PROBED);
+      for (Merge merge = Merge.of(sources); merge.next(); ) {
+        writer.add(merge);
+      }
+      writer.finish().ifPresent(next::add);
+      file.finish();
+    }
+    return new FoldedIds(nextSlot, next);
+  }
+
+  /** Looks an id up through a cursor over the segments. */
+  static Optional<Receipt> find(SetCursor set, String id) {
+    RowWriter key = keyOf(id);
+    if (!set.select(key.bytes(), key.length()).next()) {
+      return Optional.empty();
+    }
+    RowReader in = new RowReader().reset(set.row(), key.length());
+    return Optional.of(
+        new Receipt(id, in.readLong(), in.readString(), in.readString(), in.readString()));
+  }
+
+  private static RowWriter keyOf(String id) {
+    RowWriter key = new RowWriter();
+    key.writeFixed(0, Partitions.PREFIX);
+    key.writeString(id);
+    return key;
+  }
+
+  private static byte[] rowOf(Receipt receipt) {
+    RowWriter row = keyOf(receipt.id());
+    row.writeLong(receipt.number());
+    row.writeString(receipt.input());
+    row.writeString(receipt.content());
+    row.writeString(receipt.upload());
+    return row.toArray();
+  }
+
+  /** Walks receipts as rows. */
+  private static final class Rows extends Cursor {
+    private final Iterator<byte[]> rows;
+
+    Rows(List<Receipt> receipts) {
+      rows = receipts.stream().map(FoldedIds::rowOf).sorted(Arrays::compareUnsigned).iterator();
+      weight = 1;
+    }
+
+    @Override
+    public boolean next() {
+      if (!rows.hasNext()) {
+        return false;
+      }
+      byte[] next = rows.next();
+      shared = common(row, 0, length, next, 0, next.length);
+      extend(0, next, 0, next.length);
+      return true;
+    }
+  }
+}

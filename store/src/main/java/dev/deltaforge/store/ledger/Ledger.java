@@ -1,0 +1,100 @@
+package dev.deltaforge.store.ledger;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.EntryFile;
+import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.log.Register;
+import java.time.Instant;
+import java.util.List;
+
+/** All that one store has on record: what was fixed at its birth, and its four logs. */
+public record Ledger(
+    Charter charter,
+    BatchLog batches,
+    VersionLog versions,
+    Register<Upkeep> upkeep,
+    Register<Deployment> deployment) {
+  private static final String CHARTER = "/charter";
+  private static final String BATCHES = "/batches";
+  private static final String VERSIONS = "/versions";
+  private static final String UPKEEP = "/upkeep";
+  private static final String DEPLOYMENT = "/deployment";
+  private static final String UNBORN = ".new-";
+
+  /** What never changes in a store. The secret is in Base64. */
+  public record Charter(int partitions, String secret) {}
+
+  /** The description of the current job in Base64, or null before the first. */
+  public record Deployment(String job) {}
+
+  /** Writes the logs aside, and puts them in place in one step: a store exists whole or not. */
+  public static void create(Storage storage, Charter charter, Instant now) {
+    storage.makeRoot();
+    refuseIfUsed(storage);
+    Folders.DATA.forEach(storage::makeFolder);
+    String logs = UNBORN + Folders.uniqueName(0);
+    storage.makeFolder(logs);
+    storage.putIfAbsent(logs + CHARTER, EntryFile.encode(0, 0, Json.write(charter), new byte[0]));
+    BatchLog.create(storage, logs + BATCHES);
+    VersionLog.create(storage, logs + VERSIONS, now);
+    Register.create(storage, logs + UPKEEP, Upkeep.NEW);
+    Register.create(storage, logs + DEPLOYMENT, new Deployment(null));
+    if (!storage.moveFolder(logs, Folders.LOGS)) {
+      storage.delete(List.of(logs));
+      throw alreadyThere(storage);
+    }
+  }
+
+  /** Reads the charter, and nothing else until it is asked for. */
+  public static Ledger open(Storage storage) {
+    String logs = Folders.LOGS;
+    if (!storage.confirm(() -> isBorn(storage))) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND,
+          "There is no store at %s. Make one with `deltaforge init`."
+              .formatted(storage.location()));
+    }
+    try (EntryFile charter = new EntryFile(storage, logs + CHARTER, 0)) {
+      Register<Upkeep> upkeep = new Register<>(storage, logs + UPKEEP, Upkeep.class);
+      return new Ledger(
+          Json.read(charter.summary(), Charter.class),
+          new BatchLog(storage, logs + BATCHES, upkeep),
+          new VersionLog(storage, logs + VERSIONS),
+          upkeep,
+          new Register<>(storage, logs + DEPLOYMENT, Deployment.class));
+    }
+  }
+
+  private static boolean isBorn(Storage storage) {
+    boolean born = storage.stamp(Folders.LOGS + CHARTER).isPresent();
+    if (born) {
+      storage.sync("");
+    }
+    return born;
+  }
+
+  /** Clean-up deletes in the data folders, so they must not be somebody else's. */
+  private static void refuseIfUsed(Storage storage) {
+    if (isBorn(storage)) {
+      throw alreadyThere(storage);
+    }
+    for (String name : storage.list("")) {
+      if ((name.equals(Folders.LOGS) || Folders.DATA.contains(name))
+          && !storage.list(name).isEmpty()) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "Cannot make a store at %s: its folder '%s' is in use. Choose an empty directory."
+                .formatted(storage.location(), name));
+      }
+    }
+  }
+
+  private static DeltaForgeException alreadyThere(Storage storage) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "There is already a store at %s. It was left as it is.".formatted(storage.location()));
+  }
+}

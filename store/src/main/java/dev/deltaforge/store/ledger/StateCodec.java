@@ -1,0 +1,109 @@
+package dev.deltaforge.store.ledger;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A version's {@link State} as it is saved, in the numbers and strings of a {@link RowWriter}.
+ *
+ * <pre>
+ * state   = count of sets, sets, count of notes, notes
+ * set     = name, count of segments, segments
+ * segment = number of its file, the file's path if that number is new, id (4 bytes), root offset,
+ *           root size, first and last partition, entries, bytes, digest rows, digest hash (8)
+ * note    = name, size, bytes
+ * </pre>
+ */
+final class StateCodec {
+  private StateCodec() {}
+
+  static byte[] encode(State state) {
+    RowWriter out = new RowWriter();
+    Map<String, Integer> files = new HashMap<>();
+    out.writeLong(state.sets().size());
+    state
+        .sets()
+        .forEach(
+            (name, segments) -> {
+              out.writeString(name);
+              out.writeLong(segments.size());
+              segments.forEach(segment -> write(segment, files, out));
+            });
+    out.writeLong(state.notes().size());
+    state
+        .notes()
+        .forEach(
+            (name, note) -> {
+              out.writeString(name);
+              out.writeLong(note.length);
+              out.writeBytes(note, 0, note.length);
+            });
+    return out.toArray();
+  }
+
+  static State decode(byte[] bytes) {
+    RowReader in = new RowReader().reset(bytes, 0);
+    List<String> files = new ArrayList<>();
+    Map<String, List<Segment>> sets = new LinkedHashMap<>();
+    for (long left = in.readLong(); left > 0; left--) {
+      String name = in.readString();
+      Segment[] segments = new Segment[(int) in.readLong()];
+      for (int i = 0; i < segments.length; i++) {
+        segments[i] = read(in, files);
+      }
+      sets.put(name, List.of(segments));
+    }
+    Map<String, byte[]> notes = new LinkedHashMap<>();
+    for (long left = in.readLong(); left > 0; left--) {
+      String name = in.readString();
+      byte[] note = new byte[(int) in.readLong()];
+      System.arraycopy(bytes, in.position(), note, 0, note.length);
+      in.reset(bytes, in.position() + note.length);
+      notes.put(name, note);
+    }
+    return new State(Collections.unmodifiableMap(sets), Collections.unmodifiableMap(notes));
+  }
+
+  private static void write(Segment segment, Map<String, Integer> files, RowWriter out) {
+    Integer known = files.putIfAbsent(segment.file(), files.size());
+    out.writeLong(known != null ? known : files.size() - 1);
+    if (known == null) {
+      out.writeString(segment.file());
+    }
+    out.writeFixed(segment.id(), Integer.BYTES);
+    out.writeLong(segment.rootOffset());
+    out.writeLong(segment.rootSize());
+    out.writeLong(segment.firstPartition());
+    out.writeLong(segment.lastPartition());
+    out.writeLong(segment.entries());
+    out.writeLong(segment.bytes());
+    out.writeLong(segment.digest().rows());
+    out.writeFixed(segment.digest().hash(), Long.BYTES);
+  }
+
+  private static Segment read(RowReader in, List<String> files) {
+    int file = (int) in.readLong();
+    if (file == files.size()) {
+      files.add(in.readString());
+    }
+    return new Segment(
+        files.get(file),
+        (int) in.readFixed(Integer.BYTES),
+        in.readLong(),
+        (int) in.readLong(),
+        (int) in.readLong(),
+        (int) in.readLong(),
+        in.readLong(),
+        in.readLong(),
+        new Digest(in.readLong(), in.readFixed(Long.BYTES)));
+  }
+}

@@ -1,0 +1,82 @@
+package dev.deltaforge.store.ledger;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+
+/** The published versions. An entry's summary is the version, and its body the state. */
+public final class VersionLog {
+  private static final int CACHED_VERSIONS = 256;
+  private static final int CACHED_STATES = 8;
+
+  private final Log log;
+  private final Recent<Version> versions;
+  private final Recent<State> states;
+
+  VersionLog(Storage storage, String folder) {
+    log = new Log(storage, folder);
+    versions =
+        new Recent<>(
+            CACHED_VERSIONS, n -> log.read(n, entry -> Json.read(entry.summary(), Version.class)));
+    states =
+        new Recent<>(CACHED_STATES, n -> log.read(n, entry -> StateCodec.decode(entry.body())));
+  }
+
+  static void create(Storage storage, String folder, Instant now) {
+    Version empty =
+        new Version(0, 0, now, List.of(), "", List.of(), JsonNodeFactory.instance.objectNode());
+    Log.create(storage, folder, Json.write(empty), StateCodec.encode(State.EMPTY));
+  }
+
+  /** Returns the confirmed last version. */
+  public Version head() {
+    Optional<Version> head;
+    do {
+      head = versions.get(log.head());
+    } while (head.isEmpty());
+    return head.get();
+  }
+
+  /** Returns whether the version has been published. Costs nothing if it is known to be. */
+  public boolean has(long number) {
+    return number >= 0 && (number <= log.knownHead() || number <= log.head());
+  }
+
+  /** Returns whether this process knows of a later version. Costs nothing. */
+  public boolean isSuperseded(long number) {
+    return number < log.knownHead();
+  }
+
+  /** Returns a published version, unless its entry is gone. */
+  public Optional<Version> version(long number) {
+    return versions.get(number);
+  }
+
+  /** Returns a published version's state, unless its entry is gone. */
+  public Optional<State> state(long number) {
+    return states.get(number);
+  }
+
+  /** Tries to publish a version. If this throws, the outcome is unknown. */
+  public Log.Outcome append(Version version, State state) {
+    byte[] body = StateCodec.encode(state);
+    Log.Outcome outcome = log.append(version.number(), Json.write(version), body);
+    if (outcome == Log.Outcome.WON) {
+      versions.put(version.number(), version);
+      // A copy, which the caller cannot change.
+      states.put(version.number(), StateCodec.decode(body));
+    }
+    return outcome;
+  }
+
+  /** Deletes old entries, but none from {@code number} on. */
+  public void dropBefore(long number) {
+    log.dropBefore(number);
+  }
+}
