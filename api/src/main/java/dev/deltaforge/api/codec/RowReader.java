@@ -6,6 +6,9 @@ import java.nio.charset.StandardCharsets;
 
 /** Reads what a {@link RowWriter} wrote. It trusts the bytes, which checksums guard. */
 public final class RowReader {
+  /** A whole number of up to so many digits is read as 100, and not as 1E+2. */
+  private static final int PLAIN_DIGITS = 40;
+
   private byte[] bytes = {};
   private int position;
   private int inversion;
@@ -76,6 +79,9 @@ public final class RowReader {
     inversion = outer;
     BigDecimal magnitude =
         new BigDecimal(new BigInteger(digits), (int) (digits.length() - exponent));
+    if (magnitude.scale() < 0 && exponent <= PLAIN_DIGITS) {
+      magnitude = magnitude.setScale(0);
+    }
     return sign < 0 ? magnitude.negate() : magnitude;
   }
 

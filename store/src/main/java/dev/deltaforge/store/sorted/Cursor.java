@@ -31,6 +31,14 @@ public abstract class Cursor {
     return weight;
   }
 
+  /** Takes as its row, without a copy, the one that {@code other} stands on. */
+  protected final void standOn(Cursor other) {
+    row = other.row;
+    length = other.length;
+    shared = other.shared;
+    weight = other.weight;
+  }
+
   /** Makes the row its own first {@code kept} bytes, followed by {@code count} others. */
   protected final void extend(int kept, byte[] others, int from, int count) {
     length = kept + count;

@@ -1,0 +1,65 @@
+package dev.deltaforge.engine.exchange;
+
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Merge;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Merges the blocks that a task was sent into one sorted sum for each channel. */
+public final class Inbox {
+  private final Map<Integer, Deque<Run>> runs = new HashMap<>();
+  private final long budget;
+  private final Spool spool;
+
+  /** Sorted rows, and the length of the longest. */
+  private record Run(SpooledRows rows, int longestRow) {
+    long memoryToRead() {
+      return BlockCursor.WINDOW + 2L * longestRow;
+    }
+  }
+
+  public Inbox(TaskContext context, int lane, Spool spool) {
+    this.budget = context.memoryBytes() / 3;
+    this.spool = spool;
+    for (Block block : context.inbox()) {
+      BlockWriter.Header header = BlockWriter.Header.of(block);
+      if (header.lane() != lane) {
+        throw new DeltaForgeException(
+            ErrorCode.AUDIT_FAILED,
+            "Lane %d was given a block for lane %d. Nothing was published."
+                .formatted(lane, header.lane()));
+      }
+      runs.computeIfAbsent(header.channel(), channel -> new ArrayDeque<>())
+          .add(new Run(new SpooledRows(List.of(block)), header.longestRow()));
+    }
+  }
+
+  /** Returns a channel's rows, once. Runs too many to read at once are first merged into fewer. */
+  public Received open(int channel) {
+    Deque<Run> waiting = runs.getOrDefault(channel, new ArrayDeque<>());
+    while (true) {
+      List<Cursor> cursors = new ArrayList<>();
+      int longestRow = 0;
+      for (long memory = 0; !waiting.isEmpty() && (memory < budget || cursors.size() < 2); ) {
+        Run run = waiting.remove();
+        cursors.add(run.rows().cursor());
+        longestRow = Math.max(longestRow, run.longestRow());
+        memory += run.memoryToRead();
+      }
+      Merge sum = Merge.of(cursors);
+      if (waiting.isEmpty()) {
+        return new Received(sum);
+      }
+      waiting.add(new Run(SpooledRows.of(sum, spool), longestRow));
+    }
+  }
+}

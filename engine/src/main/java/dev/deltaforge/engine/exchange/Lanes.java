@@ -1,0 +1,27 @@
+package dev.deltaforge.engine.exchange;
+
+import java.io.Serializable;
+
+/** Cuts the partitions into ranges of nearly equal width: one for each task of a stage. */
+public record Lanes(int count, int partitions) implements Serializable {
+  public Lanes {
+    if (count < 1 || count > partitions) {
+      throw new IllegalArgumentException(count + " lanes for " + partitions + " partitions");
+    }
+  }
+
+  /** Returns the lane that has this partition. */
+  public int of(int partition) {
+    return (int) ((long) partition * count / partitions);
+  }
+
+  /** Returns the lane's first partition. */
+  public int first(int lane) {
+    return (int) (((long) lane * partitions + count - 1) / count);
+  }
+
+  /** Returns the lane's last partition. */
+  public int last(int lane) {
+    return first(lane + 1) - 1;
+  }
+}

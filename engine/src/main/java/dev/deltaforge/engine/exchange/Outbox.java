@@ -1,0 +1,95 @@
+package dev.deltaforge.engine.exchange;
+
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Partitions;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Takes the rows that a task makes, and sends them sorted whenever its memory is full. */
+public final class Outbox {
+  /** A larger buffer would miss the processor's caches more than it saves in merging. */
+  private static final long MOST_BYTES = 128 << 20;
+
+  private final TaskContext context;
+  private final List<? extends Channel> channels;
+  private final Lanes lanes;
+  private final long budget;
+  private final SortBuffer[] buffers;
+  private final RowSorter sorter = new RowSorter();
+  private final BlockWriter block = new BlockWriter();
+  private final Map<Integer, Sent> sent = new HashMap<>();
+  private long held;
+  private boolean flushing;
+
+  public Outbox(TaskContext context, List<? extends Channel> channels, Lanes lanes) {
+    this.context = context;
+    this.channels = channels;
+    this.lanes = lanes;
+    this.budget = Math.min(MOST_BYTES, context.memoryBytes() / 3);
+    this.buffers = new SortBuffer[channels.size()];
+  }
+
+  /** Adds a row that is routed to its partition, and returns a hash of the rest of it. */
+  public long add(int channel, byte[] row, int length, long weight) {
+    if (buffers[channel] == null) {
+      buffers[channel] = new SortBuffer();
+    }
+    long hash = SortBuffer.hash(row, length);
+    held += buffers[channel].add(row, length, weight, hash);
+    if (held > budget) {
+      flush();
+    }
+    return hash;
+  }
+
+  /** Sends what is left, and returns what went into each channel. */
+  public Map<Integer, Sent> finish() {
+    flush();
+    return sent;
+  }
+
+  private void flush() {
+    // A flush runs inside the job's code, which might swallow its failure, and so lose rows.
+    if (flushing) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "The job's code caught a failure to send its rows, and went on.");
+    }
+    flushing = true;
+    for (int channel = 0; channel < buffers.length; channel++) {
+      if (buffers[channel] != null) {
+        send(channel, channels.get(channel).combine(buffers[channel].drain(sorter)));
+      }
+    }
+    held = 0;
+    flushing = false;
+  }
+
+  private void send(int channel, Cursor rows) {
+    int stage = channels.get(channel).stage();
+    Digest.Sum digest = new Digest.Sum();
+    BitSet reached = new BitSet();
+    long count = 0;
+    long bytes = 0;
+    for (boolean more = rows.next(); more; ) {
+      int lane = lanes.of(Partitions.of(rows.row()));
+      int last = lanes.last(lane);
+      do {
+        block.add(rows);
+        digest.add(rows.row(), rows.length(), rows.weight());
+        count++;
+        more = rows.next();
+      } while (more && Partitions.of(rows.row()) <= last && !block.isFull());
+      byte[] packed = block.finish(channel, lane);
+      context.send(stage, lane, packed);
+      bytes += packed.length;
+      reached.set(lane);
+    }
+    sent.merge(channel, new Sent(digest.digest(), count, bytes, reached), Sent::plus);
+  }
+}

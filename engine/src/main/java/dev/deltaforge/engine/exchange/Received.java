@@ -1,0 +1,35 @@
+package dev.deltaforge.engine.exchange;
+
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Merge;
+
+/** A channel's rows, with a digest of those that the step has really taken. */
+public final class Received extends Cursor {
+  private final Merge rows;
+  private final Digest.Sum digest = new Digest.Sum();
+  private long count;
+
+  Received(Merge rows) {
+    this.rows = rows;
+  }
+
+  @Override
+  public boolean next() {
+    if (!rows.next()) {
+      return false;
+    }
+    standOn(rows);
+    digest.add(row, length, weight);
+    count++;
+    return true;
+  }
+
+  public Digest digest() {
+    return digest.digest();
+  }
+
+  public long count() {
+    return count;
+  }
+}

@@ -1,0 +1,42 @@
+package dev.deltaforge.engine.exchange;
+
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.store.sorted.Cursor;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A copy of a cursor's rows, however many, that can be read again and again. */
+public final class SpooledRows {
+  private final List<Block> blocks;
+
+  SpooledRows(List<Block> blocks) {
+    this.blocks = blocks;
+  }
+
+  /**
+   * Copies the rest of {@code rows}. Only whole blocks go to the spool, so a few rows are cheap.
+   */
+  public static SpooledRows of(Cursor rows, Spool spool) {
+    List<Block> blocks = new ArrayList<>();
+    BlockWriter writer = new BlockWriter();
+    while (rows.next()) {
+      writer.add(rows);
+      if (writer.isFull()) {
+        blocks.add(spool.add(writer.finish(0, 0)));
+      }
+    }
+    if (!writer.isEmpty()) {
+      blocks.add(Block.of(writer.finish(0, 0)));
+    }
+    return new SpooledRows(blocks);
+  }
+
+  public boolean isEmpty() {
+    return blocks.isEmpty();
+  }
+
+  public Cursor cursor() {
+    return new BlockCursor(blocks);
+  }
+}

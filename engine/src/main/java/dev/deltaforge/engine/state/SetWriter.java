@@ -1,0 +1,78 @@
+package dev.deltaforge.engine.state;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Layout;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes ascending rows as segments, cut between partitions so that no later merge is huge. */
+public final class SetWriter {
+  private static final long SEGMENT_BYTES = 16 << 20;
+
+  private final SegmentFile file;
+  private final Layout layout;
+  private final List<Segment> segments = new ArrayList<>();
+  private SegmentWriter segment;
+  private int partition = -1;
+
+  SetWriter(SegmentFile file, Layout layout) {
+    this.file = file;
+    this.layout = layout;
+    this.segment = file.segment(layout);
+  }
+
+  /** Appends the row that the cursor stands on. */
+  public void add(Cursor rows) {
+    add(rows.row(), rows.length(), rows.weight());
+  }
+
+  public void add(byte[] row, int length, long weight) {
+    if (Partitions.of(row) != partition) {
+      partition = Partitions.of(row);
+      if (segment.size() >= SEGMENT_BYTES) {
+        cut();
+      }
+    }
+    segment.add(row, length, weight);
+  }
+
+  /** Takes one row back and adds another. Either may be empty, which stands for no row. */
+  public void replace(RowWriter old, RowWriter now) {
+    int order = Arrays.compareUnsigned(old.bytes(), 0, old.length(), now.bytes(), 0, now.length());
+    if (order < 0) {
+      addIfAny(old, -1);
+      addIfAny(now, 1);
+    } else if (order > 0) {
+      addIfAny(now, 1);
+      addIfAny(old, -1);
+    }
+  }
+
+  /** Ends the segment; the next row must be of a later partition. */
+  public void cut() {
+    segment.finish().ifPresent(segments::add);
+    segment = file.segment(layout);
+  }
+
+  /** Returns about how many bytes the current segment has. */
+  public long segmentSize() {
+    return segment.size();
+  }
+
+  public List<Segment> finish() {
+    segment.finish().ifPresent(segments::add);
+    return segments;
+  }
+
+  private void addIfAny(RowWriter row, long weight) {
+    if (row.length() > 0) {
+      add(row.bytes(), row.length(), weight);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package dev.deltaforge.engine.state;
+
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Makes one state from another. */
+public final class StateEdit {
+  private final Map<String, Set<Segment>> sets = new HashMap<>();
+  private final Map<String, byte[]> notes;
+
+  public StateEdit(State state) {
+    state.sets().forEach(this::add);
+    notes = new HashMap<>(state.notes());
+  }
+
+  /** Returns the state's kept input alone: what a full run starts from. */
+  public static State inputOf(State state) {
+    Map<String, List<Segment>> sets = new HashMap<>(state.sets());
+    sets.keySet().removeIf(set -> !Sets.isPrecious(set));
+    return new State(sets, Map.of());
+  }
+
+  public static long bytesOf(State state) {
+    return state.sets().values().stream().flatMap(List::stream).mapToLong(Segment::bytes).sum();
+  }
+
+  public static Digest digestOf(Collection<Segment> segments) {
+    return segments.stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
+  }
+
+  public void add(String set, List<Segment> segments) {
+    sets.computeIfAbsent(set, name -> new LinkedHashSet<>()).addAll(segments);
+  }
+
+  public void remove(String set, List<Segment> segments) {
+    segments.forEach(sets.get(set)::remove);
+  }
+
+  public void note(String name, byte[] note) {
+    notes.put(name, note);
+  }
+
+  public State finish() {
+    Map<String, List<Segment>> done = new TreeMap<>();
+    sets.forEach((set, segments) -> done.put(set, List.copyOf(segments)));
+    done.values().removeIf(List::isEmpty);
+    return new State(done, Map.copyOf(notes));
+  }
+}

@@ -1,0 +1,71 @@
+package dev.deltaforge.engine.state;
+
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.sorted.Layout;
+import dev.deltaforge.store.sorted.SegmentFile;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The files of one attempt, under a name that no other attempt has: at most one for kept input and
+ * one for all else, so that damage to derived state never takes input with it.
+ */
+public final class TaskFiles implements AutoCloseable {
+  private final FileSystem files;
+  private final Destination destination;
+  private final String name;
+  private final Map<Optional<String>, SegmentFile> byFolder = new HashMap<>();
+
+  public TaskFiles(FileSystem files, Destination destination, int lane) {
+    this.files = files;
+    this.destination = destination;
+    this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "") + ".seg";
+  }
+
+  /** Starts to write rows that will be added to {@code set}. */
+  public SetWriter writer(String set) {
+    SegmentFile file =
+        byFolder.computeIfAbsent(
+            destination.folderOf(set),
+            folder ->
+                folder.isPresent()
+                    ? new SegmentFile(files, folder.get() + "/" + name)
+                    : new SegmentFile(new Discarded(), name));
+    return new SetWriter(file, Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED);
+  }
+
+  /** Makes all finished segments durable. */
+  public void finish() {
+    byFolder.values().forEach(SegmentFile::finish);
+  }
+
+  @Override
+  public void close() {
+    byFolder.values().forEach(SegmentFile::close);
+  }
+
+  private static final class Discarded implements FileSystem, NewFile {
+    @Override
+    public NewFile create(String path) {
+      return this;
+    }
+
+    @Override
+    public OpenFile open(String path) {
+      throw new IllegalStateException("A dry run keeps no file to open: " + path);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {}
+
+    @Override
+    public void finish() {}
+
+    @Override
+    public void close() {}
+  }
+}
