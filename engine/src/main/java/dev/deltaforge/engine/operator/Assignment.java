@@ -1,0 +1,28 @@
+package dev.deltaforge.engine.operator;
+
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.sorted.Segment;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One lane's share of what a run starts from.
+ *
+ * @param full whether derived sets start empty, so that all kept input is to be mapped
+ * @param saved the segments that hold the lane's rows, by set
+ * @param parts the lane's share of each input's pending parts, by their place in the input's order
+ * @param replaced the inputs whose pending parts are all that they are now to hold
+ * @param spreadKeys by operator, the sorted hashes of keys that have values away from home
+ */
+public record Assignment(
+    Lanes lanes,
+    int lane,
+    boolean full,
+    Map<String, List<Segment>> saved,
+    Map<String, Map<Integer, Part>> parts,
+    Set<String> replaced,
+    Map<String, long[]> spreadKeys)
+    implements Serializable {}

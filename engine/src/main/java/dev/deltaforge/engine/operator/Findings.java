@@ -1,0 +1,48 @@
+package dev.deltaforge.engine.operator;
+
+import java.io.Serializable;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What an operator counted as it worked. */
+public final class Findings implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  /** Rows that it passed on, before they cancelled or combined. */
+  public long rowsOut;
+
+  /** Input records that came, went or changed. */
+  public long born;
+
+  public long died;
+  public long edited;
+
+  /** By key, how many more values are now saved away from home. */
+  public final Map<SpreadKey, Long> spread = new HashMap<>();
+
+  /** The key for which it had to read most saved rows, and how many. */
+  public String dearestKey = "";
+
+  public long dearestRows;
+
+  /** A key by its hash, and as a person would write it. */
+  public record SpreadKey(long hash, String text) implements Serializable {}
+
+  /** Notes that one key cost a pass over so many rows. */
+  public void cost(long rows, Supplier<String> key) {
+    if (rows > dearestRows) {
+      dearestRows = rows;
+      dearestKey = key.get();
+    }
+  }
+
+  public void add(Findings other) {
+    rowsOut += other.rowsOut;
+    born += other.born;
+    died += other.died;
+    edited += other.edited;
+    other.spread.forEach((key, values) -> spread.merge(key, values, Long::sum));
+    cost(other.dearestRows, () -> other.dearestKey);
+  }
+}

@@ -1,0 +1,53 @@
+package dev.deltaforge.engine.operator;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.Shape;
+import java.util.StringJoiner;
+
+/** Renders an encoded key for messages and reports. */
+public final class KeyText {
+  private static final int LONGEST = 300;
+
+  private KeyText() {}
+
+  public static String of(Shape shape, RowReader in) {
+    String text = render(shape, in);
+    return text.length() <= LONGEST ? text : text.substring(0, LONGEST) + "…";
+  }
+
+  private static String render(Shape shape, RowReader in) {
+    if (shape instanceof Shape.Scalar scalar) {
+      return switch (scalar) {
+        case BOOLEAN -> String.valueOf(in.readBoolean());
+        case INT, LONG -> String.valueOf(in.readLong());
+        case DOUBLE -> String.valueOf(in.readDouble());
+        case DECIMAL -> in.readDecimal().toString();
+        case STRING -> in.readString();
+      };
+    }
+    if (shape instanceof Shape.Choice choice) {
+      return choice.names().get((int) in.readLong());
+    }
+    if (shape instanceof Shape.Maybe maybe) {
+      return in.readBoolean() ? render(maybe.value(), in) : "none";
+    }
+    if (shape instanceof Shape.Reversed reversed) {
+      in.invert();
+      String text = render(reversed.value(), in);
+      in.invert();
+      return text;
+    }
+    if (shape instanceof Shape.Many many) {
+      StringJoiner list = new StringJoiner(", ", "[", "]");
+      while (in.readBoolean()) {
+        list.add(render(many.element(), in));
+      }
+      return list.toString();
+    }
+    Shape.Struct struct = (Shape.Struct) shape;
+    StringJoiner fields =
+        struct.fields().size() == 1 ? new StringJoiner("") : new StringJoiner(", ", "(", ")");
+    struct.fields().forEach(field -> fields.add(render(field.shape(), in)));
+    return fields.toString();
+  }
+}

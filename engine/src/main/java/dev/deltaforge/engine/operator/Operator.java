@@ -1,0 +1,61 @@
+package dev.deltaforge.engine.operator;
+
+import dev.deltaforge.store.sorted.Cursor;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** One step of a plan. It holds no state of its own, and tasks share it. */
+public interface Operator {
+  /** Returns its name, which no other operator of the plan has. */
+  String name();
+
+  Kind kind();
+
+  /** Returns the sets that it reads or writes. */
+  List<String> sets();
+
+  /** Returns the name of the set that is its own. */
+  default String set() {
+    return "step/" + name();
+  }
+
+  /** Returns the set, if any, to which it adds exactly the rows that it receives. */
+  default Optional<String> mirror() {
+    return Optional.empty();
+  }
+
+  /** Takes all of one lane's change. */
+  void run(Cursor delta, Step step);
+
+  /** As {@link dev.deltaforge.engine.exchange.Channel#combine}. */
+  default Cursor combine(Cursor rows) {
+    return rows;
+  }
+
+  /** What an operator is, as reports call it. */
+  enum Kind {
+    DELTA("one lookup of a fingerprint for each line"),
+    MAP("mapping the old and the new record"),
+    INVERTIBLE("constant"),
+    ORDERED("reading the first values of the key"),
+    MERGEABLE("logarithmic in the values of the key"),
+    ARBITRARY("reading the whole group, twice"),
+    JOIN("one row for each partner"),
+    TABLE("constant");
+
+    private final String costOfChange;
+
+    Kind(String costOfChange) {
+      this.costOfChange = costOfChange;
+    }
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+
+    public String costOfChange() {
+      return costOfChange;
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.deltaforge.engine.operator;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.exchange.Outbox;
+import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.engine.state.TaskFiles;
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One operator's work in one task: what it may read, write and send, and what it found. */
+public final class Step {
+  private final Assignment assignment;
+  private final SegmentReader reader;
+  private final TaskFiles files;
+  private final Outbox outbox;
+  private final Spool spool;
+  private final Map<String, SetWriter> writers = new HashMap<>();
+  private final Findings findings = new Findings();
+  private long outputHash;
+
+  public Step(
+      Assignment assignment, SegmentReader reader, TaskFiles files, Outbox outbox, Spool spool) {
+    this.assignment = assignment;
+    this.reader = reader;
+    this.files = files;
+    this.outbox = outbox;
+    this.spool = spool;
+  }
+
+  public Assignment assignment() {
+    return assignment;
+  }
+
+  public SegmentReader reader() {
+    return reader;
+  }
+
+  public Spool spool() {
+    return spool;
+  }
+
+  public Findings findings() {
+    return findings;
+  }
+
+  /** Returns a new cursor on the set as it was before the run. */
+  public SetCursor saved(String set) {
+    return reader.set(assignment.saved().getOrDefault(set, List.of()));
+  }
+
+  /** Returns the writer of this run's change to the set. */
+  public SetWriter changes(String set) {
+    return writers.computeIfAbsent(set, files::writer);
+  }
+
+  /** Puts the row in the partition that its bytes before {@code end} hash to. */
+  public void route(RowWriter row, int end) {
+    Partitions.route(row.bytes(), end, assignment.lanes().partitions());
+  }
+
+  /** Sends a routed row. */
+  public void send(int channel, RowWriter row, long weight) {
+    send(channel, channel, row, weight);
+  }
+
+  /** Sends a routed row that is meant for one channel, and may go by way of another. */
+  public void send(int channel, int via, RowWriter row, long weight) {
+    outputHash += weight * (2L * channel + 1) * outbox.add(via, row.bytes(), row.length(), weight);
+    findings.rowsOut++;
+  }
+
+  /** Returns a linear hash of all that was sent since the last call, whatever way it took. */
+  public long takeOutputHash() {
+    long taken = outputHash;
+    outputHash = 0;
+    return taken;
+  }
+
+  /** Ends the writers, and returns their segments by set. */
+  public Map<String, List<Segment>> finish() {
+    Map<String, List<Segment>> written = new HashMap<>();
+    writers.forEach((set, writer) -> written.put(set, writer.finish()));
+    return written;
+  }
+
+  /** Empties {@code row} but for the room for its partition. */
+  public static RowWriter begin(RowWriter row) {
+    row.truncate(0).writeFixed(0, Partitions.PREFIX);
+    return row;
+  }
+}

@@ -1,0 +1,46 @@
+package dev.deltaforge.engine.operator;
+
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.List;
+import java.util.Optional;
+
+/** Saves the change to an output table, having checked that each row it takes back is there. */
+public record TableWriter(String table, Shape firstField) implements Operator {
+  @Override
+  public String name() {
+    return "table " + table;
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.TABLE;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of(Table.setOf(table));
+  }
+
+  @Override
+  public Optional<String> mirror() {
+    return Optional.of(Table.setOf(table));
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    SetCursor saved = step.saved(Table.setOf(table));
+    Group rows = new Group(delta, firstField).savedTo(step.changes(Table.setOf(table)));
+    rows.forEachKey(
+        name(),
+        () -> {
+          while (rows.next()) {
+            if (rows.weight() < 0 && saved.weightOf(rows.row(), rows.length()) < -rows.weight()) {
+              throw Failures.belowZero();
+            }
+          }
+        });
+  }
+}

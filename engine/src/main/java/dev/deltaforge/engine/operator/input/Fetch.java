@@ -1,0 +1,53 @@
+package dev.deltaforge.engine.operator.input;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.ingest.Parts;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Partitions;
+import java.util.List;
+
+/** Reads the bodies that the sieve asked for, in file order, and sends each to its key. */
+public record Fetch(String input, Shape key, int mapper) implements Operator {
+  /** Returns the lane that scans the part with this place in the order, and fetches from it. */
+  public static int laneOf(int part, Lanes lanes) {
+    return part % lanes.count();
+  }
+
+  @Override
+  public String name() {
+    return "fetch " + input;
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.DELTA;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of();
+  }
+
+  @Override
+  public void run(Cursor requests, Step step) {
+    RowReader in = new RowReader();
+    RowWriter record = new RowWriter();
+    Parts.Bodies bodies = null;
+    for (int current = -1; requests.next(); ) {
+      int part = (int) in.reset(requests.row(), Partitions.PREFIX).readFixed(Scan.ORDINAL);
+      if (part != current) {
+        bodies = Parts.bodies(step.reader(), step.assignment().parts().get(input).get(part));
+        current = part;
+      }
+      bodies.read((int) in.readFixed(Scan.ORDINAL), Step.begin(record));
+      key.skip(in.reset(record.bytes(), Partitions.PREFIX));
+      step.route(record, in.position());
+      step.send(mapper, record, 1);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.deltaforge.engine.operator.input;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.Arrays;
+
+/** Walks every key of a lane that is kept, pending or both. A kept key has one row. */
+final class KeptAndPending {
+  private final Group kept;
+  private final Group pending;
+  private boolean hasKept;
+  private boolean hasPending;
+  private int order;
+
+  KeptAndPending(Step step, String set, Group pending, Shape key) {
+    this.kept = new Group(new WholeLane(step, set), key);
+    this.pending = pending;
+  }
+
+  boolean next() {
+    hasKept = order <= 0 ? kept.nextKey() && kept.next() : hasKept;
+    hasPending = order >= 0 ? pending.nextKey() : hasPending;
+    if (hasKept && hasPending) {
+      RowWriter a = kept.key();
+      RowWriter b = pending.key();
+      order = Arrays.compareUnsigned(a.bytes(), 0, a.length(), b.bytes(), 0, b.length());
+    } else {
+      order = hasKept ? -1 : 1;
+    }
+    return hasKept || hasPending;
+  }
+
+  boolean isPending() {
+    return order >= 0;
+  }
+
+  /** Returns a cursor on the key's kept row, or null. */
+  Cursor kept() {
+    return order <= 0 ? kept : null;
+  }
+
+  /** Returns a group that stands on the key. */
+  Group keyed() {
+    return order <= 0 ? kept : pending;
+  }
+
+  /** All of a set's rows in one lane. */
+  private static final class WholeLane extends Cursor {
+    private final SetCursor rows;
+    private final int last;
+    private int partition;
+
+    WholeLane(Step step, String set) {
+      partition = step.assignment().lanes().first(step.assignment().lane());
+      last = step.assignment().lanes().last(step.assignment().lane());
+      rows = step.saved(set).selectPartition(partition);
+    }
+
+    @Override
+    public boolean next() {
+      while (!rows.next()) {
+        if (partition == last) {
+          return false;
+        }
+        rows.selectPartition(++partition);
+      }
+      standOn(rows);
+      return true;
+    }
+  }
+}

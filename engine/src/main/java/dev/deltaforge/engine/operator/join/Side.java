@@ -1,0 +1,105 @@
+package dev.deltaforge.engine.operator.join;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.exchange.SpooledRows;
+import dev.deltaforge.engine.operator.BeforeAfter;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.function.Consumer;
+
+/** One side of a join, at the current key: its saved rows and the change to them. */
+final class Side<V> {
+  private final int tag;
+  private final Codec<V> codec;
+  private final Group group;
+  private final Step step;
+  private final SetCursor saved;
+  private final RowWriter prefix = new RowWriter();
+  private final RowReader in = new RowReader();
+  private SpooledRows change;
+  private boolean groupHasRow;
+  private long rowsRead;
+
+  /** A row, with its weight before and after the run. */
+  record Row<V>(V value, long before, long after) {}
+
+  /** Whether the side has any row, before and after the run. */
+  record Presence(boolean before, boolean after) {}
+
+  Side(int tag, Codec<V> codec, Group group, Step step, String set) {
+    this.tag = tag;
+    this.codec = codec;
+    this.group = group;
+    this.step = step;
+    this.saved = step.saved(set);
+  }
+
+  /** Takes this side's rows from the group. Is told, and returns, whether that stands on a row. */
+  boolean take(boolean standing) {
+    prefix.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
+    prefix.writeLong(tag);
+    groupHasRow = standing;
+    change = SpooledRows.of(new OwnRows(), step.spool());
+    rowsRead = 0;
+    return groupHasRow;
+  }
+
+  void forEach(Consumer<Row<V>> action) {
+    for (BeforeAfter rows = all(); rows.next(); rowsRead++) {
+      action.accept(new Row<>(decode(rows.row()), rows.before(), rows.after()));
+    }
+  }
+
+  void forEachChanged(Consumer<Row<V>> action) {
+    for (Cursor rows = change.cursor(); rows.next(); ) {
+      long before = saved.weightOf(rows.row(), rows.length());
+      if (before + rows.weight() < 0) {
+        throw Failures.belowZero();
+      }
+      action.accept(new Row<>(decode(rows), before, before + rows.weight()));
+    }
+  }
+
+  Presence presence() {
+    boolean before = false;
+    boolean after = false;
+    for (BeforeAfter rows = all(); !(before && after) && rows.next(); ) {
+      before |= rows.before() > 0;
+      after |= rows.after() > 0;
+    }
+    return new Presence(before, after);
+  }
+
+  long rowsRead() {
+    return rowsRead;
+  }
+
+  private BeforeAfter all() {
+    return new BeforeAfter(saved.select(prefix.bytes(), prefix.length()), change.cursor());
+  }
+
+  private V decode(Cursor row) {
+    return codec.read(in.reset(row.row(), prefix.length()));
+  }
+
+  /** The group's rows for as long as they carry this side's tag. */
+  private final class OwnRows extends Cursor {
+    private boolean started;
+
+    @Override
+    public boolean next() {
+      groupHasRow = started ? group.next() : groupHasRow;
+      started = true;
+      if (!groupHasRow || group.readValue(group).readLong() != tag) {
+        return false;
+      }
+      standOn(group);
+      return true;
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.deltaforge.engine.operator.join;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.operator.BeforeAfter;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/** An outer join of any number of columns that have at most one value for each key. */
+public record Zip<K, T>(String name, Node.Zip<K, T> zip, Sink.Factory<T> output)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return Kind.JOIN;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of(set());
+  }
+
+  @Override
+  public Optional<String> mirror() {
+    return Optional.of(set());
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    SetCursor saved = step.saved(set());
+    Sink<T> sink = output.open(step);
+    Group group = new Group(delta, zip.keys().shape()).savedTo(step.changes(set()));
+    group.forEachKey(
+        name,
+        () -> {
+          Object[] before = new Object[zip.columns().size()];
+          Object[] after = new Object[before.length];
+          for (BeforeAfter rows = new BeforeAfter(group.in(saved), group); rows.next(); ) {
+            RowReader in = group.readValue(rows.row());
+            int column = (int) in.readLong();
+            Codec<?> values = zip.columns().get(column).values();
+            Object value = values.read(in);
+            before[column] = rows.before() > 0 ? value : before[column];
+            after[column] = rows.after() > 0 ? value : after[column];
+          }
+          K key = zip.keys().read(group.readKey());
+          emit(key, before, -1, sink);
+          emit(key, after, 1, sink);
+        });
+  }
+
+  private void emit(K key, Object[] values, int weight, Sink<T> sink) {
+    if (Arrays.stream(values).anyMatch(Objects::nonNull)) {
+      sink.accept(zip.row().apply(key, values), weight);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import java.util.List;
+import java.util.Optional;
+
+/** An ordered or mergeable reducer at each key's home. Some values may be a {@link Spread}'s. */
+public record Contract<K, V, R>(
+    String name, Codec<K> keys, Contraction<V, R> contraction, Sink.Factory<Pair<K, R>> output)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return contraction.kind();
+  }
+
+  @Override
+  public List<String> sets() {
+    return contraction.sets(set());
+  }
+
+  @Override
+  public Optional<String> mirror() {
+    return Optional.of(set());
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    Results<K, R> results = new Results<>(keys, output.open(step));
+    Group group = new Group(delta, keys.shape());
+    Contraction.Pass<V> pass = contraction.open(step, set(), group);
+    group.forEachKey(
+        name,
+        () -> {
+          Contraction.Change<V> change = pass.apply(group);
+          if (change != null) {
+            results.replace(group, resultOf(change.before()), resultOf(change.after()));
+          }
+        });
+  }
+
+  private R resultOf(List<V> survivors) {
+    return survivors.isEmpty() ? null : Results.given(contraction.result(survivors));
+  }
+}

@@ -1,0 +1,57 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/**
+ * An invertible reducer whose values say nothing. A row is a bare key, and its weight the count.
+ */
+public record Count<K, R>(
+    String name, Codec<K> keys, LongFunction<R> result, Sink.Factory<Pair<K, R>> output)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return Kind.INVERTIBLE;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of(set());
+  }
+
+  @Override
+  public Optional<String> mirror() {
+    return Optional.of(set());
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    SetCursor saved = step.saved(set());
+    Results<K, R> results = new Results<>(keys, output.open(step));
+    Group group = new Group(delta, keys.shape()).savedTo(step.changes(set()));
+    group.forEachKey(
+        name,
+        () -> {
+          long before = group.in(saved).next() ? saved.weight() : 0;
+          long after = before + (group.next() ? group.weight() : 0);
+          results.replace(group, resultOf(before), resultOf(after));
+        });
+  }
+
+  private R resultOf(long rows) {
+    if (rows < 0) {
+      throw Failures.belowZero();
+    }
+    return rows == 0 ? null : Results.given(result.apply(rows));
+  }
+}

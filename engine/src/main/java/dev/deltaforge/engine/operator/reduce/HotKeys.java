@@ -1,0 +1,64 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.store.sorted.Partitions;
+import java.util.Arrays;
+
+/**
+ * Tells one sender which keys' rows go by way of a {@link Spread}: those that have values there
+ * already, and those that the sender finds so frequent that they would overload one lane.
+ */
+public final class HotKeys {
+  /** Spreading pays only for a key that has this many values, over all lanes. */
+  private static final long FEWEST_VALUES = 100_000;
+
+  /** And only if contraction shrinks its values in each partition by this factor. */
+  private static final long LEAST_SHRINKAGE = 20;
+
+  /** And only if it would add this fraction (as a divisor) to a lane's fair share. */
+  private static final long TOLERATED_SKEW = 4;
+
+  private static final int CELLS = 1 << 12;
+  private static final Hasher64 HASH = Hashing.komihash5_0(3);
+
+  private final long[] spread;
+  private final int lanes;
+  private final long threshold;
+  private long rows;
+
+  // Each cell holds the key that leads there, and by how many rows it leads all its rivals.
+  private final long[] leaders = new long[CELLS];
+  private final int[] leads = new int[CELLS];
+
+  /** Takes the sorted hashes of the keys that are spread already. */
+  public HotKeys(long[] spread, Lanes lanes, int mostSurvivors) {
+    this.spread = spread;
+    this.lanes = lanes.count();
+    this.threshold =
+        Math.max(FEWEST_VALUES, LEAST_SHRINKAGE * lanes.partitions() * mostSurvivors) / this.lanes;
+  }
+
+  /** Counts one more row of this key, and returns whether it is to be spread. */
+  public boolean spreads(RowWriter key) {
+    long hash = hash(key);
+    int cell = (int) hash & CELLS - 1;
+    rows++;
+    if (leaders[cell] != hash && --leads[cell] < 0) {
+      leaders[cell] = hash;
+      leads[cell] = 0;
+    }
+    if (leaders[cell] == hash
+        && ++leads[cell] >= threshold
+        && TOLERATED_SKEW * lanes * leads[cell] >= rows) {
+      return true;
+    }
+    return Arrays.binarySearch(spread, hash) >= 0;
+  }
+
+  static long hash(RowWriter key) {
+    return HASH.hashBytesToLong(key.bytes(), Partitions.PREFIX, key.length() - Partitions.PREFIX);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.List;
+
+/**
+ * Contracts the values of hot keys where they hash to, and sends only the survivors home.
+ *
+ * <p>A sender may bring an addition here or take it straight home, as it likes. Once a key has
+ * values here, all its retractions come here first, and one that finds no match goes on home. So a
+ * retraction meets its addition, and a key turns hot without moving any state or asking anyone.
+ */
+public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, int home)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return contraction.kind();
+  }
+
+  @Override
+  public List<String> sets() {
+    return contraction.sets(set());
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    Group group = new Group(delta, key);
+    Contraction.Pass<V> pass = contraction.open(step, set(), group);
+    Matched matched = new Matched(group, step);
+    RowWriter row = new RowWriter();
+    group.forEachKey(
+        name,
+        () -> {
+          matched.values = 0;
+          Contraction.Change<V> change = pass.apply(matched);
+          if (change != null) {
+            sendHome(change.before(), -1, group, row, step);
+            sendHome(change.after(), 1, group, row, step);
+          }
+          Findings.SpreadKey spread =
+              new Findings.SpreadKey(HotKeys.hash(group.key()), group.keyText());
+          step.findings().spread.merge(spread, matched.values, Long::sum);
+        });
+  }
+
+  private void sendHome(List<V> survivors, int weight, Group group, RowWriter row, Step step) {
+    for (V survivor : survivors) {
+      row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
+      contraction.writeValue(row, survivor);
+      step.route(row, group.key().length());
+      step.send(home, row, weight);
+    }
+  }
+
+  /** The group's rows, less the retractions of values that are saved at home. */
+  private final class Matched extends Cursor {
+    private final Group group;
+    private final Step step;
+    private final SetCursor saved;
+    private final RowWriter unmatched = new RowWriter();
+    private long values;
+
+    Matched(Group group, Step step) {
+      this.group = group;
+      this.step = step;
+      this.saved = step.saved(set());
+    }
+
+    @Override
+    public boolean next() {
+      while (group.next()) {
+        standOn(group);
+        if (weight < 0) {
+          weight = Math.max(weight, -saved.weightOf(row, length));
+        }
+        if (weight != group.weight()) {
+          unmatched.truncate(0).writeBytes(row, 0, length);
+          step.route(unmatched, group.key().length());
+          step.send(home, unmatched, group.weight() - weight);
+        }
+        if (weight != 0) {
+          values += weight;
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+}

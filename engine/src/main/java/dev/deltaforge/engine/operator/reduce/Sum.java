@@ -1,0 +1,136 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.Reducer;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.List;
+
+/**
+ * An invertible reducer. A row, sent or saved, is a key, a count of rows and the sum of their
+ * values; the count tells a sum of zero from an absent key. Each sender folds a key's rows into
+ * one, so no key is hot here.
+ */
+public record Sum<K, V, R>(
+    String name,
+    Codec<K> keys,
+    Reducer.Invertible<?, V, R> reducer,
+    Sink.Factory<Pair<K, R>> output)
+    implements Operator {
+
+  /** Appends to a key what one row with this value adds. */
+  public void writeValue(RowWriter row, V value) {
+    row.writeLong(1);
+    reducer.values().write(row, value);
+  }
+
+  @Override
+  public Kind kind() {
+    return Kind.INVERTIBLE;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of(set());
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    SetCursor saved = step.saved(set());
+    SetWriter changes = step.changes(set());
+    Results<K, R> results = new Results<>(keys, output.open(step));
+    Group group = new Group(delta, keys.shape());
+    Total total = new Total(group);
+    RowWriter oldRow = new RowWriter();
+    RowWriter newRow = new RowWriter();
+    group.forEachKey(
+        name,
+        () -> {
+          R before = total.reset().add(group.in(saved)).settle(oldRow);
+          R after = total.add(group).settle(newRow);
+          changes.replace(oldRow, newRow);
+          results.replace(group, before, after);
+        });
+  }
+
+  @Override
+  public Cursor combine(Cursor rows) {
+    Group group = new Group(rows, keys.shape());
+    Total total = new Total(group);
+    RowWriter folded = new RowWriter();
+    Runnable fold = () -> total.reset().add(group).write(folded);
+    return new Cursor() {
+      @Override
+      public boolean next() {
+        if (!group.nextKey()) {
+          return false;
+        }
+        group.withKey(name, fold);
+        shared = common(row, 0, length, folded.bytes(), 0, folded.length());
+        extend(shared, folded.bytes(), shared, folded.length() - shared);
+        weight = 1;
+        return true;
+      }
+    };
+  }
+
+  /** The running total of the group's current key. */
+  private final class Total {
+    private final Group group;
+    private final RowReader in = new RowReader();
+    private long rows;
+    private V sum;
+
+    Total(Group group) {
+      this.group = group;
+    }
+
+    Total reset() {
+      rows = 0;
+      sum = reducer.zero();
+      return this;
+    }
+
+    Total add(Cursor more) {
+      while (more.next()) {
+        rows += more.weight() * in.reset(more.row(), group.key().length()).readLong();
+        V value = reducer.values().read(in);
+        V signed = more.weight() < 0 ? reducer.negate(value) : value;
+        sum = reducer.add(sum, Repeat.times(Math.abs(more.weight()), signed, reducer::add));
+      }
+      return this;
+    }
+
+    /**
+     * Writes the row to save, or none, and returns the result, or null. The result comes from the
+     * sum as it is read back, as the next run's will: 1.50 is saved as 1.5.
+     */
+    R settle(RowWriter row) {
+      row.truncate(0);
+      if (rows < 0) {
+        throw Failures.belowZero();
+      }
+      if (rows == 0) {
+        return null;
+      }
+      write(row);
+      in.reset(row.bytes(), group.key().length()).readLong();
+      return Results.given(reducer.result(reducer.values().read(in), rows));
+    }
+
+    void write(RowWriter row) {
+      row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
+      row.writeLong(rows);
+      reducer.values().write(row, sum);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.GroupReducer;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.engine.exchange.SpooledRows;
+import dev.deltaforge.engine.operator.BeforeAfter;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/** An arbitrary reducer: a changed group is streamed through it as it was, and as it now is. */
+public record WholeGroup<K, V, R>(
+    String name,
+    Codec<K> keys,
+    Codec<V> values,
+    GroupReducer<K, V, R> reducer,
+    Sink.Factory<R> output)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return Kind.ARBITRARY;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of(set());
+  }
+
+  @Override
+  public Optional<String> mirror() {
+    return Optional.of(set());
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    Group group = new Group(delta, keys.shape()).savedTo(step.changes(set()));
+    group.forEachKey(name, new Pass(group, step)::reduceKey);
+  }
+
+  private final class Pass {
+    private final Group group;
+    private final Step step;
+    private final Sink<R> sink;
+
+    // The reducer may hold several iterators at once, and each needs a cursor of its own.
+    private final List<SetCursor> cursors = new ArrayList<>();
+    private int cursorsInUse;
+    private SpooledRows change;
+    private long rowsRead;
+
+    Pass(Group group, Step step) {
+      this.group = group;
+      this.step = step;
+      this.sink = output.open(step);
+    }
+
+    void reduceKey() {
+      change = SpooledRows.of(group, step.spool());
+      rowsRead = 0;
+      reduce(BeforeAfter::before, -1);
+      reduce(BeforeAfter::after, 1);
+      step.findings().cost(rowsRead, group::keyText);
+    }
+
+    private void reduce(ToLongFunction<BeforeAfter> copies, int weight) {
+      cursorsInUse = 0;
+      Iterable<V> rows = () -> new Values(copies);
+      if (rows.iterator().hasNext()) {
+        cursorsInUse = 0;
+        reducer.reduce(keys.read(group.readKey()), rows, row -> sink.accept(row, weight));
+      }
+    }
+
+    private final class Values implements Iterator<V> {
+      private final ToLongFunction<BeforeAfter> copies;
+      private final BeforeAfter rows;
+      private long copiesLeft;
+
+      Values(ToLongFunction<BeforeAfter> copies) {
+        if (cursorsInUse == cursors.size()) {
+          cursors.add(step.saved(set()));
+        }
+        this.copies = copies;
+        this.rows = new BeforeAfter(group.in(cursors.get(cursorsInUse++)), change.cursor());
+      }
+
+      @Override
+      public boolean hasNext() {
+        while (copiesLeft == 0 && rows.next()) {
+          copiesLeft = copies.applyAsLong(rows);
+        }
+        return copiesLeft > 0;
+      }
+
+      @Override
+      public V next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        copiesLeft--;
+        rowsRead++;
+        return values.read(group.readValue(rows.row()));
+      }
+    }
+  }
+}
