@@ -1,0 +1,80 @@
+package dev.deltaforge.engine.plan;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.operator.reduce.HotKeys;
+import dev.deltaforge.store.sorted.Partitions;
+
+/** The ends of flows, where an object becomes a row of bytes and is routed to its partition. */
+final class Feeds {
+  private Feeds() {}
+
+  /** Writes what follows a row's key. */
+  @FunctionalInterface
+  interface Value<S> {
+    void write(RowWriter out, S row);
+  }
+
+  /** The way round by which a hot key's values go. */
+  record Detour(int channel, String operator, int mostSurvivors) {}
+
+  static <S> Value<S> tagged(int tag, Value<S> value) {
+    return (out, row) -> {
+      out.writeLong(tag);
+      value.write(out, row);
+    };
+  }
+
+  /** Routes by key. */
+  static <K, S> Sink.Factory<S> keyed(Node.Grouped<K, S> groups, Value<S> value, int channel) {
+    return step -> {
+      RowWriter out = new RowWriter();
+      return (row, weight) -> {
+        groups.keys().write(Step.begin(out), groups.key().apply(row));
+        step.route(out, out.length());
+        value.write(out, row);
+        step.send(channel, out, weight);
+      };
+    };
+  }
+
+  /** Routes by key, or by key and value if the key is hot. */
+  static <K, S> Sink.Factory<S> spreading(
+      Node.Grouped<K, S> groups, Value<S> value, int home, Detour detour) {
+    return step -> {
+      RowWriter out = new RowWriter();
+      HotKeys hot =
+          new HotKeys(
+              step.assignment().spreadKeys().getOrDefault(detour.operator(), new long[0]),
+              step.assignment().lanes(),
+              detour.mostSurvivors());
+      return (row, weight) -> {
+        groups.keys().write(Step.begin(out), groups.key().apply(row));
+        int keyEnd = out.length();
+        boolean spread = hot.spreads(out);
+        value.write(out, row);
+        step.route(out, spread ? out.length() : keyEnd);
+        step.send(home, spread ? detour.channel() : home, out, weight);
+      };
+    };
+  }
+
+  /** Routes by the first field, so that a reader finds all rows under a key in one partition. */
+  static <T> Sink.Factory<T> table(Codec<T> codec, Shape firstField, int channel) {
+    return step -> {
+      RowWriter out = new RowWriter();
+      RowReader in = new RowReader();
+      return (row, weight) -> {
+        codec.write(Step.begin(out), row);
+        firstField.skip(in.reset(out.bytes(), Partitions.PREFIX));
+        step.route(out, in.position());
+        step.send(channel, out, weight);
+      };
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package dev.deltaforge.engine.plan;
+
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Where the rows of one node go: on through maps, and in the end into channels. */
+final class Flow<T> implements Sink.Factory<T> {
+  private final List<Sink.Factory<T>> consumers = new ArrayList<>();
+  private final List<Flow<?>> onward = new ArrayList<>();
+  private final Set<Integer> direct = new TreeSet<>();
+
+  static Flow<?> straightTo(int... channels) {
+    Flow<?> flow = new Flow<>();
+    Arrays.stream(channels).forEach(flow.direct::add);
+    return flow;
+  }
+
+  /** Adds a consumer that passes rows on to another flow. */
+  void into(Sink.Factory<T> consumer, Flow<?> next) {
+    consumers.add(consumer);
+    onward.add(next);
+  }
+
+  /** Adds a consumer that sends rows to channels. */
+  void into(Sink.Factory<T> consumer, int... channels) {
+    into(consumer, straightTo(channels));
+  }
+
+  /** Returns every channel that the rows can reach. */
+  List<Integer> channels() {
+    Set<Integer> all = new TreeSet<>(direct);
+    onward.forEach(flow -> all.addAll(flow.channels()));
+    return List.copyOf(all);
+  }
+
+  @Override
+  public Sink<T> open(Step step) {
+    return consumers.stream()
+        .map(consumer -> consumer.open(step))
+        .reduce(Flow::both)
+        .orElse((row, weight) -> {});
+  }
+
+  private static <T> Sink<T> both(Sink<T> first, Sink<T> second) {
+    return (row, weight) -> {
+      first.accept(row, weight);
+      second.accept(row, weight);
+    };
+  }
+}

@@ -1,0 +1,33 @@
+package dev.deltaforge.engine.plan;
+
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Sink;
+import java.util.function.Consumer;
+
+/** Runs one of the job's maps. Each row that it makes has the weight of the row it came from. */
+final class MapSink<S, T> implements Sink<S>, Consumer<T> {
+  private final Node.FlatMap<S, T> map;
+  private final Sink<T> next;
+  private long weight;
+
+  MapSink(Node.FlatMap<S, T> map, Sink<T> next) {
+    this.map = map;
+    this.next = next;
+  }
+
+  @Override
+  public void accept(S row, long rowWeight) {
+    weight = rowWeight;
+    try {
+      map.function().accept(row, this);
+    } catch (RuntimeException e) {
+      throw Failures.inMap(map.name(), e);
+    }
+  }
+
+  @Override
+  public void accept(T made) {
+    next.accept(made, weight);
+  }
+}

@@ -1,0 +1,56 @@
+package dev.deltaforge.engine.plan;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.exchange.Channel;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.store.sorted.Cursor;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** A job's operators, by the number of the channel that leads to each. */
+public record Plan(List<Station> stations) {
+  /** The stages that find the delta and map it. Those of reducers, joins and tables follow. */
+  public static final int SCAN = 0;
+
+  public static final int SIEVE = 1;
+  public static final int FETCH = 2;
+  public static final int MAP = 3;
+
+  /** An operator in its place, with the channels that it sends to. */
+  public record Station(int channel, int stage, Operator operator, List<Integer> sendsTo)
+      implements Channel {
+    @Override
+    public Cursor combine(Cursor rows) {
+      return operator.combine(rows);
+    }
+  }
+
+  public static Plan of(Graph graph) {
+    return new Planner().plan(graph);
+  }
+
+  public int lastStage() {
+    return stations.stream().mapToInt(Station::stage).max().orElseThrow();
+  }
+
+  public List<Station> inStage(int stage) {
+    return stations.stream().filter(station -> station.stage() == stage).toList();
+  }
+
+  /** Returns the stages that a stage sends to. */
+  public List<Integer> stagesAfter(int stage) {
+    return inStage(stage).stream()
+        .flatMap(station -> station.sendsTo().stream())
+        .map(channel -> stations.get(channel).stage())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Names a stage by its operators. */
+  public String nameOf(int stage) {
+    return inStage(stage).stream()
+        .map(station -> station.operator().name())
+        .collect(Collectors.joining(", "));
+  }
+}
