@@ -1,0 +1,156 @@
+package dev.deltaforge.engine.local;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileSystem;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Stages on a thread pool. An attempt's blocks are delivered only once it has succeeded. */
+final class LocalWorkflow implements Workflow {
+  private static final int ATTEMPTS = 3;
+
+  private final ExecutorService pool;
+  private final ThreadRunner.Resources resources;
+  private final Graph graph;
+  private final Map<Integer, Mailbox> mailboxes = new ConcurrentHashMap<>();
+  private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
+
+  /** The blocks for one stage. */
+  private record Mailbox(Spool spool, Map<Integer, List<Block>> byLane) {}
+
+  private record Sent(int stage, int lane, Block block) {}
+
+  LocalWorkflow(ExecutorService pool, ThreadRunner.Resources resources, Graph graph) {
+    this.pool = pool;
+    this.resources = resources;
+    this.graph = graph;
+  }
+
+  @Override
+  public <R extends Serializable> List<R> run(Stage<R> stage) {
+    AtomicReference<Throwable> failure = new AtomicReference<>();
+    List<CompletableFuture<R>> results = new ArrayList<>();
+    for (Task<R> task : stage.tasks()) {
+      results.add(CompletableFuture.supplyAsync(() -> attempt(stage, task, failure), pool));
+    }
+    // Every task is awaited, so that none still writes when the caller tidies up after a failure.
+    List<R> done = results.stream().map(CompletableFuture::join).toList();
+    if (failure.get() instanceof RuntimeException e) {
+      throw e;
+    } else if (failure.get() instanceof Error e) {
+      throw e;
+    }
+    if (!stage.sendsTo().isEmpty() && mailboxes.containsKey(stage.number())) {
+      mailboxes.remove(stage.number()).spool().close();
+    }
+    return done;
+  }
+
+  @Override
+  public TaskCounts counts() {
+    return counts.get();
+  }
+
+  @Override
+  public void close() {
+    mailboxes.values().forEach(mailbox -> mailbox.spool().close());
+    mailboxes.clear();
+  }
+
+  /** Returns the task's result; or null, once this or another task has failed for good. */
+  private <R extends Serializable> R attempt(
+      Stage<R> stage, Task<R> task, AtomicReference<Throwable> failure) {
+    for (int attempt = 1; failure.get() == null; attempt++) {
+      try {
+        Context context = new Context(stage.number(), task.lane());
+        R result = task.run(context);
+        deliver(context.sent);
+        counts.accumulateAndGet(
+            new TaskCounts(1, attempt - 1, 0, context.sent.size()), TaskCounts::plus);
+        return result;
+      } catch (RuntimeException | Error e) {
+        boolean passing =
+            e instanceof DeltaForgeException known
+                && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE;
+        if (!passing || attempt == ATTEMPTS) {
+          failure.compareAndSet(null, e);
+        }
+      }
+    }
+    return null;
+  }
+
+  private synchronized void deliver(List<Sent> blocks) {
+    for (Sent sent : blocks) {
+      mailbox(sent.stage())
+          .byLane()
+          .computeIfAbsent(sent.lane(), lane -> new ArrayList<>())
+          .add(sent.block());
+    }
+  }
+
+  private Mailbox mailbox(int stage) {
+    return mailboxes.computeIfAbsent(
+        stage,
+        number ->
+            new Mailbox(new Spool(resources.scratch(), resources.blockMemory()), new HashMap<>()));
+  }
+
+  private final class Context implements TaskContext {
+    private final int stage;
+    private final int lane;
+    private final List<Sent> sent = new ArrayList<>();
+
+    Context(int stage, int lane) {
+      this.stage = stage;
+      this.lane = lane;
+    }
+
+    @Override
+    public FileSystem files() {
+      return resources.files();
+    }
+
+    @Override
+    public Graph graph() {
+      return graph;
+    }
+
+    @Override
+    public long memoryBytes() {
+      return resources.taskMemory();
+    }
+
+    @Override
+    public Path scratch() {
+      return resources.scratch();
+    }
+
+    @Override
+    public List<Block> inbox() {
+      return mailbox(stage).byLane().getOrDefault(lane, List.of());
+    }
+
+    @Override
+    public void send(int toStage, int toLane, byte[] block) {
+      sent.add(new Sent(toStage, toLane, mailbox(toStage).spool().add(block)));
+    }
+  }
+}

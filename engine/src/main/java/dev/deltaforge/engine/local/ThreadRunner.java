@@ -1,0 +1,82 @@
+package dev.deltaforge.engine.local;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.io.FileSystem;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Runs tasks in this process, within a share of its heap. */
+public final class ThreadRunner implements Runner {
+  /** A task is not worth starting for less input than this. */
+  private static final long LEAST_LANE_BYTES = 2 << 20;
+
+  /** Threads with this much input each take it in several tasks, so that they end together. */
+  private static final long LONG_LANE_BYTES = 64 << 20;
+
+  private static final int MOST_TASKS_A_THREAD = 4;
+  private static final long LEAST_TASK_MEMORY = 48 << 20;
+
+  private final int threads;
+  private final ExecutorService pool;
+  private final Resources resources;
+
+  /** What the tasks of all workflows draw on. */
+  record Resources(FileSystem files, long taskMemory, AtomicLong blockMemory, Path scratch) {}
+
+  /** Uses up to so many threads: fewer if the heap is small. */
+  public ThreadRunner(FileSystem files, int threads) {
+    this(files, affordable(threads), taskShareOfHeap() / affordable(threads));
+  }
+
+  /**
+   * Gives each task so much memory, and the blocks between stages about as much again as a third.
+   */
+  public ThreadRunner(FileSystem files, int threads, long taskMemory) {
+    this.threads = threads;
+    this.resources =
+        new Resources(
+            files,
+            taskMemory,
+            new AtomicLong(threads * taskMemory / 3),
+            Path.of(System.getProperty("java.io.tmpdir")));
+    this.pool =
+        Executors.newFixedThreadPool(
+            threads,
+            work -> {
+              Thread thread = new Thread(work, "deltaforge-task");
+              thread.setDaemon(true);
+              return thread;
+            });
+  }
+
+  @Override
+  public int lanes(long inputBytes, int partitions) {
+    long worthwhile = Math.max(1, inputBytes / LEAST_LANE_BYTES);
+    long each = Math.min(MOST_TASKS_A_THREAD, 1 + inputBytes / threads / LONG_LANE_BYTES);
+    long lanes =
+        worthwhile < threads ? Long.highestOneBit(worthwhile) : threads * Long.highestOneBit(each);
+    return (int) Math.min(partitions, lanes);
+  }
+
+  @Override
+  public Workflow open(JobCode job, int lanes) {
+    return new LocalWorkflow(pool, resources, job.graph());
+  }
+
+  @Override
+  public void close() {
+    pool.shutdownNow();
+  }
+
+  private static long taskShareOfHeap() {
+    return Runtime.getRuntime().maxMemory() * 2 / 5;
+  }
+
+  private static int affordable(int threads) {
+    return (int) Math.max(1, Math.min(threads, taskShareOfHeap() / LEAST_TASK_MEMORY));
+  }
+}

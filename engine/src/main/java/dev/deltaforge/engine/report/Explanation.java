@@ -1,0 +1,29 @@
+package dev.deltaforge.engine.report;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.util.List;
+
+/** How a job runs on a store, and what its next run would do. */
+@JsonNaming(SnakeCaseStrategy.class)
+public record Explanation(
+    long version, int partitions, List<Step> steps, List<HotKey> hotKeys, Next next) {
+
+  /** An operator, and the names of those that it sends to. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record Step(
+      String name,
+      String kind,
+      int stage,
+      List<String> sendsTo,
+      String costOfChange,
+      long savedBytes) {}
+
+  /** A key with so many rows that it matters, and what is or could be done about it. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record HotKey(String step, String key, long rows, String remedy) {}
+
+  /** The next run. Its mode is {@code auto} if that depends on how many lines really differ. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record Next(Mode mode, String reason, long pendingBatches, long pendingLines) {}
+}

@@ -1,0 +1,81 @@
+package dev.deltaforge.engine.report;
+
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.deltaforge.engine.task.TaskCounts;
+import java.util.List;
+
+/**
+ * The account of one run.
+ *
+ * @param changedRecords input records that really came, went or changed
+ * @param records input records after the run
+ * @param cpuS the processor time of the tasks that counted, merges aside
+ * @param files how many files those tasks made
+ * @param segments how many segments the version names
+ */
+@JsonNaming(SnakeCaseStrategy.class)
+public record RunReport(
+    long version,
+    long inputVersion,
+    Mode mode,
+    String reason,
+    long changedRecords,
+    long records,
+    double wallS,
+    double cpuS,
+    TaskCounts tasks,
+    long bytesRead,
+    long bytesWritten,
+    long files,
+    long segments,
+    List<StageReport> stages) {
+
+  /** Returns the report of a run that found nothing to do. */
+  public static RunReport none(long version, long inputVersion) {
+    return new RunReport(
+        version,
+        inputVersion,
+        Mode.NONE,
+        "no batch is pending",
+        0,
+        0,
+        0,
+        0,
+        TaskCounts.NONE,
+        0,
+        0,
+        0,
+        0,
+        List.of());
+  }
+
+  /** One stage, whose tasks' times are by the wall clock. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record StageReport(
+      String name,
+      double wallS,
+      double cpuS,
+      int tasks,
+      double medianTaskS,
+      double slowestTaskS,
+      List<StepReport> steps) {}
+
+  /**
+   * One operator, over all lanes.
+   *
+   * @param rowsIn the changes that reached it, after they cancelled and combined
+   * @param rowsOut the changes that it passed on, before they did
+   * @param dearestKey the key whose whole group cost most to read, if it reads whole groups
+   */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record StepReport(
+      String name,
+      String kind,
+      long rowsIn,
+      long rowsOut,
+      double cpuS,
+      long bytesWritten,
+      String dearestKey,
+      long dearestKeyRows) {}
+}

@@ -1,0 +1,52 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Digest;
+import java.util.List;
+
+/**
+ * Refuses a run whose digests do not add up. A block that was lost or delivered twice, or a task
+ * that counted twice or not at all, shows here whatever the runner claims. That no row falls below
+ * zero is checked by the operators, which have the rows at hand.
+ */
+final class Audit {
+  private Audit() {}
+
+  static void checkOneResultEach(List<StageTask> tasks, List<TaskResult> results) {
+    List<List<Integer>> asked = tasks.stream().map(t -> List.of(t.stage(), t.lane())).toList();
+    if (!asked.equals(results.stream().map(r -> List.of(r.stage(), r.lane())).toList())) {
+      throw refusal(
+          "stage %d did not give one result for each task".formatted(tasks.get(0).stage()));
+    }
+  }
+
+  static void check(Plan plan, Ledger ledger, State start, State next) {
+    for (Plan.Station station : plan.stations()) {
+      Ledger.Account account = ledger.of(station.channel());
+      String step = station.operator().name();
+      if (!account.received.equals(account.sent.digest())) {
+        throw refusal(
+            "step '%s' was sent %s, but received %s"
+                .formatted(step, account.sent.digest(), account.received));
+      }
+      station.operator().mirror().ifPresent(set -> checkSaved(set, account.received, start, next));
+    }
+  }
+
+  private static void checkSaved(String set, Digest delta, State start, State next) {
+    Digest expected = start.digest(set).plus(delta);
+    if (!next.digest(set).equals(expected) || expected.rows() < 0) {
+      throw refusal("%s should now be %s, but is %s".formatted(set, expected, next.digest(set)));
+    }
+  }
+
+  private static DeltaForgeException refusal(String finding) {
+    return new DeltaForgeException(
+        ErrorCode.AUDIT_FAILED,
+        "The audit refused the run: %s. Nothing was published, and the batches stay pending."
+            .formatted(finding));
+  }
+}

@@ -1,0 +1,72 @@
+package dev.deltaforge.engine.run;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Describes a plan, with what a version knows of its state and its keys. */
+public record Explainer(Plan plan, Version version, State state) {
+  /** A pass over fewer rows than this is not worth a word. */
+  private static final long DEAR_ROWS = 10_000;
+
+  public List<Explanation.Step> steps() {
+    return plan.stations().stream()
+        .sorted(Comparator.comparingInt(Plan.Station::stage))
+        .map(this::describe)
+        .toList();
+  }
+
+  public List<Explanation.HotKey> hotKeys() {
+    List<Explanation.HotKey> keys = new ArrayList<>();
+    for (SpreadKeys.Entry entry : SpreadKeys.of(state).entries()) {
+      keys.add(
+          new Explanation.HotKey(
+              entry.operator(), entry.key().text(), entry.values(), "spread over all partitions"));
+    }
+    for (JsonNode stage : version.report().path("stages")) {
+      for (JsonNode step : stage.path("steps")) {
+        if (step.path("dearest_key_rows").asLong() >= DEAR_ROWS) {
+          keys.add(dearKey(step));
+        }
+      }
+    }
+    keys.sort(Comparator.comparingLong(Explanation.HotKey::rows).reversed());
+    return keys;
+  }
+
+  private static Explanation.HotKey dearKey(JsonNode step) {
+    boolean arbitrary = step.path("kind").asText().equals(Operator.Kind.ARBITRARY.label());
+    return new Explanation.HotKey(
+        step.path("name").asText(),
+        step.path("dearest_key").asText(),
+        step.path("dearest_key_rows").asLong(),
+        arbitrary
+            ? "each change reads the whole group; an invertible, ordered or mergeable reducer would not"
+            : "a change to one side is paired with each row of the other; reduce that side first");
+  }
+
+  private Explanation.Step describe(Plan.Station station) {
+    Operator operator = station.operator();
+    boolean ownsItsSets = operator.kind() != Operator.Kind.DELTA;
+    return new Explanation.Step(
+        operator.name(),
+        operator.kind().label(),
+        station.stage(),
+        station.sendsTo().stream()
+            .map(next -> plan.stations().get(next).operator().name())
+            .toList(),
+        operator.kind().costOfChange(),
+        ownsItsSets ? operator.sets().stream().mapToLong(this::bytesOf).sum() : 0);
+  }
+
+  private long bytesOf(String set) {
+    return state.segments(set).stream().mapToLong(Segment::bytes).sum();
+  }
+}

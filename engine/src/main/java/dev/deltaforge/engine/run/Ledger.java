@@ -1,0 +1,131 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.exchange.Sent;
+import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.report.RunReport.StageReport;
+import dev.deltaforge.engine.report.RunReport.StepReport;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Adds up the results of the attempts that count, operator by operator. */
+final class Ledger {
+  private final Plan plan;
+  private final List<Account> accounts;
+  private final List<StageReport> stages = new ArrayList<>();
+  private long bytesRead;
+
+  /** One operator, over all lanes. */
+  static final class Account {
+    Sent sent = Sent.NOTHING;
+    Digest received = Digest.EMPTY;
+    final Map<String, List<Segment>> written = new HashMap<>();
+    final Findings findings = new Findings();
+    long rowsIn;
+    long cpuNanos;
+
+    private void add(TaskResult.OfStep step) {
+      received = received.plus(step.received());
+      step.written()
+          .forEach(
+              (set, more) -> written.computeIfAbsent(set, s -> new ArrayList<>()).addAll(more));
+      findings.add(step.findings());
+      rowsIn += step.rowsIn();
+      cpuNanos += step.cpuNanos();
+    }
+
+    private Stream<Segment> segments() {
+      return written.values().stream().flatMap(List::stream);
+    }
+  }
+
+  Ledger(Plan plan) {
+    this.plan = plan;
+    this.accounts = plan.stations().stream().map(station -> new Account()).toList();
+  }
+
+  void enter(int stage, List<TaskResult> results, long wallNanos) {
+    for (TaskResult result : results) {
+      result.steps().forEach(step -> accounts.get(step.channel()).add(step));
+      result.sent().forEach((channel, sent) -> of(channel).sent = of(channel).sent.plus(sent));
+      bytesRead += result.bytesRead();
+    }
+    long[] times = results.stream().mapToLong(TaskResult::wallNanos).sorted().toArray();
+    stages.add(
+        new StageReport(
+            plan.nameOf(stage),
+            seconds(wallNanos),
+            seconds(results.stream().mapToLong(TaskResult::cpuNanos).sum()),
+            times.length,
+            seconds(times[times.length / 2]),
+            seconds(times[times.length - 1]),
+            plan.inStage(stage).stream().map(this::report).toList()));
+  }
+
+  Account of(int channel) {
+    return accounts.get(channel);
+  }
+
+  BitSet lanesSentTo(int stage) {
+    BitSet lanes = new BitSet();
+    plan.inStage(stage).forEach(station -> lanes.or(of(station.channel()).sent.lanes()));
+    return lanes;
+  }
+
+  /** Returns what the sieves found. */
+  Findings changes() {
+    Findings all = new Findings();
+    plan.inStage(Plan.SIEVE).forEach(station -> all.add(of(station.channel()).findings));
+    return all;
+  }
+
+  /** Returns the state with all that was written added to it. */
+  State applyTo(State start) {
+    StateEdit edit = new StateEdit(start);
+    SpreadKeys spread = SpreadKeys.of(start);
+    for (Plan.Station station : plan.stations()) {
+      of(station.channel()).written.forEach(edit::add);
+      spread.add(station.operator().name(), of(station.channel()).findings.spread);
+    }
+    spread.saveTo(edit);
+    return edit.finish();
+  }
+
+  List<Segment> written() {
+    return accounts.stream().flatMap(Account::segments).toList();
+  }
+
+  List<StageReport> stages() {
+    return List.copyOf(stages);
+  }
+
+  long bytesRead() {
+    return bytesRead;
+  }
+
+  /** Converts to seconds, rounded to a tenth of a millisecond. */
+  static double seconds(long nanos) {
+    return Math.round(nanos / 1e5) / 1e4;
+  }
+
+  private StepReport report(Plan.Station station) {
+    Account account = of(station.channel());
+    return new StepReport(
+        station.operator().name(),
+        station.operator().kind().label(),
+        account.rowsIn,
+        account.findings.rowsOut,
+        seconds(account.cpuNanos),
+        account.segments().mapToLong(Segment::bytes).sum(),
+        account.findings.dearestKey,
+        account.findings.dearestRows);
+  }
+}

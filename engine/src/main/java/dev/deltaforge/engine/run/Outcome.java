@@ -1,0 +1,71 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Segment;
+import java.time.Duration;
+import java.util.List;
+
+/** The state that a run computed, and how it went. */
+public final class Outcome {
+  private final State state;
+  private final Choice choice;
+  private final Ledger ledger;
+  private final TaskCounts tasks;
+
+  Outcome(State state, Choice choice, Ledger ledger, TaskCounts tasks) {
+    this.state = state;
+    this.choice = choice;
+    this.ledger = ledger;
+    this.tasks = tasks;
+  }
+
+  public State state() {
+    return state;
+  }
+
+  public List<Table> tables(Graph graph) {
+    return graph.tables().stream()
+        .map(
+            table ->
+                new Table(
+                    table.name(),
+                    (Shape.Struct) table.codec().shape(),
+                    table.keyFields(),
+                    state.digest(Table.setOf(table.name()))))
+        .toList();
+  }
+
+  public RunReport report(long version, long inputVersion, Duration wall) {
+    Findings changes = ledger.changes();
+    List<Segment> written = ledger.written();
+    double cpuS = ledger.stages().stream().mapToDouble(RunReport.StageReport::cpuS).sum();
+    return new RunReport(
+        version,
+        inputVersion,
+        choice.mode(),
+        choice.reason(),
+        changes.born + changes.died + changes.edited,
+        recordsOf(state),
+        Ledger.seconds(wall.toNanos()),
+        Ledger.seconds(Math.round(cpuS * 1e9)),
+        tasks,
+        ledger.bytesRead(),
+        written.stream().mapToLong(Segment::bytes).sum(),
+        written.stream().map(Segment::file).distinct().count(),
+        state.sets().values().stream().mapToLong(List::size).sum(),
+        ledger.stages());
+  }
+
+  static long recordsOf(State state) {
+    return StateEdit.inputOf(state).sets().keySet().stream()
+        .mapToLong(set -> state.digest(set).rows())
+        .sum();
+  }
+}

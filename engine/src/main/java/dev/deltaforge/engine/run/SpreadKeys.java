@@ -1,0 +1,67 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.operator.Findings.SpreadKey;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.store.model.State;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The keys that have values saved away from home. It is committed with the state it describes. */
+final class SpreadKeys {
+  private static final String NOTE = "spread keys";
+  private static final Codec<List<Entry>> CODEC = Codec.of(Entry.class).list();
+
+  private final Map<String, Map<SpreadKey, Long>> byOperator = new HashMap<>();
+
+  /** How many values one operator has saved for one key. */
+  record Entry(String operator, SpreadKey key, long values) {}
+
+  static SpreadKeys of(State state) {
+    SpreadKeys keys = new SpreadKeys();
+    byte[] note = state.notes().get(NOTE);
+    if (note != null) {
+      for (Entry entry : CODEC.read(new RowReader().reset(note, 0))) {
+        keys.add(entry.operator(), Map.of(entry.key(), entry.values()));
+      }
+    }
+    return keys;
+  }
+
+  /** Adds to the counts. A key whose last spread value has gone is cold again. */
+  void add(String operator, Map<SpreadKey, Long> more) {
+    more.forEach(
+        (key, values) -> {
+          Map<SpreadKey, Long> keys = byOperator.computeIfAbsent(operator, o -> new HashMap<>());
+          keys.merge(key, values, Long::sum);
+          keys.remove(key, 0L);
+        });
+  }
+
+  Map<String, long[]> hashes() {
+    Map<String, long[]> hashes = new HashMap<>();
+    byOperator.forEach(
+        (operator, keys) ->
+            hashes.put(
+                operator, keys.keySet().stream().mapToLong(SpreadKey::hash).sorted().toArray()));
+    return hashes;
+  }
+
+  List<Entry> entries() {
+    List<Entry> entries = new ArrayList<>();
+    byOperator.forEach(
+        (operator, keys) ->
+            keys.forEach((key, values) -> entries.add(new Entry(operator, key, values))));
+    return entries;
+  }
+
+  void saveTo(StateEdit edit) {
+    RowWriter note = new RowWriter();
+    CODEC.write(note, entries());
+    edit.note(NOTE, note.toArray());
+  }
+}

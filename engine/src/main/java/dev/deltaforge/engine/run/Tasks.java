@@ -1,0 +1,91 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.operator.Assignment;
+import dev.deltaforge.engine.operator.input.Fetch;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Describes a stage's tasks: one for each lane that has work, which is told only of its share. */
+record Tasks(
+    Plan plan, Lanes lanes, Pending pending, Destination destination, State base, boolean full) {
+
+  List<StageTask> of(int stage, BitSet lanesWithBlocks) {
+    Map<Integer, Map<String, Map<Integer, Part>>> parts =
+        stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane() : Map.of();
+    BitSet busy = (BitSet) lanesWithBlocks.clone();
+    if (stage == Plan.SCAN) {
+      parts.keySet().forEach(busy::set);
+    } else if ((stage == Plan.SIEVE && !pending.replaced().isEmpty())
+        || (stage == Plan.MAP && full)) {
+      busy.set(0, lanes.count());
+    }
+    Map<Integer, Map<String, List<Segment>>> saved = savedByLane(stage, busy);
+    Map<String, long[]> spreadKeys = full ? Map.of() : SpreadKeys.of(base).hashes();
+    return busy.stream()
+        .mapToObj(
+            lane ->
+                new Assignment(
+                    lanes,
+                    lane,
+                    full,
+                    saved.getOrDefault(lane, Map.of()),
+                    parts.getOrDefault(lane, Map.of()),
+                    Set.copyOf(pending.replaced()),
+                    spreadKeys))
+        .map(assignment -> new StageTask(stage, assignment, destination))
+        .toList();
+  }
+
+  private Map<Integer, Map<String, Map<Integer, Part>>> partsByLane() {
+    Map<Integer, Map<String, Map<Integer, Part>>> byLane = new HashMap<>();
+    pending
+        .parts()
+        .forEach(
+            (input, parts) -> {
+              for (int part = 0; part < parts.size(); part++) {
+                byLane
+                    .computeIfAbsent(Fetch.laneOf(part, lanes), lane -> new HashMap<>())
+                    .computeIfAbsent(input, name -> new TreeMap<>())
+                    .put(part, parts.get(part));
+              }
+            });
+    return byLane;
+  }
+
+  private Map<Integer, Map<String, List<Segment>>> savedByLane(int stage, BitSet busy) {
+    Map<Integer, Map<String, List<Segment>>> byLane = new HashMap<>();
+    for (String set : setsReadIn(stage)) {
+      for (Segment segment : base.segments(set)) {
+        int last = lanes.of(segment.lastPartition());
+        for (int lane = lanes.of(segment.firstPartition()); lane <= last; lane++) {
+          if (busy.get(lane)) {
+            byLane
+                .computeIfAbsent(lane, number -> new HashMap<>())
+                .computeIfAbsent(set, name -> new ArrayList<>())
+                .add(segment);
+          }
+        }
+      }
+    }
+    return byLane;
+  }
+
+  private List<String> setsReadIn(int stage) {
+    return plan.inStage(stage).stream()
+        .flatMap(station -> station.operator().sets().stream())
+        .filter(set -> !full || Sets.isPrecious(set))
+        .toList();
+  }
+}

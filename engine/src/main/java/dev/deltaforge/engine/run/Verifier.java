@@ -1,0 +1,48 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.merge.Merger;
+import dev.deltaforge.engine.report.Verification;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Digest;
+import java.util.List;
+
+/**
+ * Holds a version against a from-scratch run over its kept input, and its files to their digests.
+ */
+public record Verifier(Run run, Merger merger) {
+  public Verification verify(Version version, State state) {
+    State expected =
+        run.compute(state, Pending.of(List.of()), Choice.full("verify"), Destination.NOWHERE)
+            .state();
+    List<Verification.Comparison> tables =
+        version.tables().stream().map(table -> compare(table, state, expected)).toList();
+    List<String> damage = damageIn(state);
+    boolean ok = damage.isEmpty() && tables.stream().allMatch(Verification.Comparison::ok);
+    return new Verification(version.number(), version.inputVersion(), ok, tables, damage);
+  }
+
+  private static Verification.Comparison compare(Table table, State state, State expected) {
+    Digest saved = state.digest(Table.setOf(table.name()));
+    Digest right = expected.digest(Table.setOf(table.name()));
+    boolean ok = saved.equals(right) && table.digest().equals(right);
+    return new Verification.Comparison(
+        table.name(), ok, saved.rows(), saved.hex(), right.rows(), right.hex());
+  }
+
+  private List<String> damageIn(State state) {
+    try {
+      merger.check(state);
+      return List.of();
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() != ErrorCode.Blame.DATA) {
+        throw e;
+      }
+      return List.of(e.getMessage());
+    }
+  }
+}
