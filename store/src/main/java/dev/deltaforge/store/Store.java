@@ -106,6 +106,11 @@ public final class Store implements AutoCloseable {
     return ledger.batches().head().accepted();
   }
 
+  /** As {@link #accepted}, but cheap enough to poll, and so during a failover it may lag. */
+  public long peekAccepted() {
+    return ledger.batches().peek().accepted();
+  }
+
   /** Returns the batches after one input version, up to another. Only pending ones surely exist. */
   public List<Batch> batches(long after, long upTo) {
     return ledger.batches().between(after, upTo);
@@ -119,6 +124,11 @@ public final class Store implements AutoCloseable {
   /** Returns the confirmed newest version. */
   public Version head() {
     return ledger.versions().head();
+  }
+
+  /** As the number of {@link #head}, but cheap enough to poll, and so it may lag. */
+  public long peekHead() {
+    return ledger.versions().peek();
   }
 
   /** Returns a version, or throws {@code NOT_FOUND} or {@code EXPIRED}. Cached. */
@@ -191,7 +201,7 @@ public final class Store implements AutoCloseable {
   private <T> T kept(long number, LongFunction<Optional<T>> lookup) {
     checkPublished(number);
     if (ledger.versions().isSuperseded(number)) {
-      ledger.upkeep().get().checkKept(number);
+      ledger.upkeep().peek().checkKept(number);
     }
     return reading(
         number,

@@ -33,15 +33,23 @@ public final class Upload implements AutoCloseable {
     return folder() + "/" + files.incrementAndGet() + ".seg";
   }
 
+  /** Spares the files when this closes, for a batch of another upload to adopt within a day. */
+  public synchronized void keep() {
+    offeredId = "";
+    workspace.mayBeNamed(true);
+  }
+
   /**
-   * Puts the batch in the log, unless it is there. Its files must be finished. A snapshot may also
-   * name parts of {@link Store#lastSnapshot}, and is refused if another snapshot comes between.
+   * Puts the batch in the log, unless it is there. Its files must be finished, and be those of this
+   * upload, or of {@linkplain #keep kept} uploads that no other batch has adopted. A snapshot may
+   * also name parts of {@link Store#lastSnapshot}, and is refused if another snapshot comes
+   * between.
    *
    * <p>After {@code UNAVAILABLE} the batch is there once or not at all, and may be offered again.
    */
   public synchronized Accepted accept(Batch batch) {
     if (offeredId != null && !offeredId.equals(batch.id())) {
-      throw new IllegalStateException("This upload belongs to batch '" + offeredId + "'.");
+      throw new IllegalStateException("This upload belongs to another batch.");
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);

@@ -77,7 +77,7 @@ public final class UploadSweep {
       for (Receipt receipt : entry.receipts()) {
         classify(receipt.number(), Set.of(receipt.upload()));
       }
-      classify(entry.accepted(), entry.superseded());
+      classify(entry.accepted(), entry.claimed());
     }
     head.snapshots().values().forEach(snapshot -> inSnapshots.addAll(snapshot.uploads()));
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.store.ledger;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Log;
@@ -15,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The accepted batches, in their one order. Input version n is batches 1 to n. Thread-safe. */
 public final class BatchLog implements AutoCloseable {
@@ -27,7 +29,7 @@ public final class BatchLog implements AutoCloseable {
     this.storage = storage;
     this.log = new Log(storage, folder);
     this.tail = new BatchTail(storage, log, upkeep);
-    this.committer = new Committer(log, tail);
+    this.committer = new Committer(storage, log, tail);
   }
 
   static void create(Storage storage, String folder) {
@@ -37,6 +39,11 @@ public final class BatchLog implements AutoCloseable {
   /** Returns the confirmed last entry. */
   public BatchEntry head() {
     return tail.advanceTo(log.head()).getValue();
+  }
+
+  /** Returns an entry that is confirmed, and almost always the last. See {@link Log#peek}. */
+  public BatchEntry peek() {
+    return tail.advanceTo(log.peek()).getValue();
   }
 
   /** Returns the upload fence as this process last saw it. */
@@ -54,21 +61,21 @@ public final class BatchLog implements AutoCloseable {
    * throws, the batch may have been accepted, or may yet be.
    */
   public Receipt accept(String upload, Batch batch) {
-    Set<String> borrowed = Offer.borrowedBy(batch, upload);
+    Set<String> foreign = BatchCodec.filesOf(batch);
+    foreign.removeIf(file -> Folders.parentOf(file).equals(upload));
     Optional<KeptSnapshot> lender = Optional.empty();
-    if (!borrowed.isEmpty()) {
-      if (!batch.snapshot()) {
-        throw new IllegalArgumentException("Only a snapshot may name files outside its upload.");
-      }
+    if (batch.snapshot() && !foreign.isEmpty()) {
       lender =
           withSnapshot(
-              batch.input(), kept -> kept.partFiles(storage).containsAll(borrowed) ? kept : null);
-      if (lender.isEmpty()) {
-        return tail.find(batch.id()).orElseThrow(() -> Offer.refusal(batch));
-      }
+              batch.input(), kept -> foreign.removeAll(kept.partFiles(storage)) ? kept : null);
     }
+    Set<String> adopted = foreign.stream().map(Folders::parentOf).collect(Collectors.toSet());
+    Optional<KeptSnapshot> snapshot =
+        Optional.of(batch)
+            .filter(Batch::snapshot)
+            .map(it -> KeptSnapshot.write(storage, upload, it));
     return committer
-        .offer(Offer.of(storage, upload, batch, lender))
+        .offer(new Offer(batch, upload, adopted, lender, snapshot))
         .orElseThrow(() -> Offer.refusal(batch));
   }
 

@@ -1,11 +1,15 @@
 package dev.deltaforge.store.ledger;
 
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Log;
 import dev.deltaforge.store.log.Rounds;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,12 +28,14 @@ import java.util.concurrent.locks.LockSupport;
 final class Committer {
   private static final long LONGEST_PAUSE_NANOS = 100_000_000;
 
+  private final Storage storage;
   private final Log log;
   private final BatchTail tail;
   private final Rounds<Offer, Map<String, Receipt>> rounds = new Rounds<>(this::commitInTurn);
   private long pauseNanos;
 
-  Committer(Log log, BatchTail tail) {
+  Committer(Storage storage, Log log, BatchTail tail) {
+    this.storage = storage;
     this.log = log;
     this.tail = tail;
   }
@@ -76,13 +82,14 @@ final class Committer {
     BatchEntry before = last.getValue();
     Map<String, Receipt> receipts = receiptsSoFar(offers);
     Map<String, KeptSnapshot> snapshots = new TreeMap<>(before.snapshots());
-    Set<String> superseded = new TreeSet<>();
+    Set<String> unclaimed = unclaimedAmong(offers);
+    Set<String> claimed = new TreeSet<>();
     List<Receipt> added = new ArrayList<>();
     List<Batch> batches = new ArrayList<>();
     for (Offer offer : offers) {
       Batch batch = offer.batch();
       if (receipts.containsKey(batch.id())
-          || !offer.isIntact(before.uploadFence(), snapshots.get(batch.input()))) {
+          || !offer.isIntact(before.uploadFence(), unclaimed, snapshots.get(batch.input()))) {
         continue;
       }
       long number = before.accepted() + added.size() + 1;
@@ -91,14 +98,16 @@ final class Committer {
       receipts.put(batch.id(), receipt);
       added.add(receipt);
       batches.add(batch);
+      unclaimed.removeAll(offer.adopted());
+      claimed.addAll(offer.adopted());
       offer
           .snapshot()
           .map(snapshot -> snapshots.put(batch.input(), snapshot))
-          .ifPresent(replaced -> superseded.addAll(replaced.uploads()));
+          .ifPresent(replaced -> claimed.addAll(replaced.uploads()));
     }
     BatchEntry entry =
         new BatchEntry(
-            before.accepted() + added.size(), added, before.uploadFence(), snapshots, superseded);
+            before.accepted() + added.size(), added, before.uploadFence(), snapshots, claimed);
     return added.isEmpty() || append(last.getKey() + 1, entry, batches)
         ? Optional.of(receipts)
         : Optional.empty();
@@ -111,6 +120,22 @@ final class Committer {
       tail.find(id).ifPresent(receipt -> receipts.put(id, receipt));
     }
     return receipts;
+  }
+
+  /**
+   * Returns uploads that no batch has named. One that was named by an entry which is folded by now
+   * was deleted before that fold, unless a snapshot keeps it. So the listing must come second.
+   */
+  private Set<String> unclaimedAmong(List<Offer> offers) {
+    Set<String> uploads = new HashSet<>();
+    if (offers.stream().anyMatch(offer -> !offer.adopted().isEmpty())) {
+      Collection<BatchEntry> entries = tail.upTo(log.knownHead()).values();
+      for (String name : storage.confirm(() -> storage.list(Folders.UPLOADS))) {
+        uploads.add(Folders.UPLOADS + "/" + name);
+      }
+      entries.forEach(entry -> uploads.removeAll(entry.uploads()));
+    }
+    return uploads;
   }
 
   private boolean append(long slot, BatchEntry entry, List<Batch> batches) {

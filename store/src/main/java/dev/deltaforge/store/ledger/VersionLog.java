@@ -43,6 +43,11 @@ public final class VersionLog {
     return head.get();
   }
 
+  /** Returns the number of a confirmed version, almost always the last. See {@link Log#peek}. */
+  public long peek() {
+    return log.peek();
+  }
+
   /** Returns whether the version has been published. Costs nothing if it is known to be. */
   public boolean has(long number) {
     return number >= 0 && (number <= log.knownHead() || number <= log.head());

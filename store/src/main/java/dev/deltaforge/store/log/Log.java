@@ -54,6 +54,15 @@ public final class Log {
     return barriers.join(null);
   }
 
+  /**
+   * Returns a confirmed number, with a barrier only if it sees something new. So it is cheap to
+   * poll, but a deposed server may hide the newest entries from it.
+   */
+  public long peek() {
+    long known = knownHead();
+    return known >= 0 && slots.seemsLast(known) ? known : head();
+  }
+
   /** Returns the last number that this process has confirmed, or -1. Costs nothing. */
   public long knownHead() {
     return confirmed.get();

@@ -2,6 +2,7 @@ package dev.deltaforge.store.log;
 
 import dev.deltaforge.store.io.Storage;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** A small record that processes change one at a time: a log whose last entry is its value. */
@@ -26,7 +27,12 @@ public final class Register<T> {
 
   /** Returns the confirmed value. */
   public T get() {
-    return current().value;
+    return current(log::head).value;
+  }
+
+  /** Returns a confirmed value that is almost always the newest. See {@link Log#peek}. */
+  public T peek() {
+    return current(log::peek).value;
   }
 
   /**
@@ -35,7 +41,7 @@ public final class Register<T> {
    */
   public synchronized T update(UnaryOperator<T> change) {
     while (true) {
-      Held<T> before = current();
+      Held<T> before = current(log::head);
       Held<T> after = new Held<>(before.number + 1, change.apply(before.value));
       if (after.value.equals(before.value)) {
         return before.value;
@@ -50,9 +56,9 @@ public final class Register<T> {
     }
   }
 
-  private Held<T> current() {
+  private Held<T> current(LongSupplier newest) {
     while (true) {
-      long number = log.head();
+      long number = newest.getAsLong();
       Held<T> last = held;
       if (last != null && last.number >= number) {
         return last;

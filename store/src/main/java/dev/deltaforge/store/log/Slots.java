@@ -75,6 +75,10 @@ final class Slots {
     throw new DamagedFileException(folder, "the log has no entries");
   }
 
+  boolean seemsLast(long slot) {
+    return storage.stamp(path(slot + 1)).isEmpty() && storage.stamp(path(slot)).isPresent();
+  }
+
   boolean stillHolds(Seen seen) {
     return storage.stamp(path(seen.number)).equals(OptionalLong.of(seen.stamp));
   }
