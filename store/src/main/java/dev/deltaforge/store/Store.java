@@ -148,9 +148,14 @@ public final class Store implements AutoCloseable {
     try {
       return read.get();
     } catch (DamagedFileException e) {
-      ledger.upkeep().get().checkKept(version);
+      requireKept(version);
       throw e;
     }
+  }
+
+  /** Throws {@code EXPIRED} if clean-up has taken the version, which explains a missing file. */
+  public void requireKept(long version) {
+    ledger.upkeep().get().checkKept(version);
   }
 
   /** Returns the confirmed number of the oldest version that has not expired. */

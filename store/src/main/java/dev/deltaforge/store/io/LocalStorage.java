@@ -162,7 +162,10 @@ public final class LocalStorage implements Storage {
       for (String name : paths) {
         Path path = resolve(name);
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-          discard(path, Files.createDirectories(trash));
+          // An empty folder goes in one step as it is.
+          if (!path.toFile().delete()) {
+            discard(path, Files.createDirectories(trash));
+          }
           parents.add(path.getParent());
         } else {
           Files.deleteIfExists(path);

@@ -1,0 +1,105 @@
+package dev.deltaforge.store.read;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Writes the difference of two sets of one shape as lines.
+ *
+ * <p>Under each key the rows that went are written first, so a follower may apply the lines by key.
+ * Nearly always one row comes under a key, and it is held back; more are read a second time.
+ */
+final class ChangeWriter {
+  private final Table table;
+  private final Shape key;
+  private final RowJson rowJson;
+  private final JsonGenerator out;
+  private final Difference changes;
+  private final Difference again;
+  private final RowReader in = new RowReader();
+  private final Digest.Sum written = new Digest.Sum();
+  private final RowWriter held = new RowWriter();
+  private int heldKeyEnd;
+  private long heldWeight;
+  private long comingRows;
+
+  ChangeWriter(
+      Table table,
+      SegmentReader reader,
+      List<Segment> before,
+      List<Segment> after,
+      JsonGenerator out) {
+    this.table = table;
+    this.key = table.shape().first(table.keyFields());
+    this.rowJson = new RowJson(table.shape());
+    this.out = out;
+    this.changes = new Difference(reader, before, after);
+    this.again = new Difference(reader, before, after);
+  }
+
+  /** Writes every line, and fails unless they add up to {@code expected}. */
+  void write(int partitions, Digest expected) throws IOException {
+    byte[] prefix = new byte[Partitions.PREFIX];
+    for (int partition = 0; partition < partitions; partition++) {
+      Partitions.set(prefix, partition);
+      writePartition(changes.select(prefix, prefix.length));
+    }
+    if (!written.digest().equals(expected)) {
+      throw new DeltaForgeException(
+          ErrorCode.AUDIT_FAILED,
+          "The changes of table '%s' do not add up to its digests. Discard them, and run verify."
+              .formatted(table.name()));
+    }
+  }
+
+  private void writePartition(Cursor rows) throws IOException {
+    while (rows.next()) {
+      if (comingRows > 0 && rows.shared() < heldKeyEnd) {
+        writeComing();
+      }
+      if (rows.weight() < 0) {
+        writeLines(rows.row(), rows.length(), rows.weight());
+      } else if (comingRows++ == 0) {
+        held.truncate(0).writeBytes(rows.row(), 0, rows.length());
+        heldWeight = rows.weight();
+        key.skip(in.reset(held.bytes(), Partitions.PREFIX));
+        heldKeyEnd = in.position();
+      }
+    }
+    writeComing();
+  }
+
+  private void writeComing() throws IOException {
+    if (comingRows == 1) {
+      writeLines(held.bytes(), held.length(), heldWeight);
+    } else if (comingRows > 1) {
+      for (Cursor rows = again.select(held.bytes(), heldKeyEnd); rows.next(); ) {
+        if (rows.weight() > 0) {
+          writeLines(rows.row(), rows.length(), rows.weight());
+        }
+      }
+    }
+    comingRows = 0;
+  }
+
+  private void writeLines(byte[] row, int length, long weight) throws IOException {
+    written.add(row, length, weight);
+    for (long left = Math.abs(weight); left > 0; left--) {
+      out.writeRaw(weight < 0 ? "{\"op\":\"-\",\"row\":" : "{\"op\":\"+\",\"row\":");
+      rowJson.write(row, out);
+      out.writeRaw("}\n");
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.deltaforge.store.read;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * What turns a table of one version into that of another, later or earlier. If the table is in only
+ * one of them, or its fields differ, then all its rows go before all the new ones come.
+ */
+public final class Changes {
+  private final Snapshot from;
+  private final Snapshot to;
+  private final Optional<TableFiles> before;
+  private final Optional<TableFiles> after;
+  private final Supplier<SegmentReader> readers;
+
+  Changes(String table, Snapshot from, Snapshot to, Supplier<SegmentReader> readers) {
+    this.from = from;
+    this.to = to;
+    this.before = from.find(table);
+    this.after = before.isEmpty() ? Optional.of(to.table(table)) : to.find(table);
+    this.readers = readers;
+  }
+
+  /**
+   * Writes {@code {"op": "-" or "+", "row": {…}}} on a line for each row that went or came. If this
+   * throws, the lines so far are only some of them, and whoever reads them must be told.
+   */
+  public void writeTo(OutputStream lines) throws IOException {
+    try (SegmentReader reader = readers.get();
+        JsonGenerator out = RowJson.generator(lines)) {
+      if (before.map(Changes::shape).equals(after.map(Changes::shape))) {
+        write(before, after, reader, out);
+      } else {
+        write(before, Optional.empty(), reader, out);
+        write(Optional.empty(), after, reader, out);
+      }
+    } catch (DeltaForgeException failure) {
+      from.requireKept();
+      to.requireKept();
+      throw failure;
+    }
+  }
+
+  private static void write(
+      Optional<TableFiles> old, Optional<TableFiles> young, SegmentReader reader, JsonGenerator out)
+      throws IOException {
+    Optional<TableFiles> either = young.or(() -> old);
+    if (either.isPresent()) {
+      new ChangeWriter(either.get().table(), reader, segments(old), segments(young), out)
+          .write(either.get().partitions(), digest(young).minus(digest(old)));
+    }
+  }
+
+  private static Object shape(TableFiles files) {
+    return files.table().shape();
+  }
+
+  private static List<Segment> segments(Optional<TableFiles> files) {
+    return files.map(TableFiles::segments).orElse(List.of());
+  }
+
+  private static Digest digest(Optional<TableFiles> files) {
+    return files.map(TableFiles::table).map(Table::digest).orElse(Digest.EMPTY);
+  }
+}

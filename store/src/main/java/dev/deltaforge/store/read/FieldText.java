@@ -1,0 +1,109 @@
+package dev.deltaforge.store.read;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.NullNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.store.error.Names;
+import java.math.BigDecimal;
+
+/**
+ * The way back from {@link RowJson}: encodes a value that a reader was shown. What does not fit its
+ * shape is an {@link IllegalArgumentException} that says what would.
+ */
+public final class FieldText {
+  private FieldText() {}
+
+  /**
+   * Encodes a scalar written without quotes, {@code null} for none, or a list or record in JSON.
+   */
+  static void encode(Shape shape, String text, RowWriter out) {
+    encode(shape, parse(shape, text), out);
+  }
+
+  /** Encodes a value as {@link RowJson} renders it. */
+  public static void encode(Shape shape, JsonNode value, RowWriter out) {
+    if (shape instanceof Shape.Reversed reversed) {
+      int start = out.length();
+      encode(reversed.value(), value, out);
+      out.invertFrom(start);
+    } else if (shape instanceof Shape.Maybe maybe) {
+      out.writeBoolean(!value.isNull());
+      if (!value.isNull()) {
+        encode(maybe.value(), value, out);
+      }
+    } else if (shape instanceof Shape.Many many) {
+      require(value.isArray(), "Give a list, in JSON.");
+      for (JsonNode element : value) {
+        out.writeBoolean(true);
+        encode(many.element(), element, out);
+      }
+      out.writeBoolean(false);
+    } else if (shape instanceof Shape.Struct struct) {
+      for (Shape.Field field : struct.fields()) {
+        require(value.has(field.name()), "Give a JSON object with all its fields.");
+        encode(field.shape(), value.get(field.name()), out);
+      }
+    } else if (shape instanceof Shape.Choice choice) {
+      int position = choice.names().indexOf(value.asText());
+      if (position < 0) {
+        throw new IllegalArgumentException(Names.hint(value.asText(), choice.names()));
+      }
+      out.writeLong(position);
+    } else {
+      encodeScalar((Shape.Scalar) shape, value.asText(), out);
+    }
+  }
+
+  private static void encodeScalar(Shape.Scalar scalar, String text, RowWriter out) {
+    try {
+      switch (scalar) {
+        case BOOLEAN -> {
+          require(text.equals("true") || text.equals("false"), "Give true or false.");
+          out.writeBoolean(text.equals("true"));
+        }
+        case INT, LONG -> out.writeLong(Long.parseLong(text));
+        case DOUBLE -> out.writeDouble(Double.parseDouble(text));
+        case DECIMAL -> out.writeDecimal(new BigDecimal(text));
+        case STRING -> out.writeString(text);
+      }
+    } catch (NumberFormatException | ArithmeticException e) {
+      boolean whole = scalar == Shape.Scalar.INT || scalar == Shape.Scalar.LONG;
+      throw new IllegalArgumentException(whole ? "Give a whole number." : "Give a number.", e);
+    }
+  }
+
+  private static JsonNode parse(Shape shape, String text) {
+    if (shape instanceof Shape.Reversed reversed) {
+      return parse(reversed.value(), text);
+    }
+    if (shape instanceof Shape.Maybe maybe) {
+      return text.equals("null") ? NullNode.getInstance() : parse(maybe.value(), text);
+    }
+    if (shape instanceof Shape.Scalar || shape instanceof Shape.Choice) {
+      return TextNode.valueOf(text);
+    }
+    try {
+      return Nested.JSON.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("Give it in JSON.", e);
+    }
+  }
+
+  private static void require(boolean fits, String advice) {
+    if (!fits) {
+      throw new IllegalArgumentException(advice);
+    }
+  }
+
+  /** Loaded only for the rare key that is a list or a record. */
+  private static final class Nested {
+    static final ObjectReader JSON =
+        new ObjectMapper().reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.deltaforge.store.read;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.SerializedString;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.store.sorted.Partitions;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.math.BigDecimal;
+
+/** Renders rows of one shape as JSON objects, straight from their bytes. For one thread. */
+public final class RowJson {
+  /** What a failed read leaves behind must not be mended into something that looks whole. */
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .disable(StreamWriteFeature.AUTO_CLOSE_CONTENT)
+          .build()
+          .setRootValueSeparator(null);
+
+  private static final int MOST_PLAIN_ZEROS = 40;
+
+  private final RowReader in = new RowReader();
+  private final RowWriter utf8 = new RowWriter();
+  private final Value row;
+
+  private interface Value {
+    void copyTo(JsonGenerator out) throws IOException;
+  }
+
+  public RowJson(Shape.Struct shape) {
+    row = of(shape);
+  }
+
+  /** Returns a generator that puts nothing between values, and leaves {@code out} open. */
+  public static JsonGenerator generator(OutputStream out) throws IOException {
+    return JSON.createGenerator(out);
+  }
+
+  /** Writes a row, which starts with its partition. */
+  public void write(byte[] bytes, JsonGenerator out) throws IOException {
+    in.reset(bytes, Partitions.PREFIX);
+    row.copyTo(out);
+  }
+
+  private Value of(Shape shape) {
+    if (shape instanceof Shape.Scalar scalar) {
+      return ofScalar(scalar);
+    }
+    if (shape instanceof Shape.Choice choice) {
+      return out -> out.writeString(choice.names().get((int) in.readLong()));
+    }
+    if (shape instanceof Shape.Maybe maybe) {
+      Value value = of(maybe.value());
+      return out -> {
+        if (in.readBoolean()) {
+          value.copyTo(out);
+        } else {
+          out.writeNull();
+        }
+      };
+    }
+    if (shape instanceof Shape.Many many) {
+      Value element = of(many.element());
+      return out -> {
+        out.writeStartArray();
+        while (in.readBoolean()) {
+          element.copyTo(out);
+        }
+        out.writeEndArray();
+      };
+    }
+    if (shape instanceof Shape.Reversed reversed) {
+      Value value = of(reversed.value());
+      return out -> {
+        in.invert();
+        value.copyTo(out);
+        in.invert();
+      };
+    }
+    return ofStruct((Shape.Struct) shape);
+  }
+
+  private Value ofStruct(Shape.Struct struct) {
+    SerializedString[] names =
+        struct.names().stream().map(SerializedString::new).toArray(SerializedString[]::new);
+    Value[] values = struct.fields().stream().map(field -> of(field.shape())).toArray(Value[]::new);
+    return out -> {
+      out.writeStartObject();
+      for (int i = 0; i < names.length; i++) {
+        out.writeFieldName(names[i]);
+        values[i].copyTo(out);
+      }
+      out.writeEndObject();
+    };
+  }
+
+  private Value ofScalar(Shape.Scalar scalar) {
+    return switch (scalar) {
+      case BOOLEAN -> out -> out.writeBoolean(in.readBoolean());
+      case INT, LONG -> out -> out.writeNumber(in.readLong());
+      case DOUBLE -> out -> out.writeNumber(in.readDouble());
+      case DECIMAL -> out -> out.writeNumber(text(in.readDecimal()));
+      case STRING ->
+          out -> {
+            in.readUtf8(utf8.truncate(0));
+            out.writeUTF8String(utf8.bytes(), 0, utf8.length());
+          };
+    };
+  }
+
+  private static String text(BigDecimal value) {
+    return Math.abs(value.scale()) <= MOST_PLAIN_ZEROS ? value.toPlainString() : value.toString();
+  }
+}

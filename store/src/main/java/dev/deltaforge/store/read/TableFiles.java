@@ -1,0 +1,59 @@
+package dev.deltaforge.store.read;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A table in one version, with its segments indexed by partition. Immutable. */
+public final class TableFiles {
+  private final Table table;
+  private final List<Segment> segments;
+  private final List<List<Segment>> byPartition = new ArrayList<>();
+
+  TableFiles(Table table, List<Segment> segments, int partitions) {
+    this.table = table;
+    this.segments = segments;
+    for (int partition = 0; partition < partitions; partition++) {
+      byPartition.add(new ArrayList<>());
+    }
+    for (Segment segment : segments) {
+      for (int i = segment.firstPartition(); i <= segment.lastPartition(); i++) {
+        byPartition.get(i).add(segment);
+      }
+    }
+  }
+
+  /** Returns how often the row of a table occurs, and stops a read that finds an impossible one. */
+  public static long occurrences(Table table, Cursor row) {
+    if (row.weight() < 0) {
+      throw new DeltaForgeException(
+          ErrorCode.AUDIT_FAILED,
+          """
+          Table '%s' is damaged: a row in partition %d occurs %d times. The input is kept, \
+          so rebuild the table with: deltaforge run --mode full"""
+              .formatted(table.name(), Partitions.of(row.row()), row.weight()));
+    }
+    return row.weight();
+  }
+
+  Table table() {
+    return table;
+  }
+
+  int partitions() {
+    return byPartition.size();
+  }
+
+  List<Segment> segments() {
+    return segments;
+  }
+
+  List<Segment> segments(int partition) {
+    return byPartition.get(partition);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.deltaforge.store.read;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.lang.management.ManagementFactory;
+import java.util.Optional;
+
+/** Reads the tables of a store's kept versions. Thread-safe, and meant to be kept and shared. */
+public final class Tables implements AutoCloseable {
+  private static final int MOST_OPEN_FILES = 16_384;
+  private static final int MOST_SNAPSHOTS = 8;
+
+  private final Store store;
+  private final SharedFiles files;
+  private final Cache<Long, Snapshot> snapshots =
+      Caffeine.newBuilder().maximumSize(MOST_SNAPSHOTS).executor(Runnable::run).build();
+
+  public Tables(Store store) {
+    this(store, store.storage());
+  }
+
+  /** Reads the store's segments through {@code files}, such as a cache. */
+  public Tables(Store store, FileSystem files) {
+    this(store, files, Math.min(MOST_OPEN_FILES, descriptorLimit() / 4));
+  }
+
+  Tables(Store store, FileSystem files, long maxOpenFiles) {
+    this.store = store;
+    this.files = new SharedFiles(files, maxOpenFiles);
+  }
+
+  /** Returns a page of rows. A row that occurs n times is shown n times. */
+  public Page rows(RowQuery query) {
+    if (query.limit() < 1) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "The limit must be at least 1.");
+    }
+    Optional<Bookmark> after = query.after().map(token -> Bookmark.decode(token, query));
+    Snapshot snapshot = at(versionOf(query, after));
+    Pager pager = new Pager(snapshot.version(), snapshot.table(query.table()), query);
+    try (SegmentReader reader = reader()) {
+      return pager.read(reader, after);
+    } catch (DeltaForgeException failure) {
+      snapshot.requireKept();
+      throw failure;
+    }
+  }
+
+  /** Returns a table's changes, unread. Fails at once if the table or a version is not there. */
+  public Changes changes(String table, long from, long to) {
+    return new Changes(table, at(store.version(from)), at(store.version(to)), this::reader);
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
+
+  private Version versionOf(RowQuery query, Optional<Bookmark> after) {
+    if (after.isEmpty()) {
+      return query.version().isEmpty() ? store.head() : store.version(query.version().getAsLong());
+    }
+    if (query.version().orElse(after.get().version()) != after.get().version()) {
+      throw Bookmark.foreign();
+    }
+    return store.version(after.get().version());
+  }
+
+  private Snapshot at(Version version) {
+    return snapshots.get(version.number(), number -> new Snapshot(store, version));
+  }
+
+  private SegmentReader reader() {
+    return new SegmentReader(files);
+  }
+
+  private static long descriptorLimit() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,233 @@
+package dev.deltaforge.store.read;
+
+import static dev.deltaforge.store.read.Publisher.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.DayOfWeek;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowsTest {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int MOST_OPEN = 4;
+
+  private final Map<Visit, Long> model = new HashMap<>();
+  private final Random random = new Random(1);
+  private Publisher publisher;
+  private WatchedFiles files;
+  private Tables tables;
+
+  record Point(int x, boolean seen) {}
+
+  record Everything(
+      @Descending String name,
+      DayOfWeek day,
+      BigDecimal price,
+      Optional<Double> ratio,
+      List<Point> points,
+      Optional<String> missing) {}
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    publisher = new Publisher(folder, 7, 3);
+    files = new WatchedFiles(publisher.store.storage());
+    tables = new Tables(publisher.store, files, MOST_OPEN);
+  }
+
+  @AfterEach
+  void closesEveryFile() {
+    tables.close();
+    publisher.close();
+    assertThat(files.open).hasValue(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 10_000})
+  void pagesHoldEachOccurrenceOnce(int limit) {
+    publishChanges(4);
+
+    assertThat(readAll(limit)).containsExactlyInAnyOrderElementsOf(Visit.json(model));
+    assertThat(readAll(limit, "site3")).containsExactlyInAnyOrderElementsOf(under("site3\""));
+    assertThat(readAll(limit, "site3", "-1"))
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(under("site3\",\"day\":-1"));
+    assertThat(readAll(limit, "site")).isEmpty();
+  }
+
+  @Test
+  void pagesStayInTheVersionWhereTheyBegan() {
+    publishChanges(1);
+    List<String> expected = Visit.json(model);
+    Page first = tables.rows(query(Optional.empty(), 5));
+    publishChanges(1);
+
+    Page rest = tables.rows(query(first.next(), 10_000));
+
+    List<String> seen = rowsOf(first);
+    seen.addAll(rowsOf(rest));
+    assertThat(rest.version()).isEqualTo(1);
+    assertThat(seen).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void tokensStayShortWhenRowsAreHuge() {
+    String site = "s".repeat(1 << 20);
+    publisher.add(Visit.class, 2, Map.of(new Visit(site, 1, ""), 1L, new Visit(site, 2, ""), 2L));
+
+    assertThat(tables.rows(query(Optional.empty(), 1)).next().orElseThrow()).hasSizeLessThan(400);
+    assertThat(readAll(1)).hasSize(3);
+    assertThat(readAll(1, site)).hasSize(3);
+  }
+
+  @Test
+  void aTokenOfAnotherQueryIsRefused() {
+    publishChanges(1);
+    Optional<String> next = tables.rows(query(Optional.empty(), 1, "site3")).next();
+
+    for (Optional<String> token : List.of(next, Optional.of("?"), Optional.of(""))) {
+      assertThatThrownBy(() -> tables.rows(query(token, 1, "site4")))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_USAGE);
+    }
+  }
+
+  @Test
+  void everyShapeIsShownAndCanBeAKey() {
+    String name = "\u0000\u0001\"é😀";
+    var row =
+        new Everything(
+            name,
+            DayOfWeek.MONDAY,
+            new BigDecimal("-1200"),
+            Optional.of(0.5),
+            List.of(new Point(-3, true)),
+            Optional.empty());
+    publisher.add(Everything.class, 6, Map.of(row, 1L));
+
+    String points = "[{\"x\":-3,\"seen\":true}]";
+    Page page =
+        tables.rows(query(Optional.empty(), 9, name, "MONDAY", "-1200.0", "0.5", points, "null"));
+
+    assertThat(new String(page.json(), StandardCharsets.UTF_8))
+        .isEqualTo(
+            """
+            {"version":1,"input_version":0,"rows":[{"name":"\\u0000\\u0001\\"é😀","day":"MONDAY",\
+            "price":-1200,"ratio":0.5,"points":%s,"missing":null}],"next":null}"""
+                .formatted(points));
+  }
+
+  @Test
+  void mistakesAreExplained() {
+    publishChanges(1);
+    var misspelt = new RowQuery("vists", List.of(), OptionalLong.empty(), Optional.empty(), 1);
+
+    assertThatThrownBy(() -> tables.rows(misspelt))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND)
+        .hasMessageContaining("Did you mean 'visits'?");
+    assertThatThrownBy(() -> readAll(1, "site1", "monday")).hasMessageContaining("whole number");
+    assertThatThrownBy(() -> readAll(1, "a", "1", "c")).hasMessageContaining("(site, day)");
+  }
+
+  @Test
+  void aRowThatOccursLessThanNeverStopsTheRead() {
+    publisher.add(Visit.class, 2, Map.of(new Visit("a", 1, ""), -1L));
+
+    assertThatThrownBy(() -> readAll(9, "a"))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.AUDIT_FAILED);
+  }
+
+  @Test
+  void aVersionCleanedUpDuringAReadHasExpired() {
+    publishChanges(2);
+    publisher.rebuild(Visit.class, 2, Map.of(new Visit("a", 1, ""), 1L));
+    files.beforeOpen =
+        () -> {
+          if (files.opened.size() == 2) {
+            publisher.store.clean(1);
+          }
+        };
+    var old = new RowQuery(TABLE, List.of(), OptionalLong.of(2), Optional.empty(), 10_000);
+
+    assertThatThrownBy(() -> tables.rows(old))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED);
+    assertThat(files.opened).hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void filesStayOpenAcrossReads() {
+    publishChanges(2);
+
+    readAll(9, "site3");
+    readAll(9, "site3");
+
+    assertThat(files.opened).hasSize(2);
+  }
+
+  @Test
+  void readersShareFilesWhileOthersEvictThem() {
+    publishChanges(6);
+
+    IntStream.range(0, 2_000)
+        .parallel()
+        .mapToObj(i -> "site" + i % 30)
+        .forEach(site -> assertThat(readAll(99, site)).hasSameSizeAs(under(site + "\"")));
+
+    assertThat(files.open).hasValueLessThanOrEqualTo(MOST_OPEN);
+  }
+
+  private void publishChanges(int versions) {
+    for (int i = 0; i < versions; i++) {
+      publisher.add(Visit.class, 2, Visit.change(model, random, 400));
+    }
+  }
+
+  private List<String> under(String start) {
+    return Visit.json(model).stream().filter(row -> row.startsWith(start, 9)).toList();
+  }
+
+  private List<String> readAll(int limit, String... key) {
+    List<String> rows = new ArrayList<>();
+    Optional<String> after = Optional.empty();
+    do {
+      Page page = tables.rows(query(after, limit, key));
+      assertThat(rowsOf(page)).hasSize(page.rows()).hasSizeLessThanOrEqualTo(limit);
+      rows.addAll(rowsOf(page));
+      after = page.next();
+    } while (after.isPresent());
+    return rows;
+  }
+
+  private static RowQuery query(Optional<String> after, int limit, String... key) {
+    return new RowQuery(TABLE, List.of(key), OptionalLong.empty(), after, limit);
+  }
+
+  private static List<String> rowsOf(Page page) {
+    try {
+      List<String> rows = new ArrayList<>();
+      JSON.readTree(page.json()).get("rows").forEach(row -> rows.add(row.toString()));
+      return rows;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
