@@ -1,0 +1,59 @@
+package dev.deltaforge.engine.export;
+
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.sorted.Digest;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes one lane's shard of each table. */
+record ExportTask(int lane, List<Shard> shards, Staging staging)
+    implements Task<ExportTask.Result> {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  /** A finished file. */
+  record Written(String table, String path, Digest digest) implements Serializable {}
+
+  record Result(List<Written> files) implements Serializable {}
+
+  @Override
+  public Result run(TaskContext context) {
+    List<Written> files = new ArrayList<>();
+    try (Storage storage = Storage.at(staging.location())) {
+      for (Shard shard : shards) {
+        String path = staging.newFile(shard.table().name(), lane);
+        try (NewFile file = storage.create(path)) {
+          OutputStream out = new BufferedOutputStream(streamTo(file), BUFFER_BYTES);
+          Digest digest = shard.writeTo(out, staging.format(), context.files());
+          out.flush();
+          file.finish();
+          files.add(new Written(shard.table().name(), path, digest));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Result(files);
+  }
+
+  private static OutputStream streamTo(NewFile file) {
+    return new OutputStream() {
+      @Override
+      public void write(int value) {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) {
+        file.write(bytes, offset, length);
+      }
+    };
+  }
+}
