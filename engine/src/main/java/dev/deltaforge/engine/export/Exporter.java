@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.export;
 
 import dev.deltaforge.engine.export.ExportTask.Written;
-import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
@@ -29,10 +29,13 @@ public final class Exporter {
 
   private final Store store;
   private final Runner runner;
+  private final JobCode job;
 
-  public Exporter(Store store, Runner runner) {
+  /** No code of {@code job} is run, but a runner serves no workflow without one. */
+  public Exporter(Store store, Runner runner, JobCode job) {
     this.store = store;
     this.runner = runner;
+    this.job = job;
   }
 
   /** Writes the named tables, or all if none is named, each to a folder within {@code out}. */
@@ -67,7 +70,7 @@ public final class Exporter {
       }
       tasks.add(new ExportTask(lane, shards, staging));
     }
-    try (Workflow workflow = runner.open(Jobs.current(store), lanes)) {
+    try (Workflow workflow = runner.open(job, lanes)) {
       return workflow.run(new Stage<>(0, "export", List.of(), tasks)).stream()
           .flatMap(result -> result.files().stream())
           .toList();
