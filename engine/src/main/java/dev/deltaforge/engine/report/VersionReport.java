@@ -1,0 +1,51 @@
+package dev.deltaforge.engine.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
+import java.util.List;
+
+/**
+ * A published version.
+ *
+ * @param published an ISO 8601 instant
+ * @param batches the ids of the batches that it added, in order
+ * @param run the {@link RunReport} of the run that made it
+ */
+@JsonNaming(SnakeCaseStrategy.class)
+public record VersionReport(
+    long version,
+    long inputVersion,
+    String published,
+    List<String> batches,
+    String job,
+    List<TableReport> tables,
+    JsonNode run) {
+
+  public static VersionReport of(Version version) {
+    return new VersionReport(
+        version.number(),
+        version.inputVersion(),
+        version.published().toString(),
+        version.batchIds(),
+        version.job(),
+        version.tables().stream().map(TableReport::of).toList(),
+        version.report());
+  }
+
+  /** One table, whose key is the first {@code keyFields} of its fields. */
+  @JsonNaming(SnakeCaseStrategy.class)
+  public record TableReport(
+      String name, long rows, String digest, List<String> fields, int keyFields) {
+    static TableReport of(Table table) {
+      return new TableReport(
+          table.name(),
+          table.digest().rows(),
+          table.digest().hex(),
+          table.shape().names(),
+          table.keyFields());
+    }
+  }
+}
