@@ -1,0 +1,31 @@
+package dev.deltaforge.engine.task;
+
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileSystem;
+import java.util.ServiceLoader;
+
+/** The way to a cluster, whose libraries are on the class path only when one is used. */
+public interface RunnerProvider {
+  /**
+   * Returns a runner on the cluster at {@code masterUrl}. It takes the cluster from any earlier
+   * runner of this store, so call it only as the leader, and close it when deposed.
+   */
+  Runner connect(String masterUrl, Store store);
+
+  /** Returns the store's files through this machine's disk cache, unless they are local anyway. */
+  FileSystem cached(Store store);
+
+  /** Returns the provider on the class path. */
+  static RunnerProvider find() {
+    return ServiceLoader.load(RunnerProvider.class)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new DeltaForgeException(
+                    ErrorCode.BAD_USAGE,
+                    "Cannot use Spark: lib/spark is not on the class path. Start the command"
+                        + " through the deltaforge script."));
+  }
+}
