@@ -18,6 +18,7 @@
     <module>spark</module>
     <module>corpus</module>
     <module>examples</module>
+    <module>cluster</module>
     <module>cli</module>
     <module>dist</module>
   </modules>
@@ -46,6 +47,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -20,6 +20,10 @@
       <artifactId>deltaforge-corpus</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-cluster</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -1,5 +1,7 @@
 package dev.deltaforge.cli;
 
+import dev.deltaforge.cli.cluster.ClusterCommand;
+import dev.deltaforge.cli.cluster.NodeCommand;
 import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.GenerateCommand;
 import java.io.FileDescriptor;
@@ -24,7 +26,7 @@ public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
           // One to a line.
-          GenerateCommand.class, CompletionCommand.class);
+          GenerateCommand.class, ClusterCommand.class, NodeCommand.class, CompletionCommand.class);
 
   private Main() {}
 

@@ -1,0 +1,39 @@
+package dev.deltaforge.cluster;
+
+import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.cluster.description.DescriptionFile;
+import dev.deltaforge.cluster.description.Secret;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.description.Topology;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Puts a cluster's description and its secret into a folder. */
+public final class Descriptions {
+  private Descriptions() {}
+
+  /** Describes a new cluster in {@code folder}, and returns the file. */
+  public static Path create(Path folder, Description description) throws IOException {
+    Path file = Site.descriptionIn(folder);
+    if (Files.exists(file)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s exists, and was left as it is. Edit it, or choose another folder.".formatted(file));
+    }
+    save(folder, description, Secret.generate());
+    return file;
+  }
+
+  /** Saves the description if it is sound, and is news: a file that is rewritten loses comments. */
+  static void save(Path folder, Description description, Secret secret) throws IOException {
+    new Topology(description);
+    Path file = Site.descriptionIn(folder);
+    secret.write(Secret.beside(file));
+    if (!Files.exists(file) || !DescriptionFile.read(file).equals(description)) {
+      DescriptionFile.write(file, description);
+    }
+  }
+}

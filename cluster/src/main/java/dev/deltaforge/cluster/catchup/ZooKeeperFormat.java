@@ -1,0 +1,88 @@
+package dev.deltaforge.cluster.catchup;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.Adler32;
+
+/** A ZooKeeper server's disk. Progress is ranked as in its elections: by epoch, then by zxid. */
+final class ZooKeeperFormat extends DiskFormat {
+  private static final String FOLDER = "version-2/";
+  private static final String CURRENT_EPOCH = FOLDER + "currentEpoch";
+  private static final String ACCEPTED_EPOCH = FOLDER + "acceptedEpoch";
+  private static final int LOG_HEADER_BYTES = 16;
+  private static final int ZXID_OFFSET = 12;
+  private static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
+  @Override
+  Inventory inspect(Path data) throws IOException {
+    long promised = numberIn(data.resolve(ACCEPTED_EPOCH));
+    if (promised == 0) {
+      return Inventory.BLANK;
+    }
+    long epoch = numberIn(data.resolve(CURRENT_EPOCH));
+    List<String> snapshots = newestFirst(data, "snapshot");
+    List<String> logs = newestFirst(data, "log");
+    long zxid = 0;
+    for (int i = 0; i < logs.size() && zxid == 0; i++) {
+      zxid = lastZxid(data.resolve(logs.get(i)));
+    }
+    if (!snapshots.isEmpty()) {
+      zxid = Math.max(zxid, zxidInName(snapshots.get(0)));
+    }
+    // A snapshot is fuzzy, and needs the log as it was when the snapshot ended.
+    List<String> head = new ArrayList<>(snapshots);
+    head.addAll(logs);
+    head.add(CURRENT_EPOCH);
+    return new Inventory("", promised, new long[] {epoch, zxid}, head, List.of());
+  }
+
+  @Override
+  Optional<String> promiseFile() {
+    return Optional.of(ACCEPTED_EPOCH);
+  }
+
+  private static List<String> newestFirst(Path data, String kind) throws IOException {
+    return namesIn(data.resolve(FOLDER)).stream()
+        .filter(name -> name.matches(kind + "\\.[0-9a-f]+"))
+        .sorted(Comparator.comparingLong(ZooKeeperFormat::zxidInName).reversed())
+        .map(name -> FOLDER + name)
+        .toList();
+  }
+
+  private static long zxidInName(String name) {
+    return Long.parseLong(name.substring(name.lastIndexOf('.') + 1), 16);
+  }
+
+  /** An entry is: checksum (8 bytes), length (4), transaction, end mark (1). Zeros pad the log. */
+  private static long lastZxid(Path log) throws IOException {
+    long zxid = 0;
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(log)))) {
+      in.skipNBytes(LOG_HEADER_BYTES);
+      while (true) {
+        long expected = in.readLong();
+        int length = in.readInt();
+        if (length < ZXID_OFFSET + Long.BYTES || length > MAX_TRANSACTION_BYTES) {
+          return zxid;
+        }
+        byte[] transaction = in.readNBytes(length);
+        Adler32 checksum = new Adler32();
+        checksum.update(transaction);
+        if (checksum.getValue() != expected || in.readByte() != 'B') {
+          return zxid;
+        }
+        zxid = ByteBuffer.wrap(transaction).getLong(ZXID_OFFSET);
+      }
+    } catch (EOFException tornTail) {
+      return zxid;
+    }
+  }
+}

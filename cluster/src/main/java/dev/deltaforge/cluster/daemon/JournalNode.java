@@ -1,0 +1,29 @@
+package dev.deltaforge.cluster.daemon;
+
+import dev.deltaforge.cluster.catchup.Disks;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.settings.HadoopSettings;
+import java.io.IOException;
+
+/** Keeps one copy of the NameNodes' journal. */
+final class JournalNode extends Program {
+  JournalNode(Site site, Daemon daemon) {
+    super(site, daemon);
+  }
+
+  @Override
+  Command prepare(Disks disks) throws IOException {
+    catchUp(disks);
+    HadoopSettings.writeForDaemon(site, daemon);
+    return Command.onHdfs(site, daemon)
+        .tuned(Command.QUIET + " -Xmx256m")
+        .arguments("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
+  }
+
+  @Override
+  public String state() throws IOException {
+    Probe.say(daemon, "rpc", "");
+    return "serving";
+  }
+}

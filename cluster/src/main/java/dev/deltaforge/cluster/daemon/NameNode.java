@@ -1,0 +1,101 @@
+package dev.deltaforge.cluster.daemon;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.cluster.catchup.Disks;
+import dev.deltaforge.cluster.catchup.LocalDisks;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.Role;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.settings.HadoopSettings;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the names of HDFS's files.
+ *
+ * <p>Invariant: HDFS is formatted only by the first NameNode, and only after it has seen that no
+ * NameNode has an image and no JournalNode an edit.
+ */
+final class NameNode extends Program {
+  static final String ACTIVE = "active";
+
+  private static final Logger LOG = LoggerFactory.getLogger(NameNode.class);
+  private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
+
+  NameNode(Site site, Daemon daemon) {
+    super(site, daemon);
+  }
+
+  @Override
+  Command prepare(Disks disks) throws IOException, InterruptedException {
+    HadoopSettings.writeForDaemon(site, daemon);
+    try {
+      catchUp(disks);
+    } catch (IOException e) {
+      if (isBlank()) {
+        throw e;
+      }
+      // It has no vote, and reads the journal to its end before it becomes active.
+      LOG.debug("{} starts from its own image", daemon, e);
+    }
+    if (isBlank()) {
+      format(disks);
+    }
+    awaitAny(Role.JOURNAL, state -> true, "a JournalNode");
+    return Command.onHdfs(site, daemon)
+        .tuned("-XX:+UseSerialGC -Xms128m -XX:MaxRAMPercentage=25")
+        .arguments(MAIN);
+  }
+
+  @Override
+  public String state() throws IOException {
+    if (!"Operational".equals(fileSystem().path("FSState").asText())) {
+      throw new IOException("DataNodes to report all its blocks");
+    }
+    return Probe.bean(daemon, "service=NameNode,name=NameNodeStatus").path("State").asText();
+  }
+
+  int liveDataNodes() throws IOException {
+    return fileSystem().path("NumLiveDataNodes").asInt();
+  }
+
+  private JsonNode fileSystem() throws IOException {
+    return Probe.bean(daemon, "service=NameNode,name=FSNamesystemState");
+  }
+
+  private boolean isBlank() throws IOException {
+    return new LocalDisks(site).inventory(daemon).blank();
+  }
+
+  private void format(Disks disks) throws IOException, InterruptedException {
+    if (daemon.number() != 1) {
+      throw new IOException("another NameNode to have an image");
+    }
+    List<Daemon> journals = site.topology().of(Role.JOURNAL);
+    for (Daemon journal : journals) {
+      if (disks.inventory(journal).used()) {
+        throw new DeltaForgeException(
+            ErrorCode.DAMAGED_FILE,
+            """
+            No NameNode has an image, but %s has edits, so this cluster is not new.
+            Nothing was formatted. Restore %s from a backup."""
+                .formatted(journal, site.data(daemon)));
+      }
+      of(site, journal).state();
+    }
+    LOG.info("Formatting HDFS, since every disk is new");
+    // Forced, because a first attempt that was cut short may have formatted some JournalNodes.
+    if (Command.onHdfs(site, daemon).arguments(MAIN, "-format", "-force").run() != 0) {
+      throw new IOException("the format of HDFS to succeed");
+    }
+    for (Path path : Folders.tree(site.folderOf(daemon))) {
+      Folders.sync(path);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.deltaforge.cluster.daemon;
+
+import static dev.deltaforge.cluster.description.Topology.REPLICAS;
+import static dev.deltaforge.cluster.description.Topology.STORE;
+import static dev.deltaforge.cluster.description.Topology.STORE_PATH;
+
+import dev.deltaforge.cluster.catchup.Disks;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.Role;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.settings.HadoopSettings;
+import dev.deltaforge.cluster.settings.SparkSettings;
+import dev.deltaforge.cluster.settings.ZooKeeperSettings;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.nio.file.Path;
+
+/** DeltaForge's own server. The first of them also makes the store. */
+final class Server extends Program {
+  static final String ACTIVE = "leader";
+
+  private static final String DRAFT = ".draft";
+  private static final int BAD_USAGE = 2;
+
+  Server(Site site, Daemon daemon) {
+    super(site, daemon);
+  }
+
+  @Override
+  Command prepare(Disks disks) throws IOException, InterruptedException {
+    Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
+    Path conf = site.conf(daemon);
+    HadoopSettings.writeForServer(site, conf);
+    SparkSettings.writeForDriver(site, conf, daemon.host(), daemon.port("driver"));
+    if (!hasStore(nameNode)) {
+      makeStore(nameNode);
+    }
+    Folders.delete(site.scratch(daemon).resolve("shuffle"));
+    Command serve =
+        deltaforge("serve", STORE)
+            .tuned("-XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExplicitGCInvokesConcurrent")
+            .tuned("-Xms256m -XX:MaxRAMPercentage=40")
+            .options(ZooKeeperSettings.writeLogin(site, daemon))
+            .environment("DELTAFORGE_ZOOKEEPER_SECRET", site.secret().password("zookeeper"))
+            .arguments("--spark", site.topology().sparkUrl())
+            .arguments("--zookeeper", site.topology().zooKeepers())
+            .arguments("--host", daemon.host(), "--port", daemon.port("http"))
+            .arguments("--every", site.description().every())
+            .arguments(site.description().serveOptions().toArray());
+    Access.tokens(site).forEach(serve::environment);
+    return serve;
+  }
+
+  @Override
+  public String state() throws IOException {
+    if (Access.usesTls(site)) {
+      // Whom the certificate is for is the operator's business.
+      Probe.say(daemon, "http", "");
+      return "listening";
+    }
+    HttpURLConnection status = Probe.request(daemon, "GET", "/v1/status");
+    status.setRequestProperty("Authorization", "Bearer " + Access.token(site, "READ"));
+    Probe.answer(status);
+    return Probe.get(daemon, "/healthz").path("leader").asBoolean() ? ACTIVE : "follower";
+  }
+
+  private static boolean hasStore(Daemon nameNode) throws IOException {
+    return Probe.answer(hdfs(nameNode, "GET", "/?op=LISTSTATUS"))
+        .findValuesAsText("pathSuffix")
+        .contains(STORE_PATH.substring(1));
+  }
+
+  /** The store is made under another name and then renamed, so one that exists is whole. */
+  private void makeStore(Daemon nameNode) throws IOException, InterruptedException {
+    if (daemon.number() != 1) {
+      throw new IOException("the first server to make the store");
+    }
+    if (new NameNode(site, nameNode).liveDataNodes() < REPLICAS) {
+      throw new IOException(REPLICAS + " DataNodes");
+    }
+    Probe.answer(hdfs(nameNode, "DELETE", STORE_PATH + DRAFT + "?op=DELETE&recursive=true"));
+    Description description = site.description();
+    Command init =
+        deltaforge("init", STORE + DRAFT).arguments("--pipeline", description.pipeline());
+    description.jars().forEach(jar -> init.arguments("--jar", site.folder().resolve(jar)));
+    if (description.partitions() != null) {
+      init.arguments("--partitions", description.partitions());
+    }
+    int outcome = init.run();
+    if (outcome == BAD_USAGE) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "The store could not be made. Correct the pipeline, and try again.");
+    }
+    if (outcome != 0) {
+      throw new IOException("'init' to succeed");
+    }
+    String rename = "?op=RENAME&renameoptions=NONE&destination=" + STORE_PATH;
+    Probe.answer(hdfs(nameNode, "PUT", STORE_PATH + DRAFT + rename));
+  }
+
+  private Command deltaforge(String command, String store) {
+    Path scratch = site.scratch(daemon);
+    return Command.onSpark(site, daemon)
+        .environment("HADOOP_CONF_DIR", site.conf(daemon))
+        .environment("SPARK_CONF_DIR", site.conf(daemon))
+        .environment("SPARK_LOCAL_IP", daemon.host())
+        .environment("SPARK_LOCAL_DIRS", scratch.resolve("shuffle"))
+        .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
+        .arguments("dev.deltaforge.cli.Main", command, store);
+  }
+
+  private static HttpURLConnection hdfs(Daemon nameNode, String method, String request)
+      throws IOException {
+    return Probe.request(nameNode, method, "/webhdfs/v1" + request + "&user.name=deltaforge");
+  }
+}

@@ -1,0 +1,47 @@
+package dev.deltaforge.cluster.daemon;
+
+import dev.deltaforge.cluster.catchup.Disks;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.settings.SparkSettings;
+import dev.deltaforge.cluster.settings.ZooKeeperSettings;
+import java.io.IOException;
+import java.util.Locale;
+
+/** Hands workers to the leading server. A run that is under way does not need it. */
+final class SparkMaster extends Program {
+  static final String ACTIVE = "alive";
+
+  SparkMaster(Site site, Daemon daemon) {
+    super(site, daemon);
+  }
+
+  @Override
+  Command prepare(Disks disks) throws IOException {
+    awaitZooKeeper();
+    return command(site, daemon, "org.apache.spark.deploy.master.Master")
+        .tuned("-Xmx768m")
+        .options(ZooKeeperSettings.writeLogin(site, daemon));
+  }
+
+  @Override
+  public String state() throws IOException {
+    return Probe.get(daemon, "/json/status/").path("status").asText().toLowerCase(Locale.ROOT);
+  }
+
+  int liveWorkers() throws IOException {
+    return Probe.get(daemon, "/json/aliveworkers/").path("aliveworkers").asInt();
+  }
+
+  /** Returns what the commands of a master and of a worker share. */
+  static Command command(Site site, Daemon daemon, String mainClass) throws IOException {
+    SparkSettings.writeForDaemon(site, site.conf(daemon));
+    return Command.onSpark(site, daemon)
+        .tuned(Command.QUIET + " -XX:ActiveProcessorCount=2")
+        .environment("SPARK_LOCAL_IP", daemon.host())
+        .environment("SPARK_PUBLIC_DNS", daemon.host())
+        .arguments(mainClass, "--host", daemon.host(), "--port", daemon.port("rpc"))
+        .arguments("--webui-port", daemon.port("http"))
+        .arguments("--properties-file", site.conf(daemon).resolve(SparkSettings.FILE));
+  }
+}

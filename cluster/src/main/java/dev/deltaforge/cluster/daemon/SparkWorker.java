@@ -1,0 +1,55 @@
+package dev.deltaforge.cluster.daemon;
+
+import dev.deltaforge.cluster.catchup.Disks;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.Role;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.settings.HadoopSettings;
+import dev.deltaforge.cluster.settings.SparkSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Starts an executor for the leading server. The executor inherits its environment. */
+final class SparkWorker extends Program {
+  SparkWorker(Site site, Daemon daemon) {
+    super(site, daemon);
+  }
+
+  @Override
+  Command prepare(Disks disks) throws IOException {
+    // A worker that finds no master waits 5 to 15 s before it asks again.
+    awaitAny(Role.MASTER, SparkMaster.ACTIVE::equals, "a Spark master");
+    Processes.of(site).executorsOf(daemon).forEach(ProcessHandle::destroyForcibly);
+    Path scratch = site.scratch(daemon);
+    Folders.delete(scratch.resolve("shuffle"));
+    Path conf = site.conf(daemon);
+    HadoopSettings.writeForExecutor(site, conf);
+    // All that Spark asks of an installation.
+    Files.createDirectories(conf.resolve("jars"));
+    Folders.write(conf.resolve("RELEASE"), "");
+    return SparkMaster.command(site, daemon, "org.apache.spark.deploy.worker.Worker")
+        .tuned("-Xmx128m")
+        .environment("JAVA_HOME", System.getProperty("java.home"))
+        .environment("SPARK_HOME", conf)
+        .environment("SPARK_CONF_DIR", conf)
+        .environment("HADOOP_CONF_DIR", conf)
+        .environment("SPARK_SCALA_VERSION", "2.13")
+        .environment("SPARK_DIST_CLASSPATH", Command.sparkLibraries())
+        .environment("SPARK_LOCAL_DIRS", scratch.resolve("shuffle"))
+        .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
+        .environment(SparkSettings.EXECUTOR_PORT, daemon.port("executor"))
+        // One executor takes all the cores, so memory need not limit their number.
+        .arguments("--cores", site.description().workerCores(), "--memory", "1t")
+        .arguments("--work-dir", scratch.resolve("executors"), site.topology().sparkUrl());
+  }
+
+  @Override
+  public String state() throws IOException {
+    if (Probe.get(daemon, "/json/").path("masterurl").asText().isEmpty()) {
+      throw new IOException("a Spark master to accept it");
+    }
+    return "registered";
+  }
+}

@@ -1,0 +1,146 @@
+package dev.deltaforge.cluster.daemon;
+
+import dev.deltaforge.cluster.daemon.Status.Entry;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Role;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.description.Topology;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Asks daemons how they are, all at once. Other machines' workers are counted, and not asked. */
+final class Survey {
+  private final Site site;
+  private final Topology topology;
+  private final Processes processes;
+  private final Map<Daemon, String> states = new ConcurrentHashMap<>();
+  private final Map<Daemon, String> obstacles = new ConcurrentHashMap<>();
+  private final List<String> problems = new ArrayList<>();
+
+  Survey(Site site) {
+    this.site = site;
+    topology = site.topology();
+    processes = Processes.of(site);
+  }
+
+  Status status() throws InterruptedException {
+    boolean allHere = topology.isOnLoopback();
+    List<Daemon> asked = topology.all().stream().filter(one -> allHere || isAsked(one)).toList();
+    ask(asked);
+    List<Entry> running = new ArrayList<>();
+    List<Entry> others = new ArrayList<>();
+    for (Daemon daemon : asked) {
+      Optional<ProcessHandle> process = processes.find(daemon);
+      String state = states.get(daemon);
+      if (state == null) {
+        state = allHere && process.isEmpty() ? "stopped" : "waiting for " + obstacles.get(daemon);
+        problems.add(daemon + " is " + state);
+      }
+      (process.isPresent() ? running : others).add(entry(daemon, process, state));
+      processes.executorsOf(daemon).forEach(executor -> running.add(executor(daemon, executor)));
+    }
+    int dataNodes =
+        count(
+            Role.DATANODE,
+            Role.NAMENODE,
+            NameNode.ACTIVE,
+            by -> new NameNode(site, by).liveDataNodes());
+    int workers =
+        count(
+            Role.WORKER,
+            Role.MASTER,
+            SparkMaster.ACTIVE,
+            by -> new SparkMaster(site, by).liveWorkers());
+    if (!Access.usesTls(site)) {
+      find(Role.SERVER, Server.ACTIVE);
+    }
+    return new Status(
+        problems.isEmpty(),
+        problems,
+        Access.servers(site),
+        Topology.STORE,
+        topology.sparkUrl(),
+        dataNodes,
+        workers,
+        running,
+        others);
+  }
+
+  private boolean isAsked(Daemon daemon) {
+    boolean many = daemon.role() == Role.WORKER || daemon.role() == Role.DATANODE;
+    return !many || processes.find(daemon).isPresent();
+  }
+
+  private void ask(List<Daemon> daemons) throws InterruptedException {
+    List<Thread> threads = daemons.stream().map(daemon -> new Thread(() -> ask(daemon))).toList();
+    threads.forEach(Thread::start);
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  private void ask(Daemon daemon) {
+    try {
+      states.put(daemon, Program.of(site, daemon).state());
+    } catch (IOException e) {
+      obstacles.put(daemon, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Optional<Daemon> find(Role role, String state) {
+    Optional<Daemon> found =
+        topology.of(role).stream().filter(daemon -> state.equals(states.get(daemon))).findAny();
+    if (found.isEmpty()) {
+      problems.add("no %s is %s".formatted(role, state));
+    }
+    return found;
+  }
+
+  /** Returns how many daemons of the role {@code counted} the active {@code counter} knows. */
+  private int count(Role counted, Role counter, String active, Count count) {
+    Optional<Daemon> chief = find(counter, active);
+    int all = topology.of(counted).size();
+    try {
+      int live = chief.isPresent() ? count.by(chief.get()) : 0;
+      if (live < all) {
+        problems.add("%d of %d %ss are live".formatted(live, all, counted));
+      }
+      return live;
+    } catch (IOException e) {
+      problems.add(chief.get() + " is waiting for " + e.getMessage());
+      return 0;
+    }
+  }
+
+  private Entry entry(Daemon daemon, Optional<ProcessHandle> process, String state) {
+    return new Entry(
+        daemon.name(),
+        daemon.role().toString(),
+        process.map(ProcessHandle::pid).orElse(null),
+        state,
+        daemon.host(),
+        daemon.ports(),
+        site.folderOf(daemon).toString(),
+        site.log(daemon).toString());
+  }
+
+  private Entry executor(Daemon worker, ProcessHandle process) {
+    return new Entry(
+        "executor-" + worker.number(),
+        "executor",
+        process.pid(),
+        "running",
+        worker.host(),
+        Map.of("executor", worker.port("executor")),
+        site.folderOf(worker).toString(),
+        site.scratch(worker).resolve("executors").toString());
+  }
+
+  private interface Count {
+    int by(Daemon daemon) throws IOException;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.deltaforge.cluster.daemon;
+
+import dev.deltaforge.cluster.catchup.Disks;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.settings.ZooKeeperSettings;
+import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Elects the active NameNode, the Spark master and the leading server. Spark brings its jars. */
+final class ZooKeeper extends Program {
+  private static final Pattern MODE = Pattern.compile("Mode: (\\w+)");
+
+  ZooKeeper(Site site, Daemon daemon) {
+    super(site, daemon);
+  }
+
+  @Override
+  Command prepare(Disks disks) throws IOException {
+    catchUp(disks);
+    return Command.onSpark(site, daemon)
+        .tuned(Command.QUIET + " -Xmx256m -Dzookeeper.jmx.log4j.disable=true")
+        .options(ZooKeeperSettings.writeLogin(site, daemon))
+        .arguments("org.apache.zookeeper.server.quorum.QuorumPeerMain")
+        .arguments(ZooKeeperSettings.writeForServer(site, daemon));
+  }
+
+  @Override
+  public String state() throws IOException {
+    Matcher mode = MODE.matcher(Probe.say(daemon, "client", "srvr"));
+    if (!mode.find()) {
+      throw new IOException("a quorum of its peers");
+    }
+    return mode.group(1);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.deltaforge.cluster.description;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What {@code cluster.toml} says. Each part may be null, which means that it is not said.
+ *
+ * @param serveOptions further arguments of {@code serve}
+ * @param hosts for each role, the list of hosts that run it
+ * @param settings for Spark or ZooKeeper if the name starts with theirs, and otherwise for Hadoop
+ * @param jvm for each role, and for {@code executor}, further JVM options
+ */
+public record Description(
+    String pipeline,
+    List<String> jars,
+    Integer partitions,
+    String every,
+    List<String> serveOptions,
+    Integer workerCores,
+    Integer firstPort,
+    Map<String, String> hosts,
+    Map<String, String> settings,
+    Map<String, String> jvm) {
+
+  static final Description DEFAULTS =
+      new Description("webindex", List.of(), null, "30m", List.of(), 1, 9000, null, null, null);
+
+  public Description {
+    hosts = hosts == null ? Map.of() : hosts;
+    settings = settings == null ? Map.of() : settings;
+    jvm = jvm == null ? Map.of() : jvm;
+  }
+
+  /** Returns a description that says only where daemons run. */
+  public static Description ofHosts(Integer firstPort, Map<String, String> hosts) {
+    return new Description(null, null, null, null, null, null, firstPort, hosts, null, null);
+  }
+
+  /** Returns this description with all that {@code changes} says. */
+  public Description with(Description changes) {
+    return new Description(
+        last(pipeline, changes.pipeline),
+        last(jars, changes.jars),
+        last(partitions, changes.partitions),
+        last(every, changes.every),
+        last(serveOptions, changes.serveOptions),
+        last(workerCores, changes.workerCores),
+        last(firstPort, changes.firstPort),
+        merged(hosts, changes.hosts),
+        merged(settings, changes.settings),
+        merged(jvm, changes.jvm));
+  }
+
+  private static <T> T last(T old, T changed) {
+    return changed == null ? old : changed;
+  }
+
+  private static Map<String, String> merged(Map<String, String> old, Map<String, String> changed) {
+    Map<String, String> merged = new TreeMap<>(old);
+    merged.putAll(changed);
+    return merged;
+  }
+}

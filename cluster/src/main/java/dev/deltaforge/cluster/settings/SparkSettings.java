@@ -1,0 +1,50 @@
+package dev.deltaforge.cluster.settings;
+
+import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.cluster.description.Site;
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** Writes {@code spark-defaults.conf}. */
+public final class SparkSettings {
+  public static final String FILE = "spark-defaults.conf";
+
+  /** The variable through which each worker gives its executor a port of its own. */
+  public static final String EXECUTOR_PORT = "DELTAFORGE_EXECUTOR_PORT";
+
+  private static final int EXECUTOR_GIB_A_CORE = 2;
+
+  private SparkSettings() {}
+
+  public static void writeForDaemon(Site site, Path conf) throws IOException {
+    Settings.defaults("spark-daemon")
+        .set("spark.authenticate.secret", site.secret().password("spark"))
+        .set("spark.deploy.zookeeper.url", site.topology().zooKeepers())
+        .described(site, "spark")
+        .writeProperties(conf.resolve(FILE));
+  }
+
+  /** For a driver that listens on {@code port} and the next. It passes these on to executors. */
+  public static void writeForDriver(Site site, Path conf, String host, int port)
+      throws IOException {
+    Description description = site.description();
+    int cores = description.workerCores();
+    String executorOptions =
+        String.join(
+            " ",
+            cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+            "-XX:ActiveProcessorCount=" + cores,
+            "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.io.tmpdir=.",
+            description.jvm().getOrDefault("executor", ""));
+    Settings.defaults("spark-driver")
+        .set("spark.authenticate.secret", site.secret().password("spark"))
+        .set("spark.driver.host", host)
+        .set("spark.driver.port", port)
+        .set("spark.driver.blockManager.port", port + 1)
+        .set("spark.blockManager.port", "${env:" + EXECUTOR_PORT + "}")
+        .set("spark.executor.memory", EXECUTOR_GIB_A_CORE * cores + "g")
+        .set("spark.executor.extraJavaOptions", executorOptions.strip())
+        .described(site, "spark")
+        .writeProperties(conf.resolve(FILE));
+  }
+}
