@@ -1,7 +1,9 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.engine.ingest.stream.Packing;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -15,5 +17,10 @@ record LocalFile(Path path) implements Source {
   @Override
   public InputStream open() throws IOException {
     return Files.newInputStream(path);
+  }
+
+  @Override
+  public SeekableByteChannel unpackToSeek() throws IOException {
+    return packing() == Packing.UNSTATED ? Files.newByteChannel(path) : Source.super.unpackToSeek();
   }
 }

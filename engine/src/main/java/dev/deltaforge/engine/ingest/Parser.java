@@ -11,7 +11,6 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.SegmentFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -85,11 +84,12 @@ final class Parser {
   }
 
   private Parsed parse(Source source, int number) {
+    Format format = Format.of(source);
     List<CompletableFuture<Piece>> pieces = new ArrayList<>();
-    try (Chunker chunker = new Chunker(() -> lines(source), buffers)) {
+    try (Chunker chunker = new Chunker(() -> format.lines(source, input), buffers)) {
       while (chunker.hasNext() && number < firstFailed.get()) {
         int mib = batchBytes.get() < LARGE_BATCH_BYTES ? SMALL_CHUNK_MIB : LARGE_CHUNK_MIB;
-        source.gather((long) mib << 20);
+        source.gather(format.bytesNeededFor((long) mib << 20));
         Chunk chunk = chunker.next(mib);
         batchBytes.addAndGet(chunk.length());
         Supplier<Piece> work = () -> parse(chunk, number);
@@ -106,10 +106,6 @@ final class Parser {
       pieces.add(CompletableFuture.failedFuture(e));
     }
     return join(source, Workers.join(pieces));
-  }
-
-  private static InputStream lines(Source source) throws IOException {
-    return source.packing().unpack(source.open());
   }
 
   private Piece parse(Chunk chunk, int number) {
@@ -143,11 +139,14 @@ final class Parser {
         throw new DeltaForgeException(
             ErrorCode.BAD_INPUT,
             """
-            Cannot accept the batch: line %d of %s %s.
+            Cannot accept the batch: %s %d of %s %s.
             None of the batch was accepted. Mend that file, then submit the batch again."""
-                .formatted(line, source.name(), piece.problem()));
+                .formatted(Format.of(source).unit, line, source.name(), piece.problem()));
       }
     }
-    return Parsed.join(pieces.stream().map(Piece::parsed).toList());
+    Parsed parsed = Parsed.join(pieces.stream().map(Piece::parsed).toList());
+    long blank = line - parsed.content().lines();
+    return new Parsed(
+        parsed.parts(), parsed.content(), Format.of(source) == Format.WARC ? blank : 0);
   }
 }

@@ -39,7 +39,7 @@ final class PartWriter {
         index.finish().stream()
             .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes))
             .toList();
-    return new Parsed(parts, content);
+    return new Parsed(parts, content, 0);
   }
 
   private byte[] addUpsert(LineReader line) {

@@ -1,8 +1,15 @@
 package dev.deltaforge.engine.ingest;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.deltaforge.engine.ingest.stream.Packing;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Files;
 
 /** One file of a batch, or one upload. */
 interface Source {
@@ -14,6 +21,26 @@ interface Source {
 
   default Packing packing() {
     return Packing.ofName(name());
+  }
+
+  default InputStream unpack() throws IOException {
+    return packing().unpack(open());
+  }
+
+  /** Returns its unpacked bytes, as a file that vanishes when it is closed. */
+  default SeekableByteChannel unpackToSeek() throws IOException {
+    try (InputStream in = unpack()) {
+      SeekableByteChannel copy =
+          Files.newByteChannel(
+              Files.createTempFile("deltaforge-", ".copy"), READ, WRITE, DELETE_ON_CLOSE);
+      try {
+        in.transferTo(Channels.newOutputStream(copy));
+        return copy;
+      } catch (IOException | RuntimeException e) {
+        copy.close();
+        throw e;
+      }
+    }
   }
 
   /** Waits until so many more bytes can be read without waiting for a client. */

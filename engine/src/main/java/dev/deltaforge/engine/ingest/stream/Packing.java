@@ -5,7 +5,6 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /** How a stream is compressed. An archive that is cut, corrupt or followed by garbage fails. */
 public enum Packing {
@@ -40,12 +39,7 @@ public enum Packing {
     in.unread(first);
     return switch (this == UNSTATED ? ofFirstByte(first) : this) {
       case UNSTATED -> in;
-      // The JDK's own reader takes garbage after a member, or a cut header, for the end.
-      case GZIP ->
-          GzipCompressorInputStream.builder()
-              .setInputStream(in)
-              .setDecompressConcatenated(true)
-              .get();
+      case GZIP -> new Gunzip(in);
       case ZSTD -> new ZstdInputStreamNoFinalizer(in, RecyclingBufferPool.INSTANCE);
     };
   }

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  * Gathers a client's bytes at the client's pace, so that they can then be read at ours. They wait
  * in spools, each of which is dropped once it is read. For one thread.
  */
-public final class ReadAhead extends InputStream {
+public final class ReadAhead extends BulkStream {
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int SPOOL_BYTES = 8 << 20;
 
@@ -54,13 +54,7 @@ public final class ReadAhead extends InputStream {
   }
 
   @Override
-  public int read() {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
-  }
-
-  @Override
-  public int read(byte[] into, int offset, int length) {
+  protected int readSome(byte[] into, int offset, int length) {
     gather(1);
     if (waiting.isEmpty()) {
       return -1;

@@ -1,0 +1,49 @@
+package dev.deltaforge.engine.ingest;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.ingest.convert.ParquetLines;
+import dev.deltaforge.engine.ingest.convert.WarcLines;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The kinds of file that a batch may have. */
+enum Format {
+  JSON_LINES("line"),
+  WARC("record"),
+  PARQUET("row");
+
+  /** What it has one of for each line. */
+  final String unit;
+
+  Format(String unit) {
+    this.unit = unit;
+  }
+
+  static Format of(Source source) {
+    String name = source.name().replaceFirst("\\.(gz|zst)$", "");
+    return name.endsWith(".warc") ? WARC : name.endsWith(".parquet") ? PARQUET : JSON_LINES;
+  }
+
+  /** Returns how many of a source's bytes must have arrived to make so many bytes of lines. */
+  long bytesNeededFor(long lineBytes) {
+    return this == PARQUET ? Long.MAX_VALUE : lineBytes;
+  }
+
+  InputStream lines(Source source, Input<?> input) throws IOException {
+    return switch (this) {
+      case JSON_LINES -> source.unpack();
+      case WARC -> new WarcLines(source.unpack(), input.deleteMarker());
+      case PARQUET -> new ParquetLines(source.unpackToSeek(), columns(input));
+    };
+  }
+
+  private static List<String> columns(Input<?> input) {
+    List<String> names = new ArrayList<>(((Shape.Struct) Codec.of(input.type()).shape()).names());
+    names.add(input.deleteMarker());
+    return names;
+  }
+}
