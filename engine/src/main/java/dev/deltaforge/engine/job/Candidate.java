@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
 import dev.deltaforge.store.io.FileSystem;
 import java.io.File;
 import java.io.IOException;
@@ -111,7 +112,7 @@ final class Candidate {
                 pipeline,
                 names.isEmpty()
                     ? "Give the full name of a class in the jar."
-                    : "Choose one of %s, or give a class and its jar with --jar."
-                        .formatted(new TreeSet<>(names.stringPropertyNames()))));
+                    : Names.hint(pipeline, new TreeSet<>(names.stringPropertyNames()))
+                        + " For your own, give its class and --jar."));
   }
 }

@@ -1,0 +1,15 @@
+package dev.deltaforge.engine.ingest;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+
+/**
+ * Says that a batch is durable, and in the log.
+ *
+ * @param inputVersion the first input version that has it
+ * @param duplicate whether an earlier submission had put it there, so that nothing changed
+ * @param skipped how many records of its web archives were neither a page nor a delete
+ */
+public record Submitted(
+    long inputVersion,
+    boolean duplicate,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skipped) {}
