@@ -20,6 +20,7 @@
     <module>examples</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>testkit</module>
     <module>dist</module>
   </modules>
 

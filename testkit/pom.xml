@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.deltaforge</groupId>
+    <artifactId>deltaforge</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>deltaforge-testkit</artifactId>
+  <description>Tests a job against a rerun, and its reducers against their laws.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-engine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

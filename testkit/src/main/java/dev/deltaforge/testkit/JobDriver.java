@@ -1,0 +1,139 @@
+package dev.deltaforge.testkit;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Merge;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Feeds a job on a real store and engine, and remembers its input so as to check its output. */
+public final class JobDriver implements AutoCloseable {
+  private final JobCode job;
+  private final Store store;
+  private final Runner runner;
+  private final Engine engine;
+  private final Ingest ingest;
+  private final Map<String, Map<ByteBuffer, Record>> inputs = new HashMap<>();
+
+  /** Takes over a new store and a runner. */
+  public JobDriver(Job job, Store store, Runner runner) {
+    this.job = JobCode.of("under-test", job);
+    this.store = store;
+    this.runner = runner;
+    this.engine = new Engine(store, runner);
+    this.ingest = new Ingest(store, this.job, 1);
+    this.job.graph().inputs().forEach(input -> inputs.put(input.name(), new HashMap<>()));
+  }
+
+  /** Submits one batch. */
+  public void submit(String input, List<Change> changes) {
+    submit(input, changes, Submission.Kind.CHANGES);
+  }
+
+  /** Submits a batch that is all that the input is now to hold. */
+  public void submitSnapshot(String input, List<Change> changes) {
+    submit(input, changes, Submission.Kind.CONFIRMED_SNAPSHOT);
+  }
+
+  /** Publishes what is pending. */
+  public RunReport run(Mode mode) {
+    return engine.run(job, mode);
+  }
+
+  /** Returns the latest version's rows of a table, in order. */
+  public <T> List<T> rows(String table, Class<T> type) {
+    return published(table, Codec.of(type));
+  }
+
+  /** Throws an {@link AssertionError} unless each table equals a rerun over all that was sent. */
+  public void checkAgainstRerun() {
+    Map<String, Collection<Record>> records = new HashMap<>();
+    inputs.forEach((input, byKey) -> records.put(input, byKey.values()));
+    Rerun rerun = new Rerun(records);
+    job.graph().tables().forEach(table -> check(table, rerun));
+  }
+
+  public Engine engine() {
+    return engine;
+  }
+
+  public JobCode job() {
+    return job;
+  }
+
+  @Override
+  public void close() {
+    ingest.close();
+    runner.close();
+    store.close();
+  }
+
+  private void submit(String name, List<Change> changes, Submission.Kind kind) {
+    Input<?> input =
+        job.graph().inputs().stream()
+            .filter(declared -> declared.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new IllegalArgumentException("The job has no input " + name + "."));
+    ingest.submit(
+        Submission.fresh().withInput(name).withKind(kind),
+        "batch.jsonl",
+        Packing.UNSTATED,
+        new ByteArrayInputStream(Change.toJsonLines(changes, input)));
+    Map<ByteBuffer, Record> records = inputs.get(name);
+    if (kind != Submission.Kind.CHANGES) {
+      records.clear();
+    }
+    changes.forEach(change -> change.applyTo(records, input));
+  }
+
+  private <T> void check(Graph.Table<T> table, Rerun rerun) {
+    List<T> expected = rerun.rowsOf(table);
+    List<T> actual = published(table.name(), table.codec());
+    if (!actual.equals(expected)) {
+      throw new AssertionError(
+          "Table '%s' differs from a rerun. It lacks %s, and should not have %s."
+              .formatted(
+                  table.name(), firstMissing(expected, actual), firstMissing(actual, expected)));
+    }
+  }
+
+  private static <T> List<T> firstMissing(List<T> wanted, List<T> rows) {
+    Map<T, Integer> left = new HashMap<>();
+    rows.forEach(row -> left.merge(row, 1, Integer::sum));
+    return wanted.stream().filter(row -> left.merge(row, -1, Integer::sum) < 0).limit(5).toList();
+  }
+
+  private <T> List<T> published(String table, Codec<T> codec) {
+    List<T> rows = new ArrayList<>();
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      var segments = store.state(store.head().number()).segments(Table.setOf(table));
+      for (Cursor row = Merge.of(segments.stream().map(reader::cursor).toList()); row.next(); ) {
+        T value = codec.read(new RowReader().reset(row.row(), Partitions.PREFIX));
+        rows.addAll(Collections.nCopies(Math.toIntExact(row.weight()), value));
+      }
+    }
+    return Rerun.sorted(rows, codec);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.deltaforge.testkit;
+
+import dev.deltaforge.api.Reducer;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.graph.Pair;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Evaluates a pipeline from scratch, over lists. It shares only the codecs with the engine. */
+final class Rerun {
+  private final Map<String, ? extends Collection<Record>> inputs;
+  private final Map<Node<?>, List<?>> known = new IdentityHashMap<>();
+
+  Rerun(Map<String, ? extends Collection<Record>> inputs) {
+    this.inputs = inputs;
+  }
+
+  /** Returns the table's rows as a reader would get them back, in order. */
+  <T> List<T> rowsOf(Graph.Table<T> table) {
+    return sorted(rowsOf(table.rows()), table.codec());
+  }
+
+  /** Returns the values as they would be read back, in the order of their encodings. */
+  static <T> List<T> sorted(List<T> values, Codec<T> codec) {
+    return values.stream()
+        .map(value -> encode(value, codec))
+        .sorted(Arrays::compareUnsigned)
+        .map(bytes -> codec.read(new RowReader().reset(bytes, 0)))
+        .toList();
+  }
+
+  @SuppressWarnings("unchecked") // A node's rows are of the node's own type.
+  private <T> List<T> rowsOf(Node<T> node) {
+    if (!known.containsKey(node)) {
+      known.put(node, evaluate(node));
+    }
+    return (List<T>) known.get(node);
+  }
+
+  private List<?> evaluate(Node<?> node) {
+    if (node instanceof Node.Source<?> source) {
+      return List.copyOf(inputs.get(source.input().name()));
+    } else if (node instanceof Node.FlatMap<?, ?> map) {
+      return flatMap(map);
+    } else if (node instanceof Node.Union<?> union) {
+      return union.parts().stream().flatMap(part -> rowsOf(part).stream()).toList();
+    } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {
+      return reduce(reduce);
+    } else if (node instanceof Node.ReduceWhole<?, ?, ?> reduce) {
+      return reduceWhole(reduce);
+    } else if (node instanceof Node.Join<?, ?, ?, ?> join) {
+      return join(join);
+    }
+    return zip((Node.Zip<?, ?>) node);
+  }
+
+  private <S, T> List<T> flatMap(Node.FlatMap<S, T> map) {
+    List<T> rows = new ArrayList<>();
+    rowsOf(map.from()).forEach(row -> map.function().accept(row, rows::add));
+    return rows;
+  }
+
+  private <K, S, R> List<Pair<K, R>> reduce(Node.Reduce<K, S, R> reduce) {
+    List<Pair<K, R>> results = new ArrayList<>();
+    groups(reduce.groups())
+        .forEach((key, rows) -> results.add(new Pair<>(key, resultOf(reduce.reducer(), rows))));
+    return results;
+  }
+
+  private static <S, R> R resultOf(Reducer<S, R> reducer, List<? extends S> rows) {
+    if (reducer instanceof Reducer.Invertible<S, ?, R> invertible) {
+      return sum(invertible, rows);
+    } else if (reducer instanceof Reducer.Ordered<S, ?, R> ordered) {
+      return first(ordered, rows);
+    }
+    return merge((Reducer.Mergeable<S, ?, R>) reducer, rows);
+  }
+
+  private static <S, V, R> R sum(Reducer.Invertible<S, V, R> reducer, List<? extends S> rows) {
+    V sum = rows.stream().map(reducer::valueOf).reduce(reducer.zero(), reducer::add);
+    return reducer.result(readBack(sum, reducer.values()), rows.size());
+  }
+
+  private static <S, V, R> R first(Reducer.Ordered<S, V, R> reducer, List<? extends S> rows) {
+    List<V> values = sorted(rows.stream().map(reducer::valueOf).toList(), reducer.values());
+    return reducer.result(values.subList(0, Math.min(values.size(), reducer.limit())));
+  }
+
+  private static <S, V, R> R merge(Reducer.Mergeable<S, V, R> reducer, List<? extends S> rows) {
+    V merged = rows.stream().map(reducer::valueOf).reduce(reducer::merge).orElseThrow();
+    return reducer.result(readBack(merged, reducer.values()));
+  }
+
+  private <K, S, T> List<T> reduceWhole(Node.ReduceWhole<K, S, T> reduce) {
+    List<T> out = new ArrayList<>();
+    groups(reduce.groups())
+        .forEach(
+            (key, rows) -> reduce.reducer().reduce(key, sorted(rows, reduce.values()), out::add));
+    return out;
+  }
+
+  private <K, L, R, T> List<T> join(Node.Join<K, L, R, T> join) {
+    Map<K, List<L>> left = groups(join.left());
+    Map<K, List<R>> right = groups(join.right());
+    Set<K> keys = new LinkedHashSet<>(left.keySet());
+    keys.addAll(right.keySet());
+    List<T> pairs = new ArrayList<>();
+    for (K key : keys) {
+      for (Optional<L> l :
+          side(left.get(key), join.leftRows(), join.kind() == Node.JoinKind.OUTER)) {
+        for (Optional<R> r :
+            side(right.get(key), join.rightRows(), join.kind() != Node.JoinKind.INNER)) {
+          pairs.add(join.pair().apply(l, r));
+        }
+      }
+    }
+    return pairs;
+  }
+
+  private static <V> List<Optional<V>> side(List<V> rows, Codec<V> codec, boolean mayBeAbsent) {
+    if (rows == null) {
+      return mayBeAbsent ? List.of(Optional.empty()) : List.of();
+    }
+    return rows.stream().map(row -> Optional.of(readBack(row, codec))).toList();
+  }
+
+  private <K, T> List<T> zip(Node.Zip<K, T> zip) {
+    Map<K, Object[]> byKey = new HashMap<>();
+    int width = zip.columns().size();
+    for (int column = 0; column < width; column++) {
+      for (Pair<K, ?> entry : rowsOf(zip.columns().get(column).from())) {
+        byKey.computeIfAbsent(entry.first(), key -> new Object[width])[column] = entry.second();
+      }
+    }
+    return byKey.entrySet().stream().map(e -> zip.row().apply(e.getKey(), e.getValue())).toList();
+  }
+
+  private <K, S> Map<K, List<S>> groups(Node.Grouped<K, S> grouped) {
+    Map<K, List<S>> groups = new HashMap<>();
+    for (S row : rowsOf(grouped.from())) {
+      K key = readBack(grouped.key().apply(row), grouped.keys());
+      groups.computeIfAbsent(key, k -> new ArrayList<>()).add(row);
+    }
+    return groups;
+  }
+
+  static <T> T readBack(T value, Codec<T> codec) {
+    return codec.read(new RowReader().reset(encode(value, codec), 0));
+  }
+
+  private static <T> byte[] encode(T value, Codec<T> codec) {
+    RowWriter out = new RowWriter();
+    codec.write(out, value);
+    return out.toArray();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
+import java.util.Random;
+
+/** Cuts each run into another number of lanes, as a cluster whose workers come and go would. */
+record AnyLanes(Runner runner, Random random) implements Runner {
+  AnyLanes(Runner runner, long seed) {
+    this(runner, new Random(seed));
+  }
+
+  @Override
+  public int lanes(long inputBytes, int partitions) {
+    return Math.min(partitions, 1 + random.nextInt(5));
+  }
+
+  @Override
+  public Workflow open(JobCode job, int lanes) {
+    return runner.open(job, lanes);
+  }
+
+  @Override
+  public void close() {
+    runner.close();
+  }
+}

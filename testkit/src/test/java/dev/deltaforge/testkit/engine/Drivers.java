@@ -1,0 +1,34 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+
+/** Sets up the engine's seeded tests. */
+final class Drivers {
+  private Drivers() {}
+
+  /**
+   * Returns so many seeds; or {@code -Dseeds=N} of them; or just {@code -Dseed=S}, to replay it.
+   */
+  static LongStream seeds(int usually) {
+    Long one = Long.getLong("seed");
+    return one != null ? LongStream.of(one) : LongStream.range(0, Long.getLong("seeds", usually));
+  }
+
+  /** Starts a job with a drawn number of partitions, lanes and bytes of memory. */
+  static JobDriver anyShape(Job job, Path folder, Random random, UnaryOperator<Runner> wrap) {
+    int partitions = new int[] {1, 2, 7, 64, 2000}[random.nextInt(5)];
+    long memory = random.nextBoolean() ? 6 << 10 : 32 << 20;
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), partitions);
+    Runner threads = new ThreadRunner(store.storage(), 3, memory);
+    return new JobDriver(job, store, wrap.apply(new AnyLanes(threads, random.nextLong())));
+  }
+}

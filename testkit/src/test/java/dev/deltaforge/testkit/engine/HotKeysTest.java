@@ -1,0 +1,128 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Keyed;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Reducers;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HotKeysTest {
+  private static final int VALUES_A_RECORD = 1000;
+
+  /** Stands for a run of values, from {@code id * VALUES_A_RECORD}, under one key. */
+  record Block(long id, String key) {}
+
+  record Value(String key, long value) {}
+
+  record Summary(String key, List<Long> least, long tiedMax, long product) {}
+
+  record Summaries() implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      var groups =
+          pipeline
+              .input(Input.of("blocks", Block.class, "id"))
+              .<Value>flatMap(
+                  Value.class,
+                  (block, out) ->
+                      LongStream.range(0, VALUES_A_RECORD)
+                          .forEach(
+                              i ->
+                                  out.accept(new Value(block.key, block.id * VALUES_A_RECORD + i))))
+              .groupBy(String.class, Value::key);
+      var least = groups.reduce("least", Reducers.top(5, Long.class, Value::value));
+      var max = groups.reduce("max", Reducers.max(Long.class, v -> v.value / 20_000));
+      var product =
+          groups.reduce(
+              "product", Reducers.merging(Long.class, v -> 2 * v.value + 3, (a, b) -> a * b));
+      pipeline.output(
+          "summaries",
+          Keyed.zip(
+              "summary",
+              List.of(least, max, product),
+              Summary.class,
+              (key, of) ->
+                  new Summary(key, of.get(least, null), of.get(max, 0L), of.get(product, 0L))),
+          "key");
+    }
+  }
+
+  private JobDriver driver;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    driver =
+        new JobDriver(
+            new Summaries(), store, new AnyLanes(new ThreadRunner(store.storage(), 4), 1));
+  }
+
+  @AfterEach
+  void stop() {
+    driver.close();
+  }
+
+  @Test
+  void aKeyTurnsHotAndThenColdAndIsExactAllTheWay() {
+    publish(blocks(0, 40, Change::upsert), Mode.FULL);
+    assertThat(hotKeys()).isEmpty();
+
+    publish(blocks(40, 300, Change::upsert), Mode.INCREMENTAL);
+    assertThat(hotKeys()).containsOnly("giant").hasSize(3);
+
+    Random random = new Random(1);
+    for (int leader = 0; leader < 300; leader += 60) {
+      driver.submit("blocks", List.of(Change.upsert(new Block(random.nextInt(300), "small"))));
+      publish(blocks(leader, leader + 60, Change::delete), Mode.INCREMENTAL);
+    }
+    assertThat(hotKeys()).isEmpty();
+  }
+
+  @Test
+  void aChangeToAHotKeyRewritesLittleOfIt() {
+    long saved = publish(blocks(0, 400, Change::upsert), Mode.FULL).bytesWritten();
+    assertThat(hotKeys()).containsOnly("giant");
+
+    RunReport report = publish(blocks(0, 1, Change::delete), Mode.INCREMENTAL);
+
+    assertThat(report.bytesWritten()).isLessThan(saved / 20);
+  }
+
+  private RunReport publish(List<Change> changes, Mode mode) {
+    driver.submit("blocks", changes);
+    RunReport report = driver.run(mode);
+    assertThat(report.mode()).isEqualTo(mode);
+    driver.checkAgainstRerun();
+    return report;
+  }
+
+  private List<String> hotKeys() {
+    return driver.engine().explain(driver.job()).hotKeys().stream()
+        .map(Explanation.HotKey::key)
+        .toList();
+  }
+
+  private static List<Change> blocks(int from, int to, Function<Record, Change> change) {
+    return IntStream.range(from, to).mapToObj(id -> change.apply(new Block(id, "giant"))).toList();
+  }
+}

@@ -1,0 +1,151 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.api.Groups;
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Keyed;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Reducers;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.testkit.Change;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * A pipeline drawn from all operators by a seed. Every step maps items to items, so any may follow.
+ */
+record RandomJob(long seed) implements Job {
+  static final List<String> INPUTS = List.of("left", "right");
+
+  /** Joins multiply rows, so a pipeline has only so many. */
+  private static final int MOST_JOINS = 2;
+
+  record Item(long id, String tag, long amount) {}
+
+  /** Returns upserts and deletes of few, skewed keys, so that they meet one another. */
+  static List<Change> anyChanges(Random random, int most) {
+    return IntStream.range(0, random.nextInt(most + 1))
+        .mapToObj(
+            i -> {
+              String tag = "t\0".repeat(random.nextInt(1 + random.nextInt(6)));
+              Item item = new Item(random.nextInt(120), tag, random.nextInt(13) - 6);
+              return random.nextInt(4) == 0 ? Change.delete(item) : Change.upsert(item);
+            })
+        .toList();
+  }
+
+  @Override
+  public void define(Pipeline pipeline) {
+    Random random = new Random(seed);
+    List<Rows<Item>> steps = new ArrayList<>();
+    INPUTS.forEach(input -> steps.add(pipeline.input(Input.of(input, Item.class, "id"))));
+    int joins = 0;
+    for (int step = 0, count = 2 + random.nextInt(7); step < count; step++) {
+      Rows<Item> one = steps.get(steps.size() - 1 - random.nextInt(2));
+      Rows<Item> other = steps.get(random.nextInt(steps.size()));
+      Rows<Item> next =
+          switch (random.nextInt(joins < MOST_JOINS ? 4 : 3)) {
+            case 0 -> stateless(random, one, other);
+            case 1, 2 -> reduced(random, one, other);
+            default -> joined(random, one, other, joins++);
+          };
+      steps.add(next);
+      if (step == count - 1 || random.nextBoolean()) {
+        pipeline.output("table" + step, next, "id");
+      }
+    }
+  }
+
+  private static Rows<Item> stateless(Random random, Rows<Item> one, Rows<Item> other) {
+    int n = 2 + random.nextInt(5);
+    return switch (random.nextInt(4)) {
+      case 0 -> one.map(Item.class, item -> new Item(item.id % n, item.tag, item.amount % n));
+      case 1 -> one.filter(item -> (item.id + item.amount) % n != 0);
+      case 2 -> one.union(other);
+      default ->
+          one.flatMap(
+              Item.class,
+              (item, out) -> {
+                for (int copy = 0; copy < Math.floorMod(item.amount, 4); copy++) {
+                  out.accept(new Item(item.id + copy / 2, item.tag, item.amount * n + item.id));
+                }
+              });
+    };
+  }
+
+  private static Rows<Item> reduced(Random random, Rows<Item> one, Rows<Item> other) {
+    int width = 1 << random.nextInt(5);
+    Groups<Long, Item> groups = grouped(one, width);
+    return switch (random.nextInt(8)) {
+      case 0 -> one.distinct();
+      case 1 -> groups.reduceWhole("whole", Item.class, RandomJob::withMedian);
+      case 2 -> {
+        Keyed<Long, ?> first = anyReducer(random, groups);
+        Keyed<Long, ?> second = anyReducer(random, grouped(other, 2 * width));
+        yield Keyed.zip(
+            "zip",
+            List.of(first, second),
+            Item.class,
+            (key, values) -> itemOf(key, values.get(first, null) + "|" + values.get(second, null)));
+      }
+      default -> anyReducer(random, groups).map(Item.class, RandomJob::itemOf);
+    };
+  }
+
+  private static Keyed<Long, ?> anyReducer(Random random, Groups<Long, Item> groups) {
+    return switch (random.nextInt(11)) {
+      case 0 -> groups.reduce("count", Reducers.count());
+      case 1 -> groups.reduce("sum", Reducers.sum(Item::amount));
+      case 2 -> groups.reduce("mean", Reducers.mean(item -> item.amount / 3.0));
+      case 3 -> groups.reduce("exact", Reducers.exactSum(item -> Math.pow(-7.1, item.id % 40)));
+      case 4 ->
+          groups.reduce("money", Reducers.decimalSum(i -> BigDecimal.valueOf(5 * i.amount, 2)));
+      case 5 -> groups.reduce("min", Reducers.min(String.class, Item::tag));
+      case 6 -> groups.reduce("max", Reducers.max(Long.class, Item::amount));
+      case 7 -> groups.reduce("top", Reducers.top(1 + random.nextInt(6), Item.class, item -> item));
+      case 8 -> groups.countDistinct("different", Long.class, Item::amount);
+      // A product has no inverse, and counts each repeat.
+      default ->
+          groups.reduce(
+              "product",
+              Reducers.merging(Long.class, i -> 2 * (i.id * 13 + i.amount) + 3, (a, b) -> a * b));
+    };
+  }
+
+  private static Rows<Item> joined(Random random, Rows<Item> one, Rows<Item> other, int earlier) {
+    int width = 40 << earlier + random.nextInt(3);
+    Groups<Long, Item> left = grouped(one, width);
+    Groups<Long, Item> right = grouped(other, width);
+    return switch (random.nextInt(3)) {
+      case 0 ->
+          left.join("inner", right, Item.class, (l, r) -> pair(Optional.of(l), Optional.of(r)));
+      case 1 -> left.leftJoin("left", right, Item.class, (l, r) -> pair(Optional.of(l), r));
+      default -> left.outerJoin("outer", right, Item.class, RandomJob::pair);
+    };
+  }
+
+  private static Groups<Long, Item> grouped(Rows<Item> rows, int width) {
+    return rows.groupBy(Long.class, item -> (long) Math.floorMod(item.id, width));
+  }
+
+  private static void withMedian(
+      Long key, Iterable<Item> items, java.util.function.Consumer<Item> out) {
+    List<Item> all = new ArrayList<>();
+    items.forEach(all::add);
+    out.accept(all.get(all.size() / 2));
+    out.accept(itemOf(key, items.iterator().next()));
+  }
+
+  private static Item pair(Optional<Item> left, Optional<Item> right) {
+    return itemOf(left.or(() -> right).orElseThrow().id, left + "" + right);
+  }
+
+  private static Item itemOf(long id, Object result) {
+    String text = result.toString();
+    return new Item(id, Integer.toString(text.hashCode()), text.hashCode() % 10);
+  }
+}

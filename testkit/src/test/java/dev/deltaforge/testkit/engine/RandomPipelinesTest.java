@@ -1,0 +1,49 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RandomPipelinesTest {
+  static LongStream seeds() {
+    return Drivers.seeds(80);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    try (JobDriver driver = Drivers.anyShape(new RandomJob(seed), folder, random, same -> same)) {
+      RunReport report = null;
+      for (int version = 1; version <= 14; version++) {
+        submitSome(driver, random);
+        Mode mode = version == 1 || random.nextInt(9) == 0 ? Mode.FULL : Mode.INCREMENTAL;
+
+        report = driver.run(mode);
+
+        assertThat(report.mode()).isEqualTo(mode);
+        driver.checkAgainstRerun();
+      }
+      assertThat(driver.engine().verify(driver.job(), report.version()).ok()).isTrue();
+    }
+  }
+
+  static void submitSome(JobDriver driver, Random random) {
+    for (int batches = 1 + random.nextInt(3); batches > 0; batches--) {
+      String input = RandomJob.INPUTS.get(random.nextInt(2));
+      if (random.nextInt(12) == 0) {
+        driver.submitSnapshot(input, RandomJob.anyChanges(random, 150));
+      } else {
+        driver.submit(input, RandomJob.anyChanges(random, random.nextBoolean() ? 6 : 200));
+      }
+    }
+  }
+}
