@@ -40,15 +40,20 @@ public record Page(String domain, List<String> terms, List<Link> links) {
   private static Map<String, String> anchorsByTarget(Document document, String source) {
     String self = Url.parse(source).orElseThrow().normalForm();
     Map<String, String> anchors = new LinkedHashMap<>();
-    for (Element link : document.select("a[href]")) {
-      if (!NOFOLLOW.matcher(link.attr("rel")).find()) {
-        Url.parse(Surrogates.mend(link.absUrl("href")))
-            .map(Url::normalForm)
-            .filter(target -> !target.equals(self))
-            .ifPresent(
-                target -> anchors.computeIfAbsent(target, first -> Surrogates.mend(link.text())));
+    Targets targets = new Targets(document.baseUri());
+    for (Element link : document.getElementsByTag("a")) {
+      if (link.hasAttr("href") && isFollowed(link)) {
+        String target = targets.of(link).orElse(self);
+        if (!target.equals(self)) {
+          anchors.computeIfAbsent(target, first -> Surrogates.mend(link.text()));
+        }
       }
     }
     return anchors;
+  }
+
+  private static boolean isFollowed(Element link) {
+    String rel = link.attr("rel");
+    return rel.isEmpty() || !NOFOLLOW.matcher(rel).find();
   }
 }

@@ -1,0 +1,110 @@
+package dev.deltaforge.examples.webindex;
+
+import java.util.Optional;
+import org.jsoup.nodes.Element;
+
+/**
+ * Finds where the links of one page lead: the normal form of jsoup's {@code absUrl("href")}.
+ *
+ * <p>That call costs as much as parsing the page does. So a <i>plain</i> link on a plain base,
+ * which resolves by joining two strings, is resolved here, and any other is left to jsoup. Plain
+ * means printable ASCII, a lower-case scheme and host with no port or user, and no dot segment or
+ * empty segment, except for leading ones that climb no higher than the root.
+ */
+final class Targets {
+  private static final int NOT_PLAIN = -1;
+
+  private final String base;
+  private final int basePathStart;
+
+  Targets(String base) {
+    this.base = base;
+    int pathStart = pathStart(base, base.length());
+    boolean plain =
+        pathStart != NOT_PLAIN
+            && base.startsWith("/", pathStart)
+            && isPlain(base, pathStart, base.length());
+    this.basePathStart = plain ? pathStart : NOT_PLAIN;
+  }
+
+  /** Returns the link's target, or nothing if that has no normal form. */
+  Optional<String> of(Element link) {
+    return plainTargetOf(link)
+        .or(() -> Url.parse(Surrogates.mend(link.absUrl("href"))).map(Url::normalForm));
+  }
+
+  /** Returns the link's target if the link is plain. */
+  Optional<String> plainTargetOf(Element link) {
+    String href = link.attr("href");
+    int fragment = href.indexOf('#');
+    int end = fragment < 0 ? href.length() : fragment;
+    int pathStart = pathStart(href, end);
+    if (pathStart != NOT_PLAIN) {
+      return absolute(href, pathStart, end);
+    }
+    // Misnested markup can leave an element with the base from before a <base> tag.
+    return basePathStart != NOT_PLAIN && link.baseUri().equals(base)
+        ? relative(href, end)
+        : Optional.empty();
+  }
+
+  private static Optional<String> absolute(String href, int pathStart, int end) {
+    if (pathStart == end) {
+      return Optional.of(href.substring(0, end) + "/");
+    }
+    return href.charAt(pathStart) == '/' && isPlain(href, pathStart, end)
+        ? Optional.of(href.substring(0, end))
+        : Optional.empty();
+  }
+
+  private Optional<String> relative(String href, int end) {
+    if (end == 0) {
+      return Optional.of(base);
+    }
+    if (href.charAt(0) == '/') {
+      return join(basePathStart, href, 0, end);
+    }
+    int query = base.indexOf('?');
+    int folderEnd = base.lastIndexOf('/', query < 0 ? base.length() : query);
+    int start = href.startsWith("./") ? 2 : 0;
+    for (; href.startsWith("../", start) && folderEnd > basePathStart; start += 3) {
+      folderEnd = base.lastIndexOf('/', folderEnd - 1);
+    }
+    boolean startsWithName = start < end && Character.isLetterOrDigit(href.charAt(start));
+    return startsWithName && href.lastIndexOf(':', end) < 0
+        ? join(folderEnd + 1, href, start, end)
+        : Optional.empty();
+  }
+
+  private Optional<String> join(int baseEnd, String href, int start, int end) {
+    return isPlain(href, start, end)
+        ? Optional.of(base.substring(0, baseEnd).concat(href.substring(start, end)))
+        : Optional.empty();
+  }
+
+  /** Returns where a plain scheme and host end. */
+  private static int pathStart(String url, int end) {
+    int hostStart = url.startsWith("https://") ? 8 : url.startsWith("http://") ? 7 : end;
+    int at = hostStart;
+    while (at < end && isInHost(url.charAt(at))) {
+      at++;
+    }
+    return at > hostStart ? at : NOT_PLAIN;
+  }
+
+  private static boolean isInHost(char c) {
+    return (c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || c == '.' || c == '-';
+  }
+
+  private static boolean isPlain(String url, int start, int end) {
+    char before = 0;
+    for (int at = start; at < end; at++) {
+      char c = url.charAt(at);
+      if (c <= ' ' || c > '~' || c == '#' || (before == '/' && (c == '.' || c == '/'))) {
+        return false;
+      }
+      before = c;
+    }
+    return true;
+  }
+}
