@@ -29,8 +29,7 @@ final class Targets {
 
   /** Returns the link's target, or nothing if that has no normal form. */
   Optional<String> of(Element link) {
-    return plainTargetOf(link)
-        .or(() -> Url.parse(Surrogates.mend(link.absUrl("href"))).map(Url::normalForm));
+    return plainTargetOf(link).or(() -> askJsoup(link));
   }
 
   /** Returns the link's target if the link is plain. */
@@ -46,6 +45,15 @@ final class Targets {
     return basePathStart != NOT_PLAIN && link.baseUri().equals(base)
         ? relative(href, end)
         : Optional.empty();
+  }
+
+  private static Optional<String> askJsoup(Element link) {
+    try {
+      return Url.parse(Surrogates.mend(link.absUrl("href"))).map(Url::normalForm);
+    } catch (NullPointerException noPath) {
+      // jsoup trips over " jar:#x", which is no target anyway. One such link must not stop a run.
+      return Optional.empty();
+    }
   }
 
   private static Optional<String> absolute(String href, int pathStart, int end) {

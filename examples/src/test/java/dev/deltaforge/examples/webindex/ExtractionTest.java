@@ -66,6 +66,16 @@ class ExtractionTest {
   }
 
   @Test
+  void linkThatBreaksJsoupIsSkipped() {
+    String html = "<a href=' jar:#x'>odd</a> <a href='/b'>fine</a>";
+
+    assertThat(breaksJsoup("http://a.com/", html)).isTrue();
+    assertThat(Page.parse("http://a.com/", html).links())
+        .extracting(Link::target)
+        .containsExactly("http://a.com/b");
+  }
+
+  @Test
   void hugeVocabularyLosesNoTerm() {
     String text =
         IntStream.range(10, 50_000).mapToObj(n -> n + " " + n / 2).collect(Collectors.joining(" "));
