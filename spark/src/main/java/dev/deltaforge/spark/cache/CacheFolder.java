@@ -1,0 +1,128 @@
+package dev.deltaforge.spark.cache;
+
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A folder of copies, kept within a size by dropping those that were opened longest ago. The folder
+ * is its own index, so there is nothing to recover after a crash. Thread-safe.
+ */
+public final class CacheFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
+  private static final String SUFFIX = ".copy";
+  private static final int MAX_OPEN = 2048;
+  private static final long DISK_RESERVE_BYTES = 1L << 30;
+
+  private final Path folder;
+  private final long capacityBytes;
+
+  /** The room that a trim leaves, and so how much is written before the next. */
+  private final long slackBytes;
+
+  private final AtomicLong bytesSinceTrim;
+  private final AtomicBoolean warned = new AtomicBoolean();
+  private final Map<String, Copy> open = new LinkedHashMap<>(16, 0.75f, true);
+
+  public CacheFolder(Path folder, long capacityBytes) {
+    this.folder = folder;
+    this.capacityBytes = capacityBytes;
+    slackBytes = capacityBytes / 16;
+    bytesSinceTrim = new AtomicLong(slackBytes);
+  }
+
+  /** Returns the copy of that name, which may be empty. */
+  synchronized Copy copy(String name) throws IOException {
+    String file = name + SUFFIX;
+    Path path = folder.resolve(file);
+    Copy copy = open.get(file);
+    if (copy == null || !copy.isOpen() || !Files.exists(path)) {
+      close(file);
+      Files.createDirectories(folder);
+      copy = new Copy(path);
+      open.put(file, copy);
+      if (open.size() > MAX_OPEN) {
+        close(open.keySet().iterator().next());
+      }
+    }
+    Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
+    return copy;
+  }
+
+  /** Makes room for a page, and puts it in {@code copy}. */
+  void put(Copy copy, long page, byte[] bytes, int offset, int length) throws IOException {
+    if (bytesSinceTrim.addAndGet(length) > slackBytes
+        && bytesSinceTrim.getAndSet(length) > slackBytes) {
+      trim();
+    }
+    copy.put(page, bytes, offset, length);
+  }
+
+  /** Forgets all that is kept under that name. */
+  void drop(String name) {
+    try {
+      delete(name + SUFFIX);
+    } catch (IOException e) {
+      complain(e);
+    }
+  }
+
+  /** Notes a failure of the local disk, which costs time and nothing else. */
+  void complain(IOException failure) {
+    if (!(failure instanceof ClosedChannelException) && !warned.getAndSet(true)) {
+      LOG.warn(
+          "Cannot use the cache in {}, and will read from the store: {}",
+          folder,
+          failure.toString());
+    }
+  }
+
+  private void trim() throws IOException {
+    record Held(String file, long bytes, FileTime used) {}
+    List<Held> copies = new ArrayList<>();
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder, "*" + SUFFIX)) {
+      for (Path path : paths) {
+        try {
+          String file = path.getFileName().toString();
+          copies.add(new Held(file, Copy.heldBytes(path), Files.getLastModifiedTime(path)));
+        } catch (NoSuchFileException e) {
+          LOG.debug("{} was dropped meanwhile", path);
+        }
+      }
+    }
+    copies.sort(Comparator.comparing(Held::used));
+    long held = copies.stream().mapToLong(Held::bytes).sum();
+    long room = held + Files.getFileStore(folder).getUsableSpace() - DISK_RESERVE_BYTES;
+    long limit = Math.min(capacityBytes, room) - slackBytes;
+    for (int i = 0; i < copies.size() && held > limit; i++) {
+      delete(copies.get(i).file());
+      held -= copies.get(i).bytes();
+    }
+  }
+
+  private synchronized void delete(String file) throws IOException {
+    close(file);
+    Files.deleteIfExists(folder.resolve(file));
+  }
+
+  private void close(String file) throws IOException {
+    Copy copy = open.remove(file);
+    if (copy != null) {
+      copy.close();
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package dev.deltaforge.spark.cache;
+
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.apache.spark.SparkConf;
+
+/**
+ * Where this machine keeps its cache, and how much.
+ *
+ * @param chosenFolder if there is none, only remote stores are cached, in the temporary folder
+ */
+public record CacheSettings(Optional<Path> chosenFolder, long capacityBytes) {
+  /** Reads them from the process's environment, or else from the application's settings. */
+  public static CacheSettings of(SparkConf conf) {
+    Optional<String> folder =
+        Optional.ofNullable(System.getenv("DELTAFORGE_CACHE_DIR"))
+            .or(() -> Optional.ofNullable(conf.get("spark.deltaforge.cache.dir", null)));
+    return new CacheSettings(
+        folder.map(Path::of), conf.getSizeAsBytes("spark.deltaforge.cache.size"));
+  }
+
+  public Path folder() {
+    String name = "deltaforge-cache-" + System.getProperty("user.name");
+    return chosenFolder.orElse(Path.of(System.getProperty("java.io.tmpdir"), name));
+  }
+
+  /** Returns the files of a store. What runs write is cached; batches and jars are read once. */
+  public FileSystem wrap(Storage storage, String storeId) {
+    if (chosenFolder.isEmpty() && !storage.location().contains("://")) {
+      return storage;
+    }
+    CacheFolder folder = new CacheFolder(folder(), capacityBytes);
+    return new CachedFiles(storage, storeId, folder, CacheSettings::isWrittenByRuns);
+  }
+
+  private static boolean isWrittenByRuns(String path) {
+    return path.startsWith(Folders.STATE + "/") || path.startsWith(Folders.INPUT + "/");
+  }
+}

@@ -1,0 +1,107 @@
+package dev.deltaforge.spark.cache;
+
+import static dev.deltaforge.spark.cache.Copy.PAGE_BYTES;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.OpenFile;
+import java.io.IOException;
+import java.util.function.Supplier;
+
+/**
+ * Reads from a copy, and fetches the pages that it lacks. The original is opened at the first miss,
+ * and stays open. A page takes about as long to send as a request does to make, so a lone probe
+ * pays little for it, and many probes soon stop missing.
+ */
+final class CachedFile implements OpenFile {
+  private final CacheFolder folder;
+  private final String name;
+  private final Supplier<OpenFile> opener;
+  private volatile Copy copy;
+  private OpenFile original;
+
+  CachedFile(CacheFolder folder, String name, Supplier<OpenFile> opener) {
+    this.folder = folder;
+    this.name = name;
+    this.opener = opener;
+  }
+
+  @Override
+  public void read(long position, byte[] into, int offset, int length) {
+    int done = readCopy(position, into, offset, length);
+    if (done < length) {
+      fetch(position + done, into, offset + done, length - done);
+    }
+  }
+
+  @Override
+  public boolean distrust() {
+    folder.drop(name);
+    original().distrust();
+    return true;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (original != null) {
+      original.close();
+      original = null;
+    }
+  }
+
+  /** Returns how many of the first bytes the copy had. */
+  private int readCopy(long position, byte[] into, int offset, int length) {
+    int done = 0;
+    try {
+      while (done < length) {
+        int piece = (int) Math.min(length - done, PAGE_BYTES - (position + done) % PAGE_BYTES);
+        if (!copy().read(position + done, into, offset + done, piece)) {
+          break;
+        }
+        done += piece;
+      }
+    } catch (IOException e) {
+      folder.complain(e);
+    }
+    return done;
+  }
+
+  private void fetch(long position, byte[] into, int offset, int length) {
+    int before = (int) (position % PAGE_BYTES);
+    long start = position - before;
+    int needed = before + length;
+    byte[] pages = new byte[needed + Math.floorMod(-needed, PAGE_BYTES)];
+    int size = pages.length;
+    OpenFile file = original();
+    try {
+      file.read(start, pages, 0, size);
+    } catch (DamagedFileException e) {
+      // The file ends within the last page. If it ends sooner still, this read says so.
+      size = needed;
+      file.read(start, pages, 0, size);
+    }
+    System.arraycopy(pages, before, into, offset, length);
+    try {
+      for (int at = 0; at < size; at += PAGE_BYTES) {
+        folder.put(copy(), (start + at) / PAGE_BYTES, pages, at, Math.min(PAGE_BYTES, size - at));
+      }
+    } catch (IOException e) {
+      folder.complain(e);
+    }
+  }
+
+  private Copy copy() throws IOException {
+    Copy current = copy;
+    if (current == null || !current.isOpen()) {
+      current = folder.copy(name);
+      copy = current;
+    }
+    return current;
+  }
+
+  private synchronized OpenFile original() {
+    if (original == null) {
+      original = opener.get();
+    }
+    return original;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.deltaforge.spark.cache;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashValue128;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import java.util.HexFormat;
+import java.util.function.Predicate;
+
+/** One store's files, through a cache. A hit does not touch the store at all. */
+public final class CachedFiles implements FileSystem {
+  private final FileSystem store;
+  private final String storeId;
+  private final CacheFolder folder;
+  private final Predicate<String> worthKeeping;
+
+  /**
+   * Wraps {@code store}.
+   *
+   * @param storeId differs between any two stores, even if one took the place of the other
+   * @param worthKeeping picks the paths to cache, so that what is read once evicts nothing
+   */
+  public CachedFiles(
+      FileSystem store, String storeId, CacheFolder folder, Predicate<String> worthKeeping) {
+    this.store = store;
+    this.storeId = storeId;
+    this.folder = folder;
+    this.worthKeeping = worthKeeping;
+  }
+
+  @Override
+  public NewFile create(String path) {
+    NewFile file = store.create(path);
+    return worthKeeping.test(path) ? new WrittenThrough(folder, name(path), file) : file;
+  }
+
+  @Override
+  public OpenFile open(String path) {
+    return worthKeeping.test(path)
+        ? new CachedFile(folder, name(path), () -> store.open(path))
+        : store.open(path);
+  }
+
+  private String name(String path) {
+    HashValue128 hash =
+        Hashing.murmur3_128().hashBytesTo128Bits((storeId + "/" + path).getBytes(UTF_8));
+    return HexFormat.of().formatHex(hash.toByteArray());
+  }
+}

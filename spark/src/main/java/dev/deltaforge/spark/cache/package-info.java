@@ -1,0 +1,8 @@
+/**
+ * Copies of a store's files on local disk.
+ *
+ * <p>The store's files never change, so a copy is never stale, only absent or damaged. Nothing here
+ * is synced or locked, and no failure of the local disk reaches a caller: any doubt is a miss.
+ * Processes and stores may share one folder.
+ */
+package dev.deltaforge.spark.cache;

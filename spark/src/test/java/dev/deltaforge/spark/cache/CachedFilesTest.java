@@ -1,0 +1,245 @@
+package dev.deltaforge.spark.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CachedFilesTest {
+  private static final int MIB = 1 << 20;
+  private static final byte[] CONTENT = randomBytes(MIB + 12_345, 1);
+
+  @TempDir Path cache;
+  @TempDir Path folder;
+  private Remote remote;
+
+  @BeforeEach
+  void start() {
+    remote = new Remote(new LocalStorage(folder));
+  }
+
+  @Test
+  void whatWasWrittenIsReadWithoutTheStoreEvenByTheNextProcess() {
+    write(process(), "a", CONTENT);
+
+    assertThat(read(process(), "a", 0, CONTENT.length)).isEqualTo(CONTENT);
+    assertThat(remote.opens).hasValue(0);
+    assertThat(read(remote, "a", 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void probesAwayFromHomeOpenOnceAndFetchOnlyTheirPages() {
+    write(remote, "a", CONTENT);
+
+    for (int round = 0; round < 2; round++) {
+      try (OpenFile file = process().open("a")) {
+        for (int position : new int[] {10_000, 20_000, 600_000, CONTENT.length - 4096}) {
+          byte[] probe = new byte[4096];
+          file.read(position, probe, 0, probe.length);
+          assertThat(probe).isEqualTo(Arrays.copyOfRange(CONTENT, position, position + 4096));
+        }
+      }
+    }
+
+    assertThat(remote.opens).hasValue(1);
+    assertThat(remote.bytes).hasValue(2 * Copy.PAGE_BYTES + 12_345);
+  }
+
+  @Test
+  void readsPastTheEndAndOfMissingFilesAreDamage() {
+    write(process(), "a", CONTENT);
+
+    assertThatThrownBy(() -> read(process(), "a", CONTENT.length - 1, 2))
+        .isInstanceOf(DamagedFileException.class);
+    assertThatThrownBy(() -> read(process(), "b", 0, 1)).isInstanceOf(DamagedFileException.class);
+  }
+
+  @Test
+  void aCopyTornByACrashGivesNoWrongByte() throws IOException {
+    Random random = new Random(2);
+    write(process(), "a", CONTENT);
+    for (int crash = 0; crash < 30; crash++) {
+      try (RandomAccessFile copy = new RandomAccessFile(copies().get(0).toFile(), "rw")) {
+        copy.seek(crash % 5 == 0 ? 0 : random.nextInt(MIB));
+        copy.write(crash % 2 == 0 ? new byte[4096] : randomBytes(4096, crash));
+        copy.setLength(crash % 3 == 0 ? random.nextInt(MIB) : copy.length());
+      }
+      long fetched = remote.bytes.get();
+
+      assertThat(read(process(), "a", 0, CONTENT.length)).isEqualTo(CONTENT);
+      assertThat(remote.bytes.get()).isGreaterThan(fetched);
+    }
+  }
+
+  @Test
+  void aCopyThatRotsWhileInUseIsDroppedOnDistrust() throws IOException {
+    FileSystem files = process();
+    write(files, "a", CONTENT);
+    Files.write(copies().get(0), new byte[2 * MIB]);
+
+    try (OpenFile file = files.open("a")) {
+      byte[] bytes = new byte[CONTENT.length];
+      file.read(0, bytes, 0, bytes.length);
+      assertThat(bytes).isNotEqualTo(CONTENT);
+
+      assertThat(file.distrust()).isTrue();
+      file.read(0, bytes, 0, bytes.length);
+      assertThat(bytes).isEqualTo(CONTENT);
+    }
+  }
+
+  @Test
+  void storesThatShareAFolderAreNotConfused(@TempDir Path otherFolder) {
+    CacheFolder shared = new CacheFolder(cache, 100 * MIB);
+    FileSystem one = new CachedFiles(remote, "one", shared, path -> true);
+    FileSystem other =
+        new CachedFiles(new LocalStorage(otherFolder), "other", shared, path -> true);
+    write(one, "a", CONTENT);
+    write(other, "a", randomBytes(CONTENT.length, 3));
+
+    assertThat(read(one, "a", 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void staysWithinItsSizeAndKeepsWhatIsInUse() throws IOException {
+    FileSystem files = new CachedFiles(remote, "store", new CacheFolder(cache, 4 * MIB), p -> true);
+    for (int i = 0; i < 12; i++) {
+      write(files, "file" + i, CONTENT);
+      read(files, "file0", 0, 1);
+
+      assertThat(copies().stream().mapToLong(copy -> copy.toFile().length()).sum())
+          .isLessThanOrEqualTo(4 * MIB);
+    }
+
+    assertThat(remote.opens).hasValue(0);
+    assertThat(read(files, "file1", 0, CONTENT.length)).isEqualTo(CONTENT);
+    assertThat(remote.opens).hasValue(1);
+  }
+
+  @Test
+  void keepsNeitherBatchesNorAbandonedFiles() throws IOException {
+    write(process(), "batch", CONTENT);
+    read(process(), "batch", 0, CONTENT.length);
+    try (NewFile abandoned = process().create("a")) {
+      abandoned.write(CONTENT, 0, CONTENT.length);
+    }
+
+    assertThat(copies()).isEmpty();
+  }
+
+  @Test
+  void worksWithoutADisk() throws IOException {
+    CacheFolder broken = new CacheFolder(Files.createFile(cache.resolve("a file")), 100 * MIB);
+    FileSystem files = new CachedFiles(remote, "store", broken, path -> true);
+    write(files, "a", CONTENT);
+
+    assertThat(read(files, "a", 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void readersGetRightBytesWhileTheirCopyIsEvictedAndDistrusted() {
+    write(remote, "a", CONTENT);
+    FileSystem files = new CachedFiles(remote, "store", new CacheFolder(cache, MIB / 2), p -> true);
+    try (OpenFile file = files.open("a")) {
+      IntStream.range(0, 2000)
+          .parallel()
+          .forEach(
+              seed -> {
+                Random random = new Random(seed * 7919L);
+                byte[] bytes = new byte[1 + random.nextInt(100_000)];
+                int at = random.nextInt(CONTENT.length - bytes.length + 1);
+                file.read(at, bytes, 0, bytes.length);
+                assertThat(Arrays.equals(bytes, 0, bytes.length, CONTENT, at, at + bytes.length))
+                    .isTrue();
+                if (seed % 50 == 0) {
+                  file.distrust();
+                }
+              });
+    }
+  }
+
+  /** Returns the files as a newly started process sees them. */
+  private FileSystem process() {
+    return new CachedFiles(
+        remote, "store", new CacheFolder(cache, 100 * MIB), path -> !path.equals("batch"));
+  }
+
+  private List<Path> copies() throws IOException {
+    try (Stream<Path> paths = Files.list(cache)) {
+      return paths.toList();
+    }
+  }
+
+  private static void write(FileSystem files, String path, byte[] content) {
+    try (NewFile file = files.create(path)) {
+      file.write(content, 0, 1000);
+      file.write(content, 1000, content.length - 1000);
+      file.finish();
+    }
+  }
+
+  private static byte[] read(FileSystem files, String path, long position, int length) {
+    try (OpenFile file = files.open(path)) {
+      byte[] bytes = new byte[length];
+      file.read(position, bytes, 0, length);
+      return bytes;
+    }
+  }
+
+  private static byte[] randomBytes(int length, long seed) {
+    byte[] bytes = new byte[length];
+    new Random(seed).nextBytes(bytes);
+    return bytes;
+  }
+
+  /** Counts what is asked of a store. */
+  private static final class Remote implements FileSystem {
+    final AtomicLong opens = new AtomicLong();
+    final AtomicLong bytes = new AtomicLong();
+    private final FileSystem files;
+
+    Remote(FileSystem files) {
+      this.files = files;
+    }
+
+    @Override
+    public NewFile create(String path) {
+      return files.create(path);
+    }
+
+    @Override
+    public OpenFile open(String path) {
+      opens.incrementAndGet();
+      OpenFile file = files.open(path);
+      return new OpenFile() {
+        @Override
+        public void read(long position, byte[] into, int offset, int length) {
+          file.read(position, into, offset, length);
+          bytes.addAndGet(length);
+        }
+
+        @Override
+        public void close() {
+          file.close();
+        }
+      };
+    }
+  }
+}
