@@ -1,0 +1,23 @@
+package dev.deltaforge.spark.placement;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A cache, and the executors that share it.
+ *
+ * @param name outlasts restarts and applications
+ * @param executors as Spark names locations; none while the worker is away
+ */
+record Worker(String name, int cores, List<String> executors) {
+  boolean isAway() {
+    return executors.isEmpty();
+  }
+
+  Worker plus(Worker other) {
+    return new Worker(
+        name,
+        cores + other.cores,
+        Stream.concat(executors.stream(), other.executors.stream()).toList());
+  }
+}

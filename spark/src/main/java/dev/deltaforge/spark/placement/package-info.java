@@ -1,0 +1,7 @@
+/**
+ * Where tasks run: how many lanes there are, and which worker is home to each.
+ *
+ * <p>Placement decides only speed. It is a function of the workers' names, so a new leader finds
+ * the caches where the old one left them.
+ */
+package dev.deltaforge.spark.placement;
