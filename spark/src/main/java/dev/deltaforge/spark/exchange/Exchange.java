@@ -1,0 +1,165 @@
+package dev.deltaforge.spark.exchange;
+
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.spark.exchange.LaneRdd.Piece;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+
+/** The driver's account of one workflow's mail, from which it wires up each stage. One thread. */
+public final class Exchange implements AutoCloseable {
+  /** Dropping a shuffle is a call to every executor, so small ones wait until the end. */
+  private static final long WORTH_DROPPING_BYTES = 64 << 20;
+
+  /** How one stage's tasks get their parcels. */
+  private record Delivery(int stage, List<Route> routes, List<Output> sources, Frames[] carried) {}
+
+  private final SparkContext spark;
+  private final int lanes;
+  private final Routing routing;
+  private final IntFunction<List<String>> homes;
+  private final IntConsumer dropShuffle;
+  private final NavigableMap<Integer, List<Mail>> waiting = new TreeMap<>();
+  private final List<Output> outputs = new ArrayList<>();
+  private Delivery delivery;
+  private long relayTasks;
+
+  public Exchange(
+      SparkContext spark,
+      int lanes,
+      Routing routing,
+      IntFunction<List<String>> homes,
+      IntConsumer dropShuffle) {
+    this.spark = spark;
+    this.lanes = lanes;
+    this.routing = routing;
+    this.homes = homes;
+    this.dropShuffle = dropShuffle;
+  }
+
+  /** Returns the output of a stage whose tasks do {@code work} on what was sent to them. */
+  public <R extends Serializable> Output plan(Stage<R> stage, Work<Task<R>> work) {
+    if (delivery == null || delivery.stage() != stage.number()) {
+      delivery = deliver(stage.number());
+      waiting.headMap(stage.number(), true).clear();
+      dropUnneeded();
+    }
+    List<Piece<Task<R>>> pieces = new ArrayList<>();
+    for (Task<R> task : stage.tasks()) {
+      byte[] carried = delivery.carried()[task.lane()].toByteArray();
+      pieces.add(new Piece<>(pieces.size(), task.lane(), task, carried));
+    }
+    LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), pieces, homes);
+    return keep(new Output(tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources()));
+  }
+
+  /** Notes what each task of a finished stage sent to each of {@code stages}. */
+  public void sent(Output output, List<Integer> stages, List<List<Traffic>> byTask) {
+    for (int i = 0; i < stages.size(); i++) {
+      int destination = i;
+      Mail mail =
+          new Mail(output, i * lanes, byTask.stream().map(sent -> sent.get(destination)).toList());
+      output.bytes += mail.bytes();
+      waiting.computeIfAbsent(stages.get(i), stage -> new ArrayList<>()).add(mail);
+    }
+  }
+
+  /** Returns how many tasks it has added, to make first hops. */
+  public long relayTasks() {
+    return relayTasks;
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(outputs).forEach(this::drop);
+    waiting.clear();
+    delivery = null;
+  }
+
+  private Delivery deliver(int stage) {
+    Frames[] carried = Stream.generate(Frames::new).limit(lanes).toArray(Frames[]::new);
+    List<Route> routes = new ArrayList<>();
+    List<Output> sources = new ArrayList<>();
+    List<Mail> relayed = new ArrayList<>();
+    for (Mail mail : waiting.getOrDefault(stage, List.of())) {
+      if (mail.isWithDriver()) {
+        for (Traffic sent : mail.traffic()) {
+          Frames.split(sent.parcels, 0, parcel -> carried[Parcels.lane(parcel)].add(parcel));
+        }
+      } else if (routing.takesTwoHops(mail, lanes)) {
+        relayed.add(mail);
+      } else {
+        routes.add(new Route.Direct(mail.output().shuffle(), mail.offset()));
+        sources.add(mail.output());
+      }
+    }
+    if (!relayed.isEmpty()) {
+      Groups groups = new Groups(lanes);
+      Output relay = relay(relayed, groups);
+      routes.add(new Route.SecondHop(relay.shuffle(), groups));
+      sources.add(relay);
+    }
+    return new Delivery(stage, routes, sources, carried);
+  }
+
+  /** Returns the output of a task in each lane, which gathers a share of its group's parcels. */
+  private Output relay(List<Mail> mails, Groups groups) {
+    List<Route> routes = new ArrayList<>();
+    for (Mail mail : mails) {
+      int senders = mail.traffic().size();
+      routes.add(new Route.FirstHop(mail.output().shuffle(), mail.offset(), senders, groups));
+    }
+    List<Piece<Void>> pieces =
+        IntStream.range(0, lanes)
+            .mapToObj(lane -> new Piece<Void>(lane, lane, null, new byte[0]))
+            .toList();
+    LaneRdd<?> tasks = new LaneRdd<>(spark, new PassOn(), routes, pieces, homes);
+    Output relay = new Output(tasks, groups, mails.stream().map(Mail::output).toList());
+    relay.bytes = mails.stream().mapToLong(Mail::bytes).sum();
+    relayTasks += lanes;
+    return keep(relay);
+  }
+
+  private void dropUnneeded() {
+    Set<Output> needed = new HashSet<>();
+    delivery.sources().forEach(source -> source.addLineageTo(needed));
+    waiting.values().stream()
+        .flatMap(List::stream)
+        .filter(mail -> !mail.isWithDriver())
+        .forEach(mail -> mail.output().addLineageTo(needed));
+    for (Output output : List.copyOf(outputs)) {
+      if (!needed.contains(output) && output.bytes >= WORTH_DROPPING_BYTES) {
+        drop(output);
+      }
+    }
+  }
+
+  private Output keep(Output output) {
+    outputs.add(output);
+    return output;
+  }
+
+  private void drop(Output output) {
+    outputs.remove(output);
+    dropShuffle.accept(output.shuffle().shuffleId());
+  }
+
+  private record PassOn() implements Work<Void> {
+    @Override
+    public Iterator<byte[]> run(Void none, Iterator<byte[]> parcels, TaskContext context) {
+      return parcels;
+    }
+  }
+}

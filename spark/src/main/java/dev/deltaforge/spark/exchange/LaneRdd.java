@@ -1,0 +1,80 @@
+package dev.deltaforge.spark.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.apache.spark.Dependency;
+import org.apache.spark.Partition;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import scala.Product2;
+import scala.Tuple2;
+import scala.collection.Iterator;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag;
+
+/**
+ * Tasks that turn parcels into parcels, at their lanes' homes if they can. Spark ships the work and
+ * the routes to every task, and each piece only to its own.
+ */
+final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
+  private static final long serialVersionUID = 1;
+
+  /**
+   * One task.
+   *
+   * @param carried the parcels that come with it, in frames
+   */
+  record Piece<D>(int index, int lane, D description, byte[] carried) implements Partition {}
+
+  private final Work<D> work;
+  private final List<Route> routes;
+  private final transient List<Piece<D>> pieces;
+  private final transient IntFunction<List<String>> homes;
+
+  LaneRdd(
+      SparkContext spark,
+      Work<D> work,
+      List<Route> routes,
+      List<Piece<D>> pieces,
+      IntFunction<List<String>> homes) {
+    super(spark, dependencies(routes), ClassTag.apply(Product2.class));
+    this.work = work;
+    this.routes = List.copyOf(routes);
+    this.pieces = pieces;
+    this.homes = homes;
+  }
+
+  @Override
+  public Partition[] getPartitions() {
+    return pieces.toArray(Partition[]::new);
+  }
+
+  @Override
+  public Seq<String> getPreferredLocations(Partition partition) {
+    return CollectionConverters.asScala(homes.apply(((Piece<?>) partition).lane())).toList();
+  }
+
+  @Override
+  public Iterator<Product2<byte[], Object>> compute(Partition partition, TaskContext context) {
+    @SuppressWarnings("unchecked") // It is one of this RDD's own.
+    Piece<D> piece = (Piece<D>) partition;
+    List<byte[]> carried = new ArrayList<>();
+    Frames.split(piece.carried(), 0, carried::add);
+    Iterator<byte[]> parcels = CollectionConverters.asScala(carried.iterator());
+    for (Route route : routes) {
+      Iterator<byte[]> fetching = route.read(piece.lane(), context);
+      parcels = parcels.concat(() -> fetching);
+    }
+    return CollectionConverters.asScala(
+            work.run(piece.description(), CollectionConverters.asJava(parcels), context))
+        .map(parcel -> new Tuple2<>(parcel, null));
+  }
+
+  private static Seq<Dependency<?>> dependencies(List<Route> routes) {
+    return CollectionConverters.asScala(routes.stream().<Dependency<?>>map(Route::shuffle).toList())
+        .toList();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.deltaforge.spark.exchange;
+
+import java.util.List;
+import java.util.Set;
+import org.apache.spark.Partitioner;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.shuffle.ShuffleWriteProcessor;
+import scala.Option;
+import scala.reflect.ClassTag;
+
+/** The shuffle that some tasks write. Submit it to run them. */
+public final class Output {
+  private final ShuffleDependency<byte[], Object, Object> shuffle;
+  private final List<Output> sources;
+
+  /** How much its tasks sent, once that is known. */
+  long bytes;
+
+  Output(LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources) {
+    this.sources = sources;
+    shuffle =
+        new ShuffleDependency<>(
+            tasks,
+            partitioner,
+            new ParcelSerializer(),
+            Option.empty(),
+            Option.empty(),
+            false,
+            new ShuffleWriteProcessor(),
+            ClassTag.apply(byte[].class),
+            ClassTag.Object(),
+            ClassTag.Object());
+  }
+
+  public ShuffleDependency<byte[], Object, Object> shuffle() {
+    return shuffle;
+  }
+
+  /** Adds this shuffle, and all that Spark would read to make a lost part of it again. */
+  void addLineageTo(Set<Output> needed) {
+    if (needed.add(this)) {
+      sources.forEach(source -> source.addLineageTo(needed));
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.deltaforge.spark.exchange;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+
+/**
+ * The bytes of a parcel: blocks for one lane of one stage.
+ *
+ * <pre>
+ * parcel = stage (1), lane (2), size of the frames (4), the frames, in LZ4 if that is shorter
+ * frame  = size (4), a block
+ * </pre>
+ */
+public final class Parcels {
+  private static final int HEADER_BYTES = 7;
+  private static final int MIN_COMPRESSED_BYTES = 1 << 10;
+  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+  private Parcels() {}
+
+  static byte[] pack(int stage, int lane, Frames frames) {
+    int size = frames.size();
+    byte[] parcel = null;
+    if (size >= MIN_COMPRESSED_BYTES) {
+      LZ4Compressor compressor = LZ4.fastCompressor();
+      byte[] room = new byte[HEADER_BYTES + compressor.maxCompressedLength(size)];
+      int packed = compressor.compress(frames.bytes(), 0, size, room, HEADER_BYTES);
+      parcel = packed < size ? Arrays.copyOf(room, HEADER_BYTES + packed) : null;
+    }
+    if (parcel == null) {
+      parcel = new byte[HEADER_BYTES + size];
+      System.arraycopy(frames.bytes(), 0, parcel, HEADER_BYTES, size);
+    }
+    ByteBuffer.wrap(parcel).put((byte) stage).putShort((short) lane).putInt(size);
+    return parcel;
+  }
+
+  static int stage(byte[] parcel) {
+    return parcel[0] & 0xFF;
+  }
+
+  static int lane(byte[] parcel) {
+    return ByteBuffer.wrap(parcel).getChar(1);
+  }
+
+  /** Hands over each block in the parcel. */
+  public static void unpack(byte[] parcel, Consumer<byte[]> blocks) {
+    int size = ByteBuffer.wrap(parcel).getInt(3);
+    int packed = parcel.length - HEADER_BYTES;
+    if (packed == size) {
+      Frames.split(parcel, HEADER_BYTES, blocks);
+    } else {
+      Frames.split(
+          LZ4.safeDecompressor().decompress(parcel, HEADER_BYTES, packed, size), 0, blocks);
+    }
+  }
+}

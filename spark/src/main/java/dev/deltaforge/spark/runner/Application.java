@@ -1,0 +1,99 @@
+package dev.deltaforge.spark.runner;
+
+import dev.deltaforge.spark.placement.Roster;
+import dev.deltaforge.spark.worker.WorkerPlugin;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext;
+
+/** One Spark application, from when it has its executors until it is stopped or killed. */
+final class Application implements AutoCloseable {
+  /** How long work waits for there to be any executor at all. */
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** Executors that have not come this long after the last one are not waited for. */
+  private static final Duration QUIET = Duration.ofSeconds(3);
+
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  private final SparkContext spark;
+  private final Roster roster;
+
+  private Application(SparkContext spark) {
+    this.spark = spark;
+    roster = WorkerPlugin.roster(spark);
+  }
+
+  static Application start(SparkConf conf) {
+    SparkContext spark;
+    try {
+      spark = new SparkContext(conf);
+    } catch (Exception e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot start an application on Spark at %s: %s. Check that its master is up."
+              .formatted(conf.get("spark.master"), e.getMessage()),
+          e);
+    }
+    InlineBroadcasts.install(spark);
+    Application application = new Application(spark);
+    application.awaitExecutors(
+        spark.master().startsWith("spark://")
+            ? Masters.takeOver(spark)
+            : CompletableFuture.completedFuture(spark.isLocal() ? 1 : Integer.MAX_VALUE));
+    return application;
+  }
+
+  SparkContext spark() {
+    return spark;
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  /** Deletes a shuffle's files from every executor, in the background. */
+  void dropShuffle(int id) {
+    CompletableFuture.runAsync(() -> spark.cleaner().get().doCleanupShuffle(id, false));
+  }
+
+  DeltaForgeException noExecutors() {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        """
+        Spark at %s gives no executor. Nothing was published. Check that workers are up, that \
+        each offers %s of memory, and that no other application holds their cores."""
+            .formatted(spark.master(), spark.conf().get("spark.executor.memory")));
+  }
+
+  @Override
+  public void close() {
+    spark.stop();
+  }
+
+  /** The first run cuts its lanes for the executors that it sees, so let them all come. */
+  private void awaitExecutors(CompletableFuture<Integer> clusterCores) {
+    int cores = 0;
+    long lastArrival = System.nanoTime();
+    while (cores == 0 || cores < clusterCores.getNow(Integer.MAX_VALUE)) {
+      LockSupport.parkNanos(POLL.toNanos());
+      if (roster.cores() > cores) {
+        cores = roster.cores();
+        lastArrival = System.nanoTime();
+      }
+      if (System.nanoTime() - lastArrival > (cores == 0 ? PATIENCE : QUIET).toNanos()
+          || spark.isStopped()
+          || Thread.currentThread().isInterrupted()) {
+        break;
+      }
+    }
+    if (cores == 0) {
+      close();
+      throw noExecutors();
+    }
+  }
+}

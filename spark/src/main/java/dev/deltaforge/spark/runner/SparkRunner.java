@@ -1,0 +1,56 @@
+package dev.deltaforge.spark.runner;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import org.apache.spark.SparkConf;
+
+/** Runs a store's tasks in one Spark application, and starts another if that one dies. */
+final class SparkRunner implements Runner {
+  private final SparkConf conf;
+  private final int partitions;
+  private Application application;
+  private boolean closed;
+
+  SparkRunner(String masterUrl, Store store, SparkConf settings) {
+    conf = Settings.forApplication(settings, masterUrl, store);
+    partitions = store.partitions();
+    application = Application.start(conf);
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * <p>A small run gets as many as a big one. It has tasks only in the lanes that it touches, while
+   * a wider lane would span several workers' caches.
+   */
+  @Override
+  public int lanes(long inputBytes, int partitions) {
+    return application().roster().lanes(inputBytes, partitions);
+  }
+
+  @Override
+  public Workflow open(JobCode job, int lanes) {
+    return new SparkWorkflow(application(), job, lanes, partitions);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    application.close();
+  }
+
+  private synchronized Application application() {
+    if (closed) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "This server no longer runs tasks on Spark. Ask the leader.");
+    }
+    if (application.spark().isStopped()) {
+      application = Application.start(conf);
+    }
+    return application;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.deltaforge.spark.runner;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.exchange.Exchange;
+import dev.deltaforge.spark.exchange.Output;
+import dev.deltaforge.spark.exchange.Routing;
+import dev.deltaforge.spark.worker.JobName;
+import dev.deltaforge.spark.worker.Outcome;
+import dev.deltaforge.spark.worker.StageWork;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.apache.spark.SparkContext;
+import org.apache.spark.util.CollectionAccumulator;
+
+/**
+ * Runs each stage as a Spark job that ends in a shuffle, and gets the results by an accumulator.
+ *
+ * <p>An accumulator hears from every attempt that finishes, so only each task's first outcome
+ * counts. Spark may later rerun a task to remake lost output: its files are then named by nobody,
+ * and its blocks are equivalent to those of the attempt that counts, or the audit fails.
+ */
+final class SparkWorkflow implements Workflow {
+  private final Application application;
+  private final SparkContext spark;
+  private final JobName job;
+  private final int lanes;
+  private final Routing routing;
+  private final Exchange exchange;
+  private final String group = UUID.randomUUID().toString();
+  private final Launches launches = new Launches(group);
+
+  /** The outcomes of the finished stages, to which reruns still add. */
+  private final List<CollectionAccumulator<? extends Outcome<?>>> finished = new ArrayList<>();
+
+  private int jobs;
+  private long tasks;
+  private long blocks;
+
+  SparkWorkflow(Application application, JobCode job, int lanes, int partitions) {
+    this.application = application;
+    this.job = JobName.of(job);
+    this.lanes = lanes;
+    spark = application.spark();
+    routing = Settings.routing(spark.conf());
+    exchange =
+        new Exchange(
+            spark,
+            lanes,
+            routing,
+            lane -> application.roster().home(lane, lanes, partitions),
+            application::dropShuffle);
+    spark.addSparkListener(launches);
+  }
+
+  @Override
+  public <R extends Serializable> List<R> run(Stage<R> stage) {
+    if (stage.tasks().isEmpty()) {
+      return List.of();
+    }
+    CollectionAccumulator<Outcome<R>> outcomes = new CollectionAccumulator<>();
+    Output output;
+    SparkJob running;
+    try {
+      spark.register(outcomes);
+      output = exchange.plan(stage, work(stage, outcomes));
+      running = new SparkJob(application, group, stage.name(), output);
+    } catch (IllegalStateException e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "The Spark application ended before stage '%s'. Nothing was published; run again."
+              .formatted(stage.name()),
+          e);
+    }
+    jobs++;
+    tasks += stage.tasks().size();
+    running.await(
+        () -> {
+          finished.forEach(SparkWorkflow::throwFailure);
+          throwFailure(outcomes);
+        });
+    finished.add(outcomes);
+
+    Map<Integer, Outcome.Done<R>> firsts = new TreeMap<>();
+    for (Outcome<R> outcome : outcomes.value()) {
+      if (outcome instanceof Outcome.Done<R> done) {
+        firsts.putIfAbsent(done.task(), done);
+      }
+    }
+    if (firsts.size() != stage.tasks().size()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "Spark lost results of stage '%s'. Nothing was published; run again."
+              .formatted(stage.name()));
+    }
+    blocks += firsts.values().stream().mapToLong(Outcome.Done::blocks).sum();
+    exchange.sent(
+        output, stage.sendsTo(), firsts.values().stream().map(Outcome.Done::traffic).toList());
+    return firsts.values().stream().map(Outcome.Done::result).toList();
+  }
+
+  @Override
+  public TaskCounts counts() {
+    launches.catchUp(jobs);
+    long total = tasks + exchange.relayTasks();
+    return new TaskCounts(total, Math.max(0, launches.regular() - total), launches.twins(), blocks);
+  }
+
+  @Override
+  public void close() {
+    spark.removeSparkListener(launches);
+    exchange.close();
+  }
+
+  private <R extends Serializable> StageWork<R> work(
+      Stage<R> stage, CollectionAccumulator<Outcome<R>> outcomes) {
+    return new StageWork<>(
+        job,
+        lanes,
+        List.copyOf(stage.sendsTo()),
+        routing.driverBytesOfEach(stage.tasks().size()),
+        application.roster().tasksPerHeap(),
+        Settings.faults(spark.conf()),
+        outcomes);
+  }
+
+  private static void throwFailure(CollectionAccumulator<? extends Outcome<?>> outcomes) {
+    for (Outcome<?> outcome : outcomes.value()) {
+      if (outcome instanceof Outcome.Failed<?> failed) {
+        throw failed.failure();
+      }
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.deltaforge.spark.worker;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.spark.exchange.Outbox;
+import dev.deltaforge.store.io.FileSystem;
+import java.nio.file.Path;
+import java.util.List;
+
+/** What an engine's task sees of its executor. */
+record Attempt(
+    Site site,
+    JobName job,
+    int tasksPerHeap,
+    List<Block> inbox,
+    Outbox outbox,
+    org.apache.spark.TaskContext spark)
+    implements TaskContext {
+
+  @Override
+  public FileSystem files() {
+    return site.files();
+  }
+
+  @Override
+  public Graph graph() {
+    return job.load(files());
+  }
+
+  @Override
+  public long memoryBytes() {
+    return Site.TASKS_BYTES / tasksPerHeap;
+  }
+
+  @Override
+  public Path scratch() {
+    return site.scratch();
+  }
+
+  @Override
+  public void send(int stage, int lane, byte[] block) {
+    spark.killTaskIfInterrupted();
+    outbox.send(stage, lane, block);
+  }
+}

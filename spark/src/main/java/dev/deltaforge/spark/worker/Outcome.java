@@ -1,0 +1,20 @@
+package dev.deltaforge.spark.worker;
+
+import dev.deltaforge.spark.exchange.Traffic;
+import dev.deltaforge.store.error.DeltaForgeException;
+import java.io.Serializable;
+import java.util.List;
+
+/** What an attempt reports to the driver, if Spark has no reason to try it again. */
+public sealed interface Outcome<R> extends Serializable {
+  /**
+   * The attempt finished.
+   *
+   * @param task its index within the stage
+   * @param traffic to each stage that it may send to
+   */
+  record Done<R>(int task, R result, long blocks, List<Traffic> traffic) implements Outcome<R> {}
+
+  /** Every attempt would fail in this way. */
+  record Failed<R>(DeltaForgeException failure) implements Outcome<R> {}
+}

@@ -1,0 +1,64 @@
+package dev.deltaforge.spark.worker;
+
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.Storage;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.spark.SparkEnv;
+
+/** What the tasks in one executor share, for as long as it lives. Thread-safe. */
+final class Site {
+  // Shares of the heap. Spark sorts shuffle records in another, and the rest is left for garbage.
+  static final long TASKS_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final long SPOOLS_BYTES = Runtime.getRuntime().maxMemory() / 6;
+
+  private static volatile Site current;
+
+  private final String location;
+  private final String storeId;
+  private final CacheSettings cache;
+  private final AtomicLong spoolBudget = new AtomicLong(SPOOLS_BYTES);
+  private Storage storage;
+  private FileSystem files;
+
+  private Site(String location, String storeId, CacheSettings cache) {
+    this.location = location;
+    this.storeId = storeId;
+    this.cache = cache;
+  }
+
+  /** Sets up this process, which serves one application at a time. */
+  static Site open(String location, String storeId, CacheSettings cache) {
+    current = new Site(location, storeId, cache);
+    return current;
+  }
+
+  static Site current() {
+    return current;
+  }
+
+  synchronized FileSystem files() {
+    if (files == null) {
+      storage = Storage.at(location);
+      files = cache.wrap(storage, storeId);
+    }
+    return files;
+  }
+
+  /** Returns a folder that Spark deletes when the executor ends. */
+  Path scratch() {
+    return SparkEnv.get().blockManager().diskBlockManager().localDirs()[0].toPath();
+  }
+
+  Spool spool() {
+    return new Spool(scratch(), spoolBudget);
+  }
+
+  synchronized void close() {
+    if (storage != null) {
+      storage.close();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.deltaforge.spark.worker;
+
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.spark.exchange.Outbox;
+import dev.deltaforge.spark.exchange.Parcels;
+import dev.deltaforge.spark.exchange.Work;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.TaskContext;
+import org.apache.spark.util.CollectionAccumulator;
+import org.apache.spark.util.TaskCompletionListener;
+
+/**
+ * Runs one attempt of an engine's task.
+ *
+ * <p>Spark retries whatever throws. So a failure that no retry would cure is reported as an outcome
+ * instead, and the driver ends the workflow before any later stage can use what is missing.
+ *
+ * @param driverBytes how much of what it sends to one stage is copied into its outcome
+ */
+public record StageWork<R extends Serializable>(
+    JobName job,
+    int lanes,
+    List<Integer> sendsTo,
+    long driverBytes,
+    int tasksPerHeap,
+    Faults faults,
+    CollectionAccumulator<Outcome<R>> outcomes)
+    implements Work<Task<R>> {
+
+  @Override
+  public Iterator<byte[]> run(Task<R> task, Iterator<byte[]> parcels, TaskContext spark) {
+    Site site = Site.current();
+    Spool sent = site.spool();
+    spark.addTaskCompletionListener((TaskCompletionListener) ended -> sent.close());
+    try (Spool received = site.spool()) {
+      faults.strike(Faults.Moment.BEFORE_WORK, spark);
+      List<Block> inbox = new ArrayList<>();
+      parcels.forEachRemaining(
+          parcel -> Parcels.unpack(parcel, block -> inbox.add(received.add(block))));
+      Outbox outbox = new Outbox(sendsTo, lanes, sent);
+      R result = task.run(new Attempt(site, job, tasksPerHeap, inbox, outbox, spark));
+      faults.strike(Faults.Moment.AFTER_WORK, spark);
+      outcomes.add(
+          new Outcome.Done<>(
+              spark.partitionId(), result, outbox.blocks(), outbox.finish(driverBytes)));
+      return outbox.parcels();
+    } catch (DeltaForgeException e) {
+      // To kill an attempt, Spark interrupts it, and what it throws then means nothing.
+      spark.killTaskIfInterrupted();
+      DeltaForgeException failure = ForeignCause.replacedIn(e);
+      if (failure.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw failure;
+      }
+      outcomes.add(new Outcome.Failed<>(failure));
+      return Collections.emptyIterator();
+    }
+  }
+}

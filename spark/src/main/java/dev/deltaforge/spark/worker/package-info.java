@@ -1,0 +1,2 @@
+/** What runs in an executor: its lasting resources, and one attempt of an engine's task. */
+package dev.deltaforge.spark.worker;

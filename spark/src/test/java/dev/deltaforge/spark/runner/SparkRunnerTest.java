@@ -1,0 +1,244 @@
+package dev.deltaforge.spark.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.runner.Couriers.Load;
+import dev.deltaforge.spark.runner.Couriers.Receipt;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The runner on Spark's local mode. What takes several processes is in {@link StandaloneIT}. */
+@Timeout(120)
+class SparkRunnerTest {
+  private static final Load TINY = new Load(2, 20);
+
+  @TempDir Path folder;
+  private Store store;
+  private Runner runner;
+
+  @AfterEach
+  void stop() {
+    runner.close();
+    store.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "through the driver, 16m, 48, false, 0",
+    "in one hop, 0, 48, true, 0",
+    "in two hops, 0, 1, true, 22"
+  })
+  void eachLaneGetsJustWhatWasSentToIt(
+      String way, String driverBytes, String directPeers, boolean shuffled, int relayTasks) {
+    start("exchange.driverBytes=" + driverBytes, "exchange.directPeers=" + directPeers);
+    try (Couriers couriers = new Couriers(runner, 11, TINY)) {
+      couriers.run(0, 2, 255);
+      couriers.run(2, List.of(9, 0, 4), 255);
+      List<Receipt> last = couriers.run(255);
+      couriers.run(255, List.of(3));
+
+      assertThat(last).allMatch(receipt -> receipt.fetchedBytes() > 0 == shuffled);
+      assertThat(couriers.counts())
+          .isEqualTo(new TaskCounts(26 + relayTasks, 0, 0, (11 * 2 + 3) * 11 * 2));
+    }
+  }
+
+  @Test
+  void bigBlocksGoInOneHopAndTheirFilesAreDropped() throws Exception {
+    start("exchange.directPeers=1");
+    try (Couriers couriers = new Couriers(runner, 4, new Load(50, 150_000))) {
+      couriers.run(0, 1);
+      couriers.run(1);
+      assertThat(couriers.counts().total()).isEqualTo(8);
+      assertThat(shuffleFiles("shuffle_0_")).isPositive();
+
+      couriers.run(2, 3);
+      while (shuffleFiles("shuffle_0_") > 0) {
+        Thread.sleep(10);
+      }
+      couriers.run(3);
+    }
+    while (shuffleFiles("shuffle_") > 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void failedAttemptsAreRetriedCountedAndHeardOnce() {
+    start("faults.fail=0.2", "exchange.driverBytes=0", "exchange.directPeers=1");
+    try (Couriers couriers = new Couriers(runner, 20, TINY)) {
+      couriers.run(0, 1, 2);
+      couriers.run(1, 2);
+      couriers.run(2);
+
+      assertThat(couriers.counts().retried()).isPositive();
+      assertThat(couriers.counts().blocks()).isEqualTo(3 * 20 * 20 * 2);
+    }
+  }
+
+  @Test
+  void aFailureThatNoRetryWouldCureArrivesAsItIsAndStopsTheOtherTasks() {
+    start();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 2)) {
+      Throwing damaged = new Throwing(() -> new DamagedFileException("state/a", "it is missing"));
+      Stage<String> stage = new Stage<>(0, "probe", List.of(), List.of(damaged, new Endless()));
+
+      assertThat(catchThrowableOfType(DamagedFileException.class, () -> workflow.run(stage)).path())
+          .isEqualTo("state/a");
+      assertThat(workflow.counts().retried()).isZero();
+    }
+  }
+
+  @Test
+  void aCauseThatCannotTravelIsDescribed() {
+    start();
+    Throwing task =
+        new Throwing(() -> new DeltaForgeException(ErrorCode.USER_CODE, "map", new JobsOwn()));
+
+    DeltaForgeException failure = failureOf(task);
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.USER_CODE);
+    assertThat(failure.getCause()).hasToString(JobsOwn.class.getName() + ": no such page");
+    assertThat(failure.getCause().getStackTrace()[0].getClassName()).contains("SparkRunnerTest");
+  }
+
+  @Test
+  void aFailureByCircumstanceArrivesWithItsCodeAfterRetries() {
+    start();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      Throwing task = new Throwing(() -> new DeltaForgeException(ErrorCode.OVERLOADED, "busy"));
+
+      assertThatThrownBy(() -> workflow.run(new Stage<>(0, "map", List.of(), List.of(task))))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+      assertThat(workflow.counts().retried()).isEqualTo(9);
+    }
+    assertThat(failureOf(new Throwing(() -> new IllegalStateException("a bug"))))
+        .hasMessageContaining("a bug");
+  }
+
+  @Test
+  void workflowsRunSideBySideAndCountApart() {
+    start("exchange.driverBytes=0");
+    Stream.of(3, 5, 8)
+        .map(
+            lanes ->
+                CompletableFuture.runAsync(
+                    () -> {
+                      try (Couriers couriers = new Couriers(runner, lanes, TINY)) {
+                        couriers.run(0, 1);
+                        couriers.run(1);
+                        assertThat(couriers.counts())
+                            .isEqualTo(new TaskCounts(2L * lanes, 0, 0, 2L * lanes * lanes));
+                      }
+                    },
+                    work -> new Thread(work).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void anApplicationThatDiesFailsItsWorkflowAndIsReplaced() {
+    start();
+    try (Couriers couriers = new Couriers(runner, 2, TINY)) {
+      couriers.run(0, 1);
+      SparkContext.getOrCreate().stop();
+
+      assertThatThrownBy(() -> couriers.run(1))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+    try (Couriers couriers = new Couriers(runner, runner.lanes(0, 64), TINY)) {
+      assertThat(couriers.run(0, 1)).hasSize(4);
+      couriers.run(1);
+    }
+  }
+
+  private void start(String... settings) {
+    store = Store.create(new LocalStorage(folder.resolve("store")), 64);
+    runner =
+        new SparkRunner(
+            "local[4]",
+            store,
+            Standalone.settings(settings).set("spark.local.dir", folder.resolve("spark") + ""));
+  }
+
+  private DeltaForgeException failureOf(Throwing task) {
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      return catchThrowableOfType(
+          DeltaForgeException.class,
+          () -> workflow.run(new Stage<>(0, "map", List.of(), List.of(task))));
+    }
+  }
+
+  private static long shuffleFiles(String prefix) {
+    return SparkEnv.get()
+        .blockManager()
+        .diskBlockManager()
+        .getAllFiles()
+        .count(file -> file.getName().startsWith(prefix));
+  }
+
+  private interface Failure extends Supplier<RuntimeException>, Serializable {}
+
+  private record Throwing(Failure failure) implements Task<String> {
+    @Override
+    public int lane() {
+      return 0;
+    }
+
+    @Override
+    public String run(TaskContext context) {
+      throw failure.get();
+    }
+  }
+
+  private record Endless() implements Task<String> {
+    @Override
+    public int lane() {
+      return 1;
+    }
+
+    @Override
+    public String run(TaskContext context) {
+      try {
+        new CountDownLatch(1).await();
+        return "never";
+      } catch (InterruptedException e) {
+        throw new DeltaForgeException(ErrorCode.USER_CODE, "interrupted", e);
+      }
+    }
+  }
+
+  private static final class JobsOwn extends RuntimeException {
+    final Object notSerializable = new Object();
+
+    JobsOwn() {
+      super("no such page");
+    }
+  }
+}
