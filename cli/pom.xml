@@ -24,6 +24,10 @@
       <artifactId>deltaforge-cluster</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-client</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

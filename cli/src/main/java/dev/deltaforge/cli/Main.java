@@ -2,13 +2,24 @@ package dev.deltaforge.cli;
 
 import dev.deltaforge.cli.cluster.ClusterCommand;
 import dev.deltaforge.cli.cluster.NodeCommand;
+import dev.deltaforge.cli.command.ChangesCommand;
+import dev.deltaforge.cli.command.CleanCommand;
 import dev.deltaforge.cli.command.CompletionCommand;
+import dev.deltaforge.cli.command.DemoCommand;
+import dev.deltaforge.cli.command.DeployCommand;
+import dev.deltaforge.cli.command.ExplainCommand;
+import dev.deltaforge.cli.command.ExportCommand;
 import dev.deltaforge.cli.command.GenerateCommand;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
+import dev.deltaforge.cli.command.GetCommand;
+import dev.deltaforge.cli.command.HistoryCommand;
+import dev.deltaforge.cli.command.InitCommand;
+import dev.deltaforge.cli.command.PinCommand;
+import dev.deltaforge.cli.command.RunCommand;
+import dev.deltaforge.cli.command.StatusCommand;
+import dev.deltaforge.cli.command.SubmitCommand;
+import dev.deltaforge.cli.command.VerifyCommand;
+import dev.deltaforge.cli.terminal.Output;
 import java.io.OutputStream;
-import java.io.PrintWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,28 +36,52 @@ public final class Main {
   /** In the order that help lists them. */
   private static final List<Class<?>> COMMANDS =
       List.of(
-          // One to a line.
-          GenerateCommand.class, ClusterCommand.class, NodeCommand.class, CompletionCommand.class);
+          DemoCommand.class,
+          InitCommand.class,
+          SubmitCommand.class,
+          RunCommand.class,
+          StatusCommand.class,
+          HistoryCommand.class,
+          GetCommand.class,
+          ChangesCommand.class,
+          ExportCommand.class,
+          VerifyCommand.class,
+          ExplainCommand.class,
+          DeployCommand.class,
+          PinCommand.class,
+          CleanCommand.class,
+          GenerateCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          CompletionCommand.class);
 
   private Main() {}
 
   public static void main(String[] args) {
-    // Not System.out, which would hide a closed pipe or a full disk.
-    System.exit(run(new FileOutputStream(FileDescriptor.out), System.err, args));
+    System.exit(run(Output.standard(), Output.standardError(), args));
   }
 
   /** Runs one command, and returns its exit code. */
   public static int run(OutputStream out, OutputStream err, String... args) {
+    return run(new Output(out, false), new Output(err, false), args);
+  }
+
+  static int run(Output out, Output err, String... args) {
     CommandLine line = new CommandLine(new Main());
     commandsFor(args).forEach(line::addSubcommand);
-    line.setOut(new PrintWriter(out, true, StandardCharsets.UTF_8))
-        .setErr(new PrintWriter(err, true, StandardCharsets.UTF_8))
+    line.setOut(out)
+        .setErr(err)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(Failures::ofUsage)
         .setExecutionExceptionHandler(Failures::ofCommand);
-    return line.execute(args);
+    try {
+      int code = line.execute(args);
+      return out.checkError() ? Failures.ofOutput(err) : code;
+    } catch (OutOfMemoryError e) {
+      return Failures.ofMemory(err);
+    }
   }
 
   /** Describing a command is slow in a cold JVM, so only those that can matter are described. */

@@ -126,6 +126,11 @@ public final class Client {
         JsonNode.class);
   }
 
+  /** Expires all but the newest {@code keep} versions and the pinned, and reports. */
+  public JsonNode clean(int keep) {
+    return ask(new Request("POST", "/v1/cleanups").with("keep", keep), JsonNode.class);
+  }
+
   public Page rows(Query query) {
     var request = new Request("GET", "/v1/tables/%s/rows", query.table());
     query.key().forEach(field -> request.with("key", field));

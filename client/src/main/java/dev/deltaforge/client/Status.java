@@ -1,5 +1,6 @@
 package dev.deltaforge.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 
 /**
@@ -8,4 +9,5 @@ import com.fasterxml.jackson.databind.JsonNode;
  * @param accepted the batches after {@code inputVersion}, up to this one, are pending
  * @param lastFailure why the last run failed; null if it did not
  */
+@JsonInclude(JsonInclude.Include.NON_NULL)
 public record Status(long version, long inputVersion, long accepted, JsonNode lastFailure) {}

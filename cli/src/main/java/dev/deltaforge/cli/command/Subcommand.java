@@ -1,10 +1,8 @@
 package dev.deltaforge.cli.command;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import java.io.PrintWriter;
-import java.io.UncheckedIOException;
+import dev.deltaforge.cli.target.Json;
+import dev.deltaforge.cli.terminal.Output;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
@@ -34,28 +32,22 @@ public abstract class Subcommand implements Callable<Integer> {
   boolean help;
 
   /** Returns where results go. */
-  protected final PrintWriter out() {
-    return spec.commandLine().getOut();
+  protected final Output out() {
+    return (Output) spec.commandLine().getOut();
   }
 
   /** Returns where progress goes. */
-  protected final PrintWriter err() {
-    return spec.commandLine().getErr();
+  protected final Output err() {
+    return (Output) spec.commandLine().getErr();
   }
 
   /** Prints the result: {@code value} as JSON with snake_case names if asked, or else the text. */
   protected final int report(Object value, Supplier<String> text) {
-    try {
-      out()
-          .println(
-              json
-                  ? new ObjectMapper()
-                      .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-                      .writeValueAsString(value)
-                  : text.get().stripTrailing());
-    } catch (JsonProcessingException e) {
-      throw new UncheckedIOException(e);
-    }
+    out()
+        .println(
+            json
+                ? new String(Json.bytes(value), StandardCharsets.UTF_8)
+                : text.get().stripTrailing());
     return DONE;
   }
 }

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 /** Exports versions with a runner, all of whose machines must reach the folder. */
 public final class Exporter {
   /** How long an export keeps its version from clean-up, should it never say that it is done. */
-  public static final Duration LEASE = Duration.ofHours(6);
+  private static final Duration LEASE = Duration.ofHours(6);
 
   /** About how much larger rows are as they are written than as they are saved. */
   private static final int EXPANSION = 4;

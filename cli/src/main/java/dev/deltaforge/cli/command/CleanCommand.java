@@ -1,0 +1,28 @@
+package dev.deltaforge.cli.command;
+
+import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.store.CleanUp;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "clean",
+    header = "Expire old versions, and delete the files that nothing needs.",
+    description = "Safe beside runs and readers. It also happens after each run.")
+public final class CleanCommand extends TargetCommand {
+  @Mixin Keep keep;
+
+  @Override
+  int call(Target target) {
+    CleanUp done = target.clean(keep.versions());
+    return report(
+        done,
+        () ->
+            "Expired %s and deleted %s. The oldest kept version is %s."
+                .formatted(
+                    Words.count(done.versionsExpired(), "version"),
+                    Words.count(done.pathsDeleted(), "path"),
+                    done.oldestKept()));
+  }
+}

@@ -1,0 +1,17 @@
+package dev.deltaforge.cli.command;
+
+import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.text.ReportText;
+import dev.deltaforge.engine.report.Explanation;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "explain",
+    header = "Show the job's steps, its hot keys, and what the next run does.")
+public final class ExplainCommand extends TargetCommand {
+  @Override
+  int call(Target target) {
+    Explanation explanation = target.explain();
+    return report(explanation, () -> ReportText.of(explanation));
+  }
+}

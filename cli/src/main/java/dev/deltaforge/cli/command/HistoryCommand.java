@@ -1,0 +1,22 @@
+package dev.deltaforge.cli.command;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.text.RunText;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "history", header = "List the kept versions, with their batches and cost.")
+public final class HistoryCommand extends TargetCommand {
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Show the newest N. Default: ${DEFAULT-VALUE}.")
+  int limit = 100;
+
+  @Override
+  int call(Target target) {
+    JsonNode history = target.history(limit);
+    return report(history, () -> RunText.history(history.path("versions")));
+  }
+}

@@ -1,0 +1,21 @@
+package dev.deltaforge.cli.command;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import picocli.CommandLine.Option;
+
+/** Says how much history clean-up leaves. */
+final class Keep {
+  @Option(
+      names = "--keep",
+      paramLabel = "N",
+      description = "Keep the last N versions, and any that are pinned. Default: ${DEFAULT-VALUE}.")
+  private int versions = 48;
+
+  int versions() {
+    if (versions < 1) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "--keep must be at least 1.");
+    }
+    return versions;
+  }
+}

@@ -1,0 +1,15 @@
+package dev.deltaforge.cli.command;
+
+import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.text.RunText;
+import dev.deltaforge.client.Status;
+import picocli.CommandLine.Command;
+
+@Command(name = "status", header = "Show the newest version, pending batches and the last failure.")
+public final class StatusCommand extends TargetCommand {
+  @Override
+  int call(Target target) {
+    Status status = target.status();
+    return report(status, () -> RunText.of(status));
+  }
+}

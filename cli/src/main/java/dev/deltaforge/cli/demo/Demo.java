@@ -1,0 +1,153 @@
+package dev.deltaforge.cli.demo;
+
+import static dev.deltaforge.cli.terminal.Words.count;
+import static dev.deltaforge.cli.terminal.Words.seconds;
+
+import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.terminal.ProgressLine;
+import dev.deltaforge.cli.terminal.TextTable;
+import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.cli.text.ReportText;
+import dev.deltaforge.corpus.Batch;
+import dev.deltaforge.corpus.Compression;
+import dev.deltaforge.corpus.Corpus;
+import dev.deltaforge.corpus.Load;
+import dev.deltaforge.corpus.Shard;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.report.Verification;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+
+/** Builds a web index in an empty store, refreshes it, and tells the story as it goes. */
+public final class Demo {
+  private static final int FILES = 8;
+
+  private final Target target;
+  private final Path folder;
+  private final PrintWriter story;
+  private final ProgressLine progress;
+
+  /**
+   * How it went.
+   *
+   * @param refreshCost from the start of the submission until the version was published
+   * @param scratchCost of computing that version from the kept input, which the JVM by then has
+   *     done once, so that no warming up is counted as a saving
+   */
+  public record Outcome(
+      String folder,
+      RunReport build,
+      RunReport refresh,
+      Cost refreshCost,
+      Cost scratchCost,
+      boolean verified) {}
+
+  /** The target is the store {@code store} in {@code folder}, where the crawls go too. */
+  public Demo(Target target, Path folder, PrintWriter story, ProgressLine progress) {
+    this.target = target;
+    this.folder = folder;
+    this.story = story;
+    this.progress = progress;
+  }
+
+  public Outcome play(Corpus first) throws IOException {
+    tell("1. Crawl", crawl(first));
+
+    Cost start = Cost.soFar();
+    RunReport build = publish("crawl", "Building");
+    tell("2. Build the index", published(build, Cost.since(start)));
+
+    Corpus second = first.then(Load.DAY);
+    Batch.Size day = write(second, "day-1");
+    start = Cost.soFar();
+    RunReport refresh = publish("day-1", "Refreshing");
+    Cost refreshCost = Cost.since(start);
+    tell(
+        "3. A day passes, and 2% of the web changes",
+        "%s came, went or changed.\n%s"
+            .formatted(count(day.changed(), "page"), published(refresh, refreshCost)));
+
+    Moved moved = Moved.between(target, build.version(), refresh.version());
+    tell("4. What moved", (moved.tables() + "\n" + moved.domains()).indent(-2));
+
+    progress.show("Computing everything again from scratch");
+    start = Cost.soFar();
+    Verification found = target.verify(refresh.version());
+    Cost scratchCost = Cost.since(start);
+    tell(
+        "5. Is it exact?",
+        found.ok()
+            ? "Yes. Computed again from scratch, all %s have the same digests."
+                .formatted(count(found.tables().size(), "table"))
+            : ReportText.of(found));
+    tell("6. What the refresh saved", saving(refresh, refreshCost, scratchCost));
+
+    write(second.then(Load.DAY), "day-2");
+    tell("Your turn", nextSteps(moved.leader()));
+    return new Outcome(folder.toString(), build, refresh, refreshCost, scratchCost, found.ok());
+  }
+
+  private String crawl(Corpus corpus) {
+    Batch.Size size = write(corpus, "crawl");
+    return "Generated %s with links between them: %s of HTML."
+        .formatted(count(size.lines(), "page"), Words.bytes(size.bytes()));
+  }
+
+  private Batch.Size write(Corpus corpus, String name) {
+    progress.show("Generating " + name);
+    return corpus.lastBatch().writeFiles(folder.resolve(name), Shard.ALL, FILES, Compression.ZST);
+  }
+
+  private RunReport publish(String batch, String doing) {
+    progress.show("Submitting " + batch);
+    target.submit(Submission.fresh().withId(batch), List.of(folder.resolve(batch)));
+    return target.run(
+        Mode.AUTO,
+        (stage, stages, name) -> progress.show(doing + ": " + name, (double) stage / stages));
+  }
+
+  private static String published(RunReport run, Cost cost) {
+    return "Published version %s in %s. The run was %s: %s."
+        .formatted(run.version(), seconds(cost.wallS()), run.mode(), run.reason());
+  }
+
+  private static String saving(RunReport refresh, Cost cost, Cost scratch) {
+    return new TextTable("", ">pages", ">time", ">CPU")
+        .add("from scratch", refresh.records(), seconds(scratch.wallS()), seconds(scratch.cpuS()))
+        .add("refresh", refresh.changedRecords(), seconds(cost.wallS()), seconds(cost.cpuS()))
+        .add(
+            "saved",
+            percentSaved(refresh.changedRecords(), refresh.records()),
+            percentSaved(cost.wallS(), scratch.wallS()),
+            percentSaved(cost.cpuS(), scratch.cpuS()))
+        .toString()
+        .indent(-2);
+  }
+
+  private static String percentSaved(double spent, double whole) {
+    return spent < whole ? String.format(Locale.ROOT, "%.0f%%", 100 - 100 * spent / whole) : "none";
+  }
+
+  private String nextSteps(String domain) {
+    return """
+        STORE=%1$s/store
+        ./deltaforge get $STORE domains %2$s
+        ./deltaforge submit $STORE %1$s/day-2
+        ./deltaforge run $STORE
+        ./deltaforge changes $STORE pages | head
+        ./deltaforge serve $STORE    # the API, and a console in your browser
+        """
+        .formatted(folder, domain);
+  }
+
+  private void tell(String heading, String text) {
+    progress.close();
+    story.println(heading);
+    story.println(text.indent(3).replaceAll("(?m)^ +$", ""));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.deltaforge.cli.text;
+
+import static dev.deltaforge.cli.terminal.Words.count;
+
+import dev.deltaforge.cli.terminal.TextTable;
+import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.engine.export.Export;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Verification;
+
+/** What {@code verify}, {@code explain} and {@code export} found. */
+public final class ReportText {
+  private ReportText() {}
+
+  public static String of(Verification found) {
+    TextTable tables = new TextTable("table", ">rows", "digest", "from scratch");
+    for (Verification.Comparison table : found.tables()) {
+      String verdict =
+          table.ok()
+              ? "the same"
+              : "DIFFERS: %s, %s"
+                  .formatted(count(table.expectedRows(), "row"), table.expectedDigest());
+      tables.add(table.name(), table.rows(), table.digest(), verdict);
+    }
+    StringBuilder text =
+        new StringBuilder(
+            "Version %s %s a run from scratch over input version %s.\n"
+                .formatted(
+                    found.version(),
+                    found.ok() ? "equals" : "DOES NOT equal",
+                    found.inputVersion()));
+    text.append(found.tables().isEmpty() ? "" : tables);
+    found.damage().forEach(damage -> text.append("  ").append(damage).append('\n'));
+    return text
+        + (found.ok() ? "" : "To build it again from the kept input, run with --mode full.");
+  }
+
+  public static String of(Explanation job) {
+    TextTable steps = new TextTable(">stage", "step", "kind", "cost of a change", ">saved");
+    for (Explanation.Step step : job.steps()) {
+      String saved = step.savedBytes() == 0 ? "" : Words.bytes(step.savedBytes());
+      steps.add(step.stage(), step.name(), step.kind(), step.costOfChange(), saved);
+    }
+    return "The job at version %s, on %s:\n%s\n%s\n%s"
+        .formatted(
+            job.version(),
+            count(job.partitions(), "partition"),
+            steps,
+            hotKeys(job),
+            next(job.next()));
+  }
+
+  public static String of(Export export) {
+    TextTable tables = new TextTable("table", ">rows");
+    export.tables().forEach(table -> tables.add(table.name(), table.rows()));
+    return "Exported version %s to %s/<table>/*.%s\n%s"
+        .formatted(export.version(), export.out(), export.format(), tables);
+  }
+
+  private static String hotKeys(Explanation job) {
+    TextTable keys = new TextTable("step", "key", ">rows", "remedy");
+    job.hotKeys().forEach(k -> keys.add(k.step(), Words.cut(k.key(), 60), k.rows(), k.remedy()));
+    return job.hotKeys().isEmpty() ? "No key is hot.\n" : "Hot keys:\n" + keys;
+  }
+
+  private static String next(Explanation.Next next) {
+    if (next.mode() == Mode.NONE) {
+      return "The next run has nothing to do: " + next.reason() + ".";
+    }
+    return "The next run takes %s of %s. It will be %s%s."
+        .formatted(
+            count(next.pendingBatches(), "batch"),
+            count(next.pendingLines(), "line"),
+            next.mode() == Mode.AUTO ? "" : next.mode() + ": ",
+            next.reason());
+  }
+}

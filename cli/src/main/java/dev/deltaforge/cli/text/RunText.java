@@ -1,0 +1,114 @@
+package dev.deltaforge.cli.text;
+
+import static dev.deltaforge.cli.terminal.Words.count;
+import static dev.deltaforge.cli.terminal.Words.seconds;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.cli.terminal.TextTable;
+import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.client.Status;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.TaskCounts;
+import java.time.Instant;
+import java.util.stream.Collectors;
+
+/** Runs: one that just ended, those before, and whether another is due. */
+public final class RunText {
+  private RunText() {}
+
+  public static String of(RunReport run) {
+    if (run.mode() == Mode.NONE) {
+      return "Nothing to do: version %s already reflects every batch.".formatted(run.version());
+    }
+    return "Published version %s (input version %s) in %s.\n"
+            .formatted(run.version(), run.inputVersion(), seconds(run.wallS()))
+        + new TextTable("", "")
+            .add("mode", run.mode() + ": " + run.reason())
+            .add("changed", count(run.changedRecords(), "record"))
+            .add("holds", count(run.records(), "record"))
+            .add("work", work(run));
+  }
+
+  /** Returns where the run's time went, and how many changes each step took in and passed on. */
+  public static String steps(RunReport run) {
+    TextTable table = new TextTable("stage", ">time", "step", ">rows in", ">rows out", ">CPU");
+    for (RunReport.StageReport stage : run.stages()) {
+      table.add(stage.name(), seconds(stage.wallS()), "", "", "", seconds(stage.cpuS()));
+      for (RunReport.StepReport step : stage.steps()) {
+        table.add("", "", step.name(), step.rowsIn(), step.rowsOut(), seconds(step.cpuS()));
+      }
+    }
+    return table.toString();
+  }
+
+  public static String of(Status status) {
+    long pending = status.accepted() - status.inputVersion();
+    String text =
+        (status.version() == 0
+                ? "No version has been published yet.\n"
+                : "Version %s is the newest, and reflects %s.\n"
+                    .formatted(status.version(), count(status.inputVersion(), "batch")))
+            + (pending == 0
+                ? "No batch is pending."
+                : count(pending, "batch") + (pending == 1 ? " is" : " are") + " pending.");
+    JsonNode failure = status.lastFailure();
+    if (failure == null || failure.isNull()) {
+      return text;
+    }
+    String message =
+        failure
+            .path("message")
+            .asText()
+            .lines()
+            .map(line -> "  " + Words.harmless(line))
+            .collect(Collectors.joining("\n"));
+    return "%s\nThe last run failed %s:\n%s".formatted(text, ago(failure.path("at")), message);
+  }
+
+  public static String history(JsonNode versions) {
+    if (versions.isEmpty()) {
+      return "No version has been published yet.";
+    }
+    TextTable table =
+        new TextTable(
+            ">version", "published", ">input", "mode", ">changed", ">time", ">CPU", "batches");
+    for (JsonNode version : versions) {
+      JsonNode run = version.path("run");
+      table.add(
+          version.path("version").asText(),
+          ago(version.path("published")),
+          version.path("input_version").asText(),
+          run.path("mode").asText(),
+          run.path("changed_records").asLong(),
+          seconds(run.path("wall_s").asDouble()),
+          seconds(run.path("cpu_s").asDouble()),
+          batches(version.path("batches")));
+    }
+    return table.toString();
+  }
+
+  private static String work(RunReport run) {
+    TaskCounts tasks = run.tasks();
+    String again =
+        tasks.retried() + tasks.speculated() == 0
+            ? ""
+            : " (%s retried, %s speculated)".formatted(tasks.retried(), tasks.speculated());
+    return "%s%s, %s of CPU, %s read, %s written"
+        .formatted(
+            count(tasks.total(), "task"),
+            again,
+            seconds(run.cpuS()),
+            Words.bytes(run.bytesRead()),
+            Words.bytes(run.bytesWritten()));
+  }
+
+  private static String batches(JsonNode ids) {
+    String more = ids.size() > 1 ? " and " + Words.number(ids.size() - 1) + " more" : "";
+    return ids.isEmpty() ? "none" : Words.cut(ids.get(0).asText(), 20) + more;
+  }
+
+  private static String ago(JsonNode time) {
+    return Words.ago(Instant.parse(time.asText()), Instant.now());
+  }
+}
