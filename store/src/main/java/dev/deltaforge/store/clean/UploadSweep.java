@@ -41,7 +41,7 @@ public final class UploadSweep {
 
   /** Gives up the uploads that began before {@code stale}, and returns dead files and folders. */
   public List<String> garbage(Instant stale) {
-    List<String> uploads = Sweeps.numberedIn(storage, Folders.UPLOADS);
+    List<String> uploads = storage.confirm(() -> Sweeps.numberedIn(storage, Folders.UPLOADS));
     look();
     long fence =
         uploads.stream()

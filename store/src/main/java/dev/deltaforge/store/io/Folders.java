@@ -1,5 +1,7 @@
 package dev.deltaforge.store.io;
 
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -46,6 +48,15 @@ public final class Folders {
   public static long numberIn(String path) {
     Matcher name = UNIQUE_NAME.matcher(nameOf(path));
     return name.matches() ? Long.parseLong(name.group(1)) : -1;
+  }
+
+  /** Returns {@code path}, or throws if it could lead out of the store. */
+  public static String checkInside(String path) {
+    if (path.startsWith("/") || ("/" + path + "/").contains("/../")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "The path %s is outside the store.".formatted(path));
+    }
+    return path;
   }
 
   /** Returns the folder that holds {@code path}. The store's own is the empty string. */

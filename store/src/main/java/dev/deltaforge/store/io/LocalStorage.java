@@ -3,8 +3,6 @@ package dev.deltaforge.store.io;
 import static dev.deltaforge.store.io.LocalFiles.failure;
 import static dev.deltaforge.store.io.LocalFiles.syncFolder;
 
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -201,12 +199,7 @@ public final class LocalStorage implements Storage {
   public void close() {}
 
   private Path resolve(String path) {
-    Path resolved = root.resolve(path).normalize();
-    if (!resolved.startsWith(root)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "The path %s is outside the store.".formatted(path));
-    }
-    return resolved;
+    return root.resolve(Folders.checkInside(path));
   }
 
   private static void discard(Path folder, Path trash) throws IOException {

@@ -1,0 +1,141 @@
+package dev.deltaforge.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Layout;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SegmentWriter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.assertj.core.api.Assertions;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+
+/**
+ * The smallest writers and engine that use a store in earnest. A batch is one word, its id. A
+ * version keeps the words of all its batches in order, and their count as derived state.
+ */
+public final class Fixtures {
+  static final String INPUT = "pages";
+  static final String WORDS = "words";
+  static final String COUNT = "count";
+
+  /** A version merges the kept words once they are in so many files. */
+  private static final int MERGE_AT = 4;
+
+  private Fixtures() {}
+
+  public static Accepted submit(Store store, String id) {
+    try (Upload upload = store.upload()) {
+      return upload.accept(batch(id, part(store, upload, id)));
+    }
+  }
+
+  /** Publishes all pending batches, and leaves a failed attempt's file in its folder. */
+  public static Version run(Store store) {
+    Version base = store.head();
+    long accepted = store.accepted();
+    try (Draft draft = store.draft(base)) {
+      List<Segment> kept = new ArrayList<>(store.state(base.number()).segments(WORDS));
+      List<String> words = new ArrayList<>();
+      if (kept.size() >= MERGE_AT) {
+        words.addAll(read(store, kept));
+        kept.clear();
+      }
+      List<Batch> batches = store.batches(base.inputVersion(), accepted);
+      batches.forEach(batch -> words.addAll(read(store, batch)));
+      kept.add(write(store.storage(), draft.inputFolder() + "/words", String.join(" ", words)));
+      write(store.storage(), draft.stateFolder() + "/failed", "never named");
+      Segment count = write(store.storage(), draft.stateFolder() + "/count", "" + accepted);
+      Version next = after(base, batches.stream().map(Batch::id).toList());
+      draft.commit(next, new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of()));
+      return next;
+    }
+  }
+
+  /** Returns the words that a version keeps, once it has checked them against their count. */
+  public static List<String> wordsOf(Store store, long version) {
+    State state = store.state(version);
+    return store.reading(
+        version,
+        () -> {
+          List<String> words = read(store, state.segments(WORDS));
+          for (String count : read(store, state.segments(COUNT))) {
+            Assertions.assertThat(words).hasSize(Integer.parseInt(count));
+          }
+          return words;
+        });
+  }
+
+  public static void assertFails(ErrorCode code, ThrowingCallable call) {
+    assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class,
+            e -> Assertions.assertThat(e.code()).as(e.getMessage()).isEqualTo(code));
+  }
+
+  static Version after(Version base, List<String> ids) {
+    return new Version(
+        base.number() + 1,
+        base.inputVersion() + ids.size(),
+        Instant.EPOCH,
+        ids,
+        "job",
+        List.of(),
+        JsonNodeFactory.instance.objectNode());
+  }
+
+  static Batch batch(String id, Part... parts) {
+    return new Batch(id, INPUT, "content of " + id, false, Instant.EPOCH, List.of(parts));
+  }
+
+  static Batch snapshot(String id, Part... parts) {
+    return new Batch(id, INPUT, "content of " + id, true, Instant.EPOCH, List.of(parts));
+  }
+
+  static Part part(Store store, Upload upload, String word) {
+    Segment segment = write(store.storage(), upload.newPath(), word);
+    return new Part(segment, segment, word.length());
+  }
+
+  static List<String> read(Store store, Batch batch) {
+    return read(store, batch.parts().stream().map(Part::bodies).toList());
+  }
+
+  static Segment write(FileSystem files, String path, String text) {
+    try (SegmentFile file = new SegmentFile(files, path)) {
+      SegmentWriter writer = file.segment(Layout.PROBED);
+      byte[] row = ("\0\0" + text).getBytes(UTF_8);
+      writer.add(row, row.length, 1);
+      Segment segment = writer.finish().orElseThrow();
+      file.finish();
+      return segment;
+    }
+  }
+
+  private static List<String> read(Store store, List<Segment> segments) {
+    List<String> words = new ArrayList<>();
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      for (Segment segment : segments) {
+        for (Cursor rows = reader.cursor(segment); rows.next(); ) {
+          words.addAll(List.of(new String(rows.row(), 2, rows.length() - 2, UTF_8).split(" ")));
+        }
+      }
+    }
+    words.removeIf(String::isEmpty);
+    return words;
+  }
+}

@@ -1,0 +1,84 @@
+package dev.deltaforge.store.hostile;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** What all processes share, and the faults that strike all of them. Its monitor guards all. */
+public final class Disk {
+  final Random random;
+  final Node root = new Node(0, true);
+  final List<Runnable> lateRequests = new ArrayList<>();
+  private final List<HostileStorage> processes = new ArrayList<>();
+  private long nodes;
+  private long room = Long.MAX_VALUE;
+
+  public Disk(long seed) {
+    random = new Random(seed);
+  }
+
+  /** Returns the view of a new process, which behaves well until it is told otherwise. */
+  public synchronized HostileStorage connect() {
+    HostileStorage process = new HostileStorage(this);
+    processes.add(process);
+    return process;
+  }
+
+  /** Kills every process, and takes back a random part of all that was not synced. */
+  public synchronized void losePower() {
+    processes.forEach(HostileStorage::kill);
+    processes.clear();
+    lateRequests.clear();
+    root.losePower(random);
+  }
+
+  /** Carries out the commits whose senders were told long ago that they had timed out. */
+  public synchronized void deliverLateRequests() {
+    lateRequests.forEach(Runnable::run);
+    lateRequests.clear();
+  }
+
+  /** Makes the disk full after so many more bytes. */
+  public synchronized void leaveRoomFor(long bytes) {
+    room = bytes;
+  }
+
+  /** Flips one random bit of a file. */
+  public synchronized void flipBit(String path) {
+    flipBit(path, random.nextInt(root.find(path).size));
+  }
+
+  /** Flips a random bit in one byte of a file. */
+  public synchronized void flipBit(String path, int position) {
+    root.find(path).bytes[position] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+  }
+
+  /** Returns the size of each file by its path, in order. */
+  public synchronized Map<String, Integer> files() {
+    Map<String, Node> files = new TreeMap<>();
+    root.collectFiles("", files);
+    Map<String, Integer> sizes = new TreeMap<>();
+    files.forEach((path, file) -> sizes.put(path, file.size));
+    return sizes;
+  }
+
+  Node newFile() {
+    return new Node(++nodes, false);
+  }
+
+  Node newFolder() {
+    return new Node(++nodes, true);
+  }
+
+  /** Writes as much as there is room for, and throws if that is not all. */
+  void write(Node file, byte[] bytes, int offset, int length) {
+    int fitting = (int) Math.min(room, length);
+    file.append(bytes, offset, fitting);
+    room -= fitting;
+    if (fitting < length) {
+      throw Faults.unavailable("The disk is full");
+    }
+  }
+}
