@@ -1,0 +1,102 @@
+package dev.deltaforge.spark.hdfs;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+
+/** A connection to HDFS, and the store's directory there. */
+record Hdfs(DistributedFileSystem client, Path root) {
+  private static final String FAILOVER = "dfs.client.failover.proxy.provider.";
+
+  static Hdfs connect(String location, Configuration given) {
+    Configuration settings = new Configuration(given);
+    DistributedFileSystem client = new DistributedFileSystem();
+    try {
+      Path root = new Path(location);
+      URI cluster = root.toUri().getHost() != null ? root.toUri() : FileSystem.getDefaultUri(given);
+      if (settings.get(FAILOVER + cluster.getHost()) != null) {
+        settings.set(FAILOVER + cluster.getHost(), CountedFailovers.class.getName());
+      }
+      client.initialize(cluster, settings);
+      return new Hdfs(client, client.makeQualified(root));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Cannot connect to %s (%s). Check the URL, and that HADOOP_CONF_DIR describes that cluster."
+              .formatted(location, e.getMessage()),
+          e);
+    }
+  }
+
+  static void pause(long millis) throws InterruptedIOException {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted");
+  }
+
+  Path resolve(String path) {
+    return path.isEmpty() ? root : new Path(root + "/" + Folders.checkInside(path));
+  }
+
+  Duration duration(String setting) {
+    return Duration.ofMillis(
+        client.getConf().getTimeDuration("deltaforge.hdfs." + setting, 0, TimeUnit.MILLISECONDS));
+  }
+
+  List<LocatedBlock> blocks(String path, long from, long length) throws IOException {
+    String absolute = resolve(path).toUri().getPath();
+    return client.getClient().getLocatedBlocks(absolute, from, length).getLocatedBlocks();
+  }
+
+  /**
+   * Looks, then makes a journalled write on the same NameNode. The journal takes no write from a
+   * deposed one, so that one was active during the look; and it takes writes in order, so all that
+   * the look saw is durable.
+   */
+  <T> T confirm(Supplier<T> look) {
+    while (true) {
+      long failovers = CountedFailovers.count();
+      T seen = look.get();
+      try {
+        client.setTimes(root, System.currentTimeMillis(), -1);
+      } catch (FileNotFoundException noStore) {
+        return seen;
+      } catch (IOException e) {
+        throw failure("confirm the state of", "", e);
+      }
+      if (CountedFailovers.count() == failovers) {
+        return seen;
+      }
+    }
+  }
+
+  DeltaForgeException failure(String action, String path, IOException cause) {
+    // An exception from a server carries that server's stack trace in its message.
+    String reason = cause.toString().lines().findFirst().orElse("");
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "Cannot %s %s (%s). Nothing that the store held was changed. Try again when HDFS is healthy."
+            .formatted(action, resolve(path), reason),
+        cause);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.deltaforge.spark.hdfs;
+
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.io.Storage;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.util.Daemon;
+
+/** A directory on HDFS. A NameNode journals each change before it answers. */
+final class HdfsStorage implements Storage {
+  /** Deletes that are under way together share a journal write. */
+  private static final int DELETERS = 16;
+
+  private final Hdfs hdfs;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
+  private final HedgedWrites hedged;
+
+  HdfsStorage(String location, Configuration settings) {
+    hdfs = Hdfs.connect(location, settings);
+    hedged = new HedgedWrites(hdfs, threads);
+  }
+
+  @Override
+  public String location() {
+    return hdfs.root().toString();
+  }
+
+  @Override
+  public NewFile create(String path) {
+    return new HdfsWriter(hdfs, hedged, path);
+  }
+
+  @Override
+  public OpenFile open(String path) {
+    return new HdfsReader(hdfs, path);
+  }
+
+  @Override
+  public void makeRoot() {
+    call("create", "", false, () -> hdfs.client().mkdirs(hdfs.root()));
+  }
+
+  @Override
+  public boolean makeFolder(String folder) {
+    FsPermission permission = FsPermission.getDirDefault();
+    return call(
+        "create", folder, false, () -> hdfs.client().mkdir(hdfs.resolve(folder), permission));
+  }
+
+  @Override
+  public boolean putIfAbsent(String path, byte[] content) {
+    return call(
+        "write",
+        path,
+        false,
+        () -> {
+          String staged = hedged.write(HedgedWrites.stagingName(path), content, content.length);
+          boolean put = rename(staged, path);
+          if (!put) {
+            hdfs.client().delete(hdfs.resolve(staged), false);
+          }
+          return put;
+        });
+  }
+
+  @Override
+  public boolean moveFolder(String from, String to) {
+    return call("rename", from, false, () -> rename(from, to));
+  }
+
+  @Override
+  public OptionalLong stamp(String path) {
+    return call(
+        "look for",
+        path,
+        OptionalLong.empty(),
+        () -> {
+          HdfsFileStatus file = (HdfsFileStatus) hdfs.client().getFileStatus(hdfs.resolve(path));
+          // A NameNode that lost its last edits gives their ids out again, but at a later time.
+          return OptionalLong.of(file.getFileId() ^ file.getModificationTime() << Integer.SIZE);
+        });
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    return call(
+        "list",
+        folder,
+        List.of(),
+        () ->
+            Arrays.stream(hdfs.client().listStatus(hdfs.resolve(folder)))
+                .map(child -> child.getPath().getName())
+                .toList());
+  }
+
+  @Override
+  public void delete(Collection<String> paths) {
+    // A deposed NameNode would say that there is nothing to delete.
+    if (!paths.isEmpty()) {
+      confirm(() -> deleteTogether(new ConcurrentLinkedQueue<>(paths)));
+    }
+  }
+
+  @Override
+  public <T> T confirm(Supplier<T> look) {
+    return hdfs.confirm(look);
+  }
+
+  /** The journalled write that ends each look has done this for all folders. */
+  @Override
+  public void sync(String folder) {}
+
+  @Override
+  public void close() {
+    threads.shutdown();
+    try {
+      hdfs.client().close();
+    } catch (IOException e) {
+      throw hdfs.failure("close", "", e);
+    }
+  }
+
+  private boolean rename(String from, String to) throws IOException {
+    try {
+      hdfs.client().rename(hdfs.resolve(from), hdfs.resolve(to), Options.Rename.NONE);
+      return true;
+    } catch (FileAlreadyExistsException taken) {
+      return false;
+    }
+  }
+
+  private Void deleteTogether(Queue<String> paths) {
+    List<CompletableFuture<Void>> deleters = new ArrayList<>();
+    for (int left = Math.min(DELETERS, paths.size()); left > 0; left--) {
+      deleters.add(CompletableFuture.runAsync(() -> deleteInTurn(paths), threads));
+    }
+    try {
+      return CompletableFuture.allOf(deleters.toArray(CompletableFuture[]::new)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private void deleteInTurn(Queue<String> paths) {
+    for (String next; (next = paths.poll()) != null; ) {
+      String path = next;
+      call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
+    }
+  }
+
+  private <T> T call(String action, String path, T ifMissing, Call<T> call) {
+    try {
+      return call.make();
+    } catch (FileNotFoundException missing) {
+      return ifMissing;
+    } catch (IOException e) {
+      throw hdfs.failure(action, path, e);
+    }
+  }
+
+  private interface Call<T> {
+    T make() throws IOException;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.deltaforge.spark.hdfs;
+
+import dev.deltaforge.store.io.Folders;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+
+/**
+ * Writes small files, and races a slow write against a twin under another name. HDFS adds five
+ * seconds for each DataNode to a pipeline's deadline, and no setting takes them away; a twin gets a
+ * new pipeline, and soon one without the DataNode that the NameNode no longer hears from.
+ */
+final class HedgedWrites {
+  private static final int MOST_ATTEMPTS = 5;
+
+  private final Hdfs hdfs;
+  private final Executor threads;
+
+  HedgedWrites(Hdfs hdfs, Executor threads) {
+    this.hdfs = hdfs;
+    this.threads = threads;
+  }
+
+  /** Returns a name beside {@code path} that nobody else will use. */
+  static String stagingName(String path) {
+    return path.substring(0, path.lastIndexOf('/') + 1) + "." + Folders.uniqueName(0);
+  }
+
+  /** Returns the finished file that holds the bytes: {@code path}, or a twin in its folder. */
+  String write(String path, byte[] bytes, int length) throws IOException {
+    CompletionService<String> attempts = new ExecutorCompletionService<>(threads);
+    AtomicBoolean over = new AtomicBoolean();
+    long patience = hdfs.duration("hedge-write-after").toMillis();
+    int started = 0;
+    int failed = 0;
+    try {
+      while (true) {
+        if (started < MOST_ATTEMPTS) {
+          String name = started++ == 0 ? path : stagingName(path);
+          attempts.submit(() -> attempt(name, !name.equals(path), bytes, length, over));
+        }
+        Future<String> ended = attempts.poll(patience, TimeUnit.MILLISECONDS);
+        try {
+          if (ended != null) {
+            return ended.get();
+          }
+        } catch (ExecutionException e) {
+          if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
+            throw e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      throw Hdfs.interrupted();
+    } finally {
+      over.set(true);
+    }
+  }
+
+  private String attempt(String name, boolean isTwin, byte[] bytes, int length, AtomicBoolean over)
+      throws IOException {
+    SyncedFile file = new SyncedFile(hdfs, name);
+    boolean useful = false;
+    try {
+      file.write(bytes, 0, length);
+      file.finish();
+      useful = !over.get();
+      return name;
+    } finally {
+      file.abandon();
+      if (isTwin && !useful) {
+        hdfs.client().delete(hdfs.resolve(name), false);
+      }
+    }
+  }
+
+  /** Returns whether the name is taken or its folder is gone, which no other pipeline can mend. */
+  private static boolean isRefusal(Throwable failure) {
+    return failure instanceof FileNotFoundException
+        || failure instanceof FileAlreadyExistsException;
+  }
+}

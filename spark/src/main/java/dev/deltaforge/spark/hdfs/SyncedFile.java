@@ -1,0 +1,78 @@
+package dev.deltaforge.spark.hdfs;
+
+import dev.deltaforge.store.io.Folders;
+import java.io.IOException;
+import java.util.EnumSet;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+
+/**
+ * One write of one file, through one pipeline. Each DataNode syncs each block as it ends, which
+ * costs no call to the NameNode. A precious file is finished only once it has three replicas, or as
+ * many as {@code dfs.replication} asks for if that is fewer.
+ */
+final class SyncedFile {
+  private static final int REPLICAS = 3;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final long LONGEST_PAUSE_MILLIS = 200;
+
+  private final Hdfs hdfs;
+  private final String path;
+  private final FSDataOutputStream out;
+
+  SyncedFile(Hdfs hdfs, String path) throws IOException {
+    this.hdfs = hdfs;
+    this.path = path;
+    Path file = hdfs.resolve(path);
+    this.out =
+        hdfs.client()
+            .createNonRecursive(
+                file,
+                FsPermission.getFileDefault(),
+                EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK),
+                BUFFER_BYTES,
+                hdfs.client().getDefaultReplication(file),
+                hdfs.client().getDefaultBlockSize(file),
+                null);
+  }
+
+  void write(byte[] bytes, int offset, int length) throws IOException {
+    out.write(bytes, offset, length);
+  }
+
+  void finish() throws IOException {
+    out.close();
+    if (!Folders.isDerived(path)) {
+      awaitReplicas(Math.min(REPLICAS, hdfs.client().getDefaultReplication()));
+    }
+  }
+
+  /** Gives back the lease and the pipeline. It may take as long as a pipeline's deadline. */
+  void abandon() {
+    try {
+      out.close();
+    } catch (IOException e) {
+      // Nobody will name the file, so it does not matter what became of it.
+    }
+  }
+
+  /** A DataNode reports a replica after it has synced it, and often just after the file closes. */
+  private void awaitReplicas(int wanted) throws IOException {
+    long deadline = System.nanoTime() + hdfs.duration("replicas-within").toNanos();
+    for (long pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      int fewest =
+          hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
+              .mapToInt(block -> block.isCorrupt() ? 0 : block.getLocations().length)
+              .reduce(wanted, Math::min);
+      if (fewest == wanted) {
+        return;
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("only %d of %d replicas were written".formatted(fewest, wanted));
+      }
+      Hdfs.pause(pause);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.deltaforge.spark.hdfs;
+
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.hdfs.MiniDFSNNTopology;
+
+/** Two NameNodes and some DataNodes in this process, with short deadlines. */
+final class MiniHdfs implements AutoCloseable {
+  final MiniDFSCluster cluster;
+  final Configuration client = HdfsProvider.defaults();
+
+  MiniHdfs(Path folder, int dataNodes) throws IOException {
+    Configuration settings = new HdfsConfiguration();
+    settings.set("dfs.heartbeat.interval", "1s");
+    settings.set("dfs.ha.tail-edits.period", "1s");
+    settings.setBoolean("dfs.namenode.redundancy.considerLoad", false);
+    cluster =
+        new MiniDFSCluster.Builder(settings, folder.toFile())
+            .nnTopology(MiniDFSNNTopology.simpleHATopology())
+            .numDataNodes(dataNodes)
+            .build();
+    cluster.transitionToActive(0);
+    client.set("dfs.nameservices", "mini");
+    client.set("dfs.ha.namenodes.mini", "n0,n1");
+    client.set("dfs.client.failover.proxy.provider.mini", "replaced.by.Ours");
+    for (int i = 0; i < 2; i++) {
+      client.set(
+          "dfs.namenode.rpc-address.mini.n" + i,
+          cluster.getNameNode(i).getNameNodeAddressHostPortString());
+    }
+    client.set("deltaforge.hdfs.replicas-within", "2s");
+    client.set("deltaforge.hdfs.lost-after", "5s");
+  }
+
+  Storage connect(String directory) {
+    return new HdfsStorage("hdfs://mini/" + directory, client);
+  }
+
+  void failOver() throws IOException {
+    int active = cluster.getNameNode(0).isActiveState() ? 0 : 1;
+    cluster.transitionToStandby(active);
+    cluster.transitionToActive(1 - active);
+  }
+
+  @Override
+  public void close() {
+    cluster.shutdown();
+  }
+}
