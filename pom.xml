@@ -15,6 +15,7 @@
     <module>store</module>
     <module>engine</module>
     <module>client</module>
+    <module>server</module>
     <module>spark</module>
     <module>corpus</module>
     <module>examples</module>
@@ -58,6 +59,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

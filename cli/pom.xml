@@ -28,6 +28,10 @@
       <artifactId>deltaforge-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-server</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

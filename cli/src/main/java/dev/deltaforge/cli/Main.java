@@ -15,6 +15,7 @@ import dev.deltaforge.cli.command.HistoryCommand;
 import dev.deltaforge.cli.command.InitCommand;
 import dev.deltaforge.cli.command.PinCommand;
 import dev.deltaforge.cli.command.RunCommand;
+import dev.deltaforge.cli.command.ServeCommand;
 import dev.deltaforge.cli.command.StatusCommand;
 import dev.deltaforge.cli.command.SubmitCommand;
 import dev.deltaforge.cli.command.VerifyCommand;
@@ -51,6 +52,7 @@ public final class Main {
           PinCommand.class,
           CleanCommand.class,
           GenerateCommand.class,
+          ServeCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
           CompletionCommand.class);

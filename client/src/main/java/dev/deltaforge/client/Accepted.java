@@ -5,5 +5,6 @@ package dev.deltaforge.client;
  *
  * @param inputVersion its place in the input order: a version with at least this one reflects it
  * @param duplicate whether it was there already, perhaps from a try whose answer was lost
+ * @param skipped how many WARC records were not pages
  */
-public record Accepted(long inputVersion, boolean duplicate) {}
+public record Accepted(long inputVersion, boolean duplicate, long skipped) {}

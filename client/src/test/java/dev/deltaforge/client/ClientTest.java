@@ -42,7 +42,7 @@ class ClientTest {
 
     Accepted accepted = client.submit(NewBatch.of("crawl"), "{}".getBytes(UTF_8));
 
-    assertThat(accepted).isEqualTo(new Accepted(7, true));
+    assertThat(accepted).isEqualTo(new Accepted(7, true, 0));
     assertThat(requests).hasSize(2).containsOnly(requests.get(0));
   }
 

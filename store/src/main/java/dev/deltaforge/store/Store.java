@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -81,6 +82,11 @@ public final class Store implements AutoCloseable {
   /** Returns the random bytes that salt this store's fingerprints. */
   public byte[] secret() {
     return Base64.getDecoder().decode(ledger.charter().secret());
+  }
+
+  /** Returns a name that only this store and its copies have, and that may be shown. */
+  public String id() {
+    return UUID.nameUUIDFromBytes(secret()).toString();
   }
 
   /** Returns the confirmed description of the current job, which the store does not read. */

@@ -1,0 +1,27 @@
+# Example Prometheus rules. Scrape every server; set the first threshold from your own schedule.
+groups:
+  - name: deltaforge
+    rules:
+      - alert: DeltaForgeOutputIsStale
+        expr: max by (job) (deltaforge_pending_age_seconds) > 45 * 60
+        annotations:
+          summary: A batch has waited 45 minutes to be published. See `deltaforge status`.
+      - alert: DeltaForgeRunsAreFailing
+        expr: max by (job) (deltaforge_failed_runs_in_a_row) >= 3
+        annotations:
+          summary: Three runs have failed in a row. Batches stay pending. `deltaforge status` says why.
+      - alert: DeltaForgeHasNoLeader
+        expr: sum by (job) (deltaforge_leader) == 0
+        for: 1m
+        annotations:
+          summary: No server leads, so nothing is published. Check ZooKeeper.
+      - alert: DeltaForgeCannotReachItsStorage
+        expr: deltaforge_storage_up == 0
+        for: 1m
+        annotations:
+          summary: This server cannot confirm the latest version, and refuses to show it.
+      - alert: DeltaForgeIsTurningRequestsAway
+        expr: sum by (job) (rate(deltaforge_http_requests_seconds_count{status=~"429|503"}[5m])) > 1
+        for: 10m
+        annotations:
+          summary: Servers keep answering 429 or 503. Add one, or look at the storage.

@@ -1,0 +1,108 @@
+package dev.deltaforge.server;
+
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.http.Listener;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.server.routes.BatchRoutes;
+import dev.deltaforge.server.routes.Gates;
+import dev.deltaforge.server.routes.Head;
+import dev.deltaforge.server.routes.OrderRoutes;
+import dev.deltaforge.server.routes.PageRoutes;
+import dev.deltaforge.server.routes.StatusRoutes;
+import dev.deltaforge.server.routes.TableRoutes;
+import dev.deltaforge.server.routes.VersionRoutes;
+import dev.deltaforge.server.schedule.Bell;
+import dev.deltaforge.server.schedule.EngineWork;
+import dev.deltaforge.server.schedule.Scheduler;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FileSystem;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A running server. */
+public final class Server implements AutoCloseable {
+  /**
+   * What a server works with. All but the runners stay the caller's to close.
+   *
+   * @param files through which readers get the store's segments, such as a cache
+   * @param job is asked before each run, so that a new deployment is followed
+   * @param runners is asked once for each term as leader
+   */
+  public record Backend(
+      Store store,
+      FileSystem files,
+      Ingest ingest,
+      Supplier<JobCode> job,
+      Supplier<Runner> runners) {}
+
+  private final Council council;
+  private final Head head;
+  private final TableRoutes tables;
+  private final List<Route> routes;
+  private final Listener listener;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  /** Starts listening, and then stands for election. The server closes {@code council}. */
+  public Server(Backend backend, Council council, Settings settings) {
+    this.council = council;
+    Store store = backend.store();
+    var metrics = new Metrics();
+    var arrivals = new Bell();
+    var publications = new Bell();
+    Gates gates = Gates.forCores(Runtime.getRuntime().availableProcessors());
+    head = new Head(store, publications);
+    tables = new TableRoutes(store, backend.files(), head);
+    routes =
+        Stream.of(
+                new BatchRoutes(backend.ingest(), backend.job(), store.secret(), arrivals)
+                    .routes(gates),
+                new OrderRoutes(council, settings.exportRoot()).routes(gates),
+                new VersionRoutes(store, settings.keepVersions()).routes(gates),
+                new StatusRoutes(head, council, settings.schedule(), metrics).routes(gates),
+                tables.routes(gates),
+                PageRoutes.routes(gates))
+            .flatMap(List::stream)
+            .toList();
+    listener = new Listener(settings.address(), routes, metrics);
+    council.stand(
+        listener.url(),
+        () ->
+            new Scheduler(
+                new EngineWork(
+                    store,
+                    backend.job(),
+                    backend.runners(),
+                    settings.keepVersions(),
+                    metrics,
+                    publications),
+                settings.schedule(),
+                council,
+                arrivals));
+  }
+
+  public String url() {
+    return listener.url();
+  }
+
+  /** Lets requests under way finish, then hands over. A run that is cut short loses nothing. */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    listener.close();
+    council.close();
+    head.close();
+    tables.close();
+  }
+
+  List<Route> routes() {
+    return routes;
+  }
+}

@@ -1,0 +1,19 @@
+package dev.deltaforge.server.election;
+
+import dev.deltaforge.store.error.ErrorCode;
+import java.time.Instant;
+
+/**
+ * What the leader tells everyone. Each part is null where there is none.
+ *
+ * @param lastFailure kept across leaders, until a run succeeds
+ */
+public record Activity(Running running, Failure lastFailure) {
+  public static final Activity NONE = new Activity(null, null);
+
+  /** A run in progress, and which of its stages, counted from 0, has begun last. */
+  public record Running(Instant started, int stage, int stages, String name) {}
+
+  /** Why a run failed, and how many have failed in a row. */
+  public record Failure(Instant at, ErrorCode code, String message, int attempts) {}
+}

@@ -1,0 +1,27 @@
+package dev.deltaforge.server.election;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The servers of one store, as one of them sees them. Thread-safe. */
+public interface Council extends AutoCloseable {
+  /** Stands for election, and calls {@code term} each time that this server wins. */
+  void stand(String url, Supplier<Leader> term);
+
+  /** Has whoever leads carry out the order, and waits for its result or throws its failure. */
+  JsonNode ask(Order order);
+
+  /** Tells all the servers what the leader is doing, without waiting. */
+  void announce(Activity activity);
+
+  /** Returns the last announcement that has arrived here. Never blocks. */
+  Activity activity();
+
+  List<Member> members();
+
+  boolean leads();
+
+  @Override
+  void close();
+}

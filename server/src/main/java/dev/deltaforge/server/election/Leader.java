@@ -1,0 +1,16 @@
+package dev.deltaforge.server.election;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.concurrent.CompletableFuture;
+
+/** What a server does for one term of office. */
+public interface Leader extends AutoCloseable {
+  /** Returns the order's result. It is cancelled if the term ends first. */
+  CompletableFuture<JsonNode> obey(Order order);
+
+  /** Completes if another server might do better than this one. */
+  CompletableFuture<Void> resignation();
+
+  @Override
+  void close();
+}

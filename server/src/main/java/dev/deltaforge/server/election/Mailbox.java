@@ -1,0 +1,114 @@
+package dev.deltaforge.server.election;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.log.Json;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.ChildData;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries orders to the leader. Each is a node of its asker's session: at version 0 it holds the
+ * order, and the first leader to finish overwrites it with the reply.
+ */
+final class Mailbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Mailbox.class);
+  private static final String FOLDER = "/orders";
+  private static final int UNANSWERED = 0;
+
+  /** Either a result, or a code and a message. */
+  private record Reply(JsonNode result, ErrorCode code, String message) {}
+
+  private final CuratorFramework zookeeper;
+
+  Mailbox(CuratorFramework zookeeper) {
+    this.zookeeper = zookeeper;
+  }
+
+  JsonNode ask(Order order) throws Exception {
+    String path = FOLDER + "/" + UUID.randomUUID();
+    try {
+      Reply reply = Json.read(awaitReply(path, Json.write(order)), Reply.class);
+      if (reply.code() != null) {
+        throw new DeltaForgeException(reply.code(), reply.message());
+      }
+      return reply.result();
+    } finally {
+      zookeeper.delete().quietly().guaranteed().inBackground().forPath(path);
+    }
+  }
+
+  /** Hands {@code leader} every unanswered order, old or new, until the result is closed. */
+  CuratorCache deliverTo(Leader leader) {
+    CuratorCache orders = CuratorCache.build(zookeeper, FOLDER);
+    orders
+        .listenable()
+        .addListener(
+            CuratorCacheListener.builder()
+                .forCreatesAndChanges((old, node) -> deliver(node, leader))
+                .build());
+    orders.start();
+    return orders;
+  }
+
+  private byte[] awaitReply(String path, byte[] order) throws Exception {
+    var changed = new Semaphore(0);
+    Watcher watcher = event -> changed.release();
+    var stat = new Stat();
+    while (true) {
+      try {
+        byte[] data = zookeeper.getData().storingStatIn(stat).usingWatcher(watcher).forPath(path);
+        if (stat.getVersion() != UNANSWERED) {
+          return data;
+        }
+        changed.tryAcquire(1, TimeUnit.SECONDS);
+      } catch (KeeperException.NoNodeException notYetOrLostWithTheSession) {
+        zookeeper
+            .create()
+            .idempotent()
+            .creatingParentsIfNeeded()
+            .withMode(CreateMode.EPHEMERAL)
+            .forPath(path, order);
+      }
+    }
+  }
+
+  private void deliver(ChildData node, Leader leader) {
+    if (node.getPath().equals(FOLDER) || node.getStat().getVersion() != UNANSWERED) {
+      return;
+    }
+    leader
+        .obey(Json.read(node.getData(), Order.class))
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (failure instanceof DeltaForgeException known) {
+                reply(node, new Reply(null, known.code(), known.getMessage()), leader);
+              } else if (!(failure instanceof CancellationException)) {
+                reply(node, new Reply(result, null, null), leader);
+              }
+            });
+  }
+
+  private void reply(ChildData node, Reply reply, Leader leader) {
+    try {
+      zookeeper.setData().withVersion(UNANSWERED).forPath(node.getPath(), Json.write(reply));
+    } catch (KeeperException.NoNodeException | KeeperException.BadVersionException e) {
+      LOG.debug("{} was withdrawn, or answered by another leader.", node.getPath());
+    } catch (Exception e) {
+      LOG.warn("Cannot reply through ZooKeeper, so the next leader will: {}", e.toString());
+      leader.resignation().complete(null);
+    }
+  }
+}

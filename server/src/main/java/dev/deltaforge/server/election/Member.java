@@ -1,0 +1,4 @@
+package dev.deltaforge.server.election;
+
+/** A server that stands for election. */
+public record Member(String url, boolean leader) {}

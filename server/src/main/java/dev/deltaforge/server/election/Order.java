@@ -1,0 +1,26 @@
+package dev.deltaforge.server.election;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.report.Mode;
+import java.util.List;
+
+/** Work that needs the cluster, and so the leader. To carry one out twice does no harm. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonSubTypes({
+  @Type(Order.Run.class),
+  @Type(Order.Explain.class),
+  @Type(Order.Verify.class),
+  @Type(Order.Export.class)
+})
+public sealed interface Order {
+  record Run(Mode mode) implements Order {}
+
+  record Explain() implements Order {}
+
+  record Verify(long version) implements Order {}
+
+  record Export(long version, List<String> tables, Format format, String folder) implements Order {}
+}

@@ -1,0 +1,23 @@
+package dev.deltaforge.server.election;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.error.DeltaForgeException;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+
+/** Waits for a leader in this process. */
+final class Results {
+  private Results() {}
+
+  /** Returns the order's result, or nothing if the term ended first. */
+  static Optional<JsonNode> await(Leader leader, Order order) {
+    try {
+      return Optional.of(leader.obey(order).join());
+    } catch (CancellationException deposed) {
+      return Optional.empty();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof DeltaForgeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.deltaforge.server.election;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** A server that knows of no others, and so leads until it stops. */
+public final class SoleCouncil implements Council {
+  private volatile String url;
+  private volatile Leader leader;
+  private volatile Activity activity = Activity.NONE;
+
+  @Override
+  public void stand(String ownUrl, Supplier<Leader> term) {
+    url = ownUrl;
+    leader = term.get();
+  }
+
+  @Override
+  public JsonNode ask(Order order) {
+    return Optional.ofNullable(leader)
+        .flatMap(current -> Results.await(current, order))
+        .orElseThrow(
+            () ->
+                new DeltaForgeException(
+                    ErrorCode.UNAVAILABLE,
+                    "The server is starting or stopping. Accepted batches are safe. Ask again."));
+  }
+
+  @Override
+  public void announce(Activity news) {
+    activity = news;
+  }
+
+  @Override
+  public Activity activity() {
+    return activity;
+  }
+
+  @Override
+  public List<Member> members() {
+    return leads() ? List.of(new Member(url, true)) : List.of();
+  }
+
+  @Override
+  public boolean leads() {
+    return leader != null;
+  }
+
+  @Override
+  public void close() {
+    if (leads()) {
+      leader.close();
+    }
+  }
+}

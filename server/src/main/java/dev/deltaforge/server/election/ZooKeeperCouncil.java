@@ -1,0 +1,179 @@
+package dev.deltaforge.server.election;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.log.Json;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.imps.DefaultACLProvider;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.apache.curator.framework.recipes.leader.LeaderSelector;
+import org.apache.curator.framework.recipes.leader.LeaderSelectorListenerAdapter;
+import org.apache.curator.framework.state.SessionConnectionStateErrorPolicy;
+import org.apache.curator.retry.RetryNTimes;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.data.ACL;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Servers that elect their leader through ZooKeeper. */
+public final class ZooKeeperCouncil implements Council {
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCouncil.class);
+  private static final String ACTIVITY = "/activity";
+
+  /** How long a dead or frozen leader keeps its office. */
+  private static final int SESSION_MILLIS = 4000;
+
+  private final CuratorFramework zookeeper;
+  private final Mailbox mailbox;
+  private final CuratorCache announcements;
+  private final LeaderSelector election;
+  private volatile Supplier<Leader> term;
+  private volatile Leader leader;
+  private volatile Activity ownActivity;
+
+  /**
+   * @param storeId keeps the elections of different stores apart
+   * @param secret if present, only its holders may read or write what these servers share
+   */
+  public ZooKeeperCouncil(String connect, String storeId, Optional<String> secret) {
+    CuratorFrameworkFactory.Builder builder =
+        CuratorFrameworkFactory.builder()
+            .connectString(connect)
+            .namespace("deltaforge-" + storeId)
+            .defaultData(new byte[0])
+            .ensembleTracker(false)
+            .sessionTimeoutMs(SESSION_MILLIS)
+            .connectionTimeoutMs(SESSION_MILLIS)
+            .retryPolicy(new RetryNTimes(3, 200))
+            // The loss of one ZooKeeper server must not cost the leader its cluster.
+            .connectionStateErrorPolicy(new SessionConnectionStateErrorPolicy());
+    secret.ifPresent(
+        text ->
+            builder
+                .authorization("digest", ("deltaforge:" + text).getBytes(UTF_8))
+                .aclProvider(new HoldersOnly()));
+    zookeeper = builder.build();
+    zookeeper.start();
+    mailbox = new Mailbox(zookeeper);
+    announcements = CuratorCache.build(zookeeper, ACTIVITY, CuratorCache.Options.SINGLE_NODE_CACHE);
+    election = new LeaderSelector(zookeeper, "/election", new Office());
+  }
+
+  @Override
+  public void stand(String url, Supplier<Leader> newTerm) {
+    term = newTerm;
+    announcements.start();
+    election.setId(url);
+    election.autoRequeue();
+    election.start();
+  }
+
+  @Override
+  public JsonNode ask(Order order) {
+    return Optional.ofNullable(leader)
+        .flatMap(here -> Results.await(here, order))
+        .orElseGet(() -> call("reach the leader", () -> mailbox.ask(order)));
+  }
+
+  @Override
+  public void announce(Activity activity) {
+    ownActivity = activity;
+    try {
+      zookeeper.create().orSetData().inBackground().forPath(ACTIVITY, Json.write(activity));
+    } catch (Exception e) {
+      LOG.debug("The other servers miss an announcement.", e);
+    }
+  }
+
+  @Override
+  public Activity activity() {
+    Activity own = ownActivity;
+    return own != null && leads()
+        ? own
+        : announcements
+            .get(ACTIVITY)
+            .map(node -> Json.read(node.getData(), Activity.class))
+            .orElse(Activity.NONE);
+  }
+
+  @Override
+  public List<Member> members() {
+    if (!zookeeper.getZookeeperClient().isConnected()) {
+      return List.of();
+    }
+    return call("list the servers", election::getParticipants).stream()
+        .map(server -> new Member(server.getId(), server.isLeader()))
+        .toList();
+  }
+
+  @Override
+  public boolean leads() {
+    return leader != null;
+  }
+
+  @Override
+  public void close() {
+    if (term != null) {
+      election.close();
+    }
+    Optional.ofNullable(leader).ifPresent(Leader::close);
+    announcements.close();
+    zookeeper.close();
+  }
+
+  private static <T> T call(String purpose, Callable<T> work) {
+    try {
+      return work.call();
+    } catch (DeltaForgeException e) {
+      throw e;
+    } catch (Exception e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot %s through ZooKeeper (%s). Accepted batches are safe. Ask again."
+              .formatted(purpose, e),
+          e);
+    }
+  }
+
+  /** Holds office until the leader resigns, or Curator interrupts because the session is lost. */
+  private final class Office extends LeaderSelectorListenerAdapter {
+    @Override
+    public void takeLeadership(CuratorFramework client) throws ExecutionException {
+      ownActivity = null;
+      try (Leader elected = term.get();
+          CuratorCache deliveries = mailbox.deliverTo(elected)) {
+        LOG.info("This server now leads.");
+        leader = elected;
+        try {
+          elected.resignation().get();
+        } catch (InterruptedException deposed) {
+          LOG.debug("Deposed.", deposed);
+        } finally {
+          leader = null;
+          LOG.info("This server no longer leads.");
+        }
+      }
+    }
+  }
+
+  private static final class HoldersOnly extends DefaultACLProvider {
+    @Override
+    public List<ACL> getDefaultAcl() {
+      return ZooDefs.Ids.CREATOR_ALL_ACL;
+    }
+
+    @Override
+    public List<ACL> getAclForPath(String path) {
+      return getDefaultAcl();
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.deltaforge.server.http;
+
+import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.JavalinConfig;
+import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
+import io.javalin.util.JavalinException;
+import java.time.Duration;
+import java.util.List;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.handler.GracefulHandler;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/** Listens for requests, and passes each through the guard and its gate to its route. */
+public final class Listener implements AutoCloseable {
+  private static final int SPARE_THREADS = 128;
+  private static final int BACKLOG = 4096;
+
+  /** Keys may be URLs of 1 MiB, which grow threefold in a query. */
+  private static final int LONGEST_HEAD_BYTES = 8 << 20;
+
+  private static final Duration IDLE_CONNECTION = Duration.ofSeconds(60);
+  private static final Duration GRACE = Duration.ofSeconds(5);
+  private static final String CONTENT_POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self';"
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'";
+
+  private final Address address;
+  private final Guard guard;
+  private final Metrics metrics;
+  private final Javalin javalin;
+
+  public Listener(Address address, List<Route> routes, Metrics metrics) {
+    this.address = address;
+    this.metrics = metrics;
+    guard = new Guard(address.tokens(), address.host());
+    try {
+      javalin = Javalin.start(config -> configure(config, routes));
+    } catch (JavalinException e) {
+      Throwable cause = e;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot listen on %s, port %d: %s.".formatted(address.host(), address.port(), cause),
+          e);
+    }
+  }
+
+  public String url() {
+    return address.url(javalin.port());
+  }
+
+  /** Takes no more requests, and gives those under way a few seconds to finish. */
+  @Override
+  public void close() {
+    try {
+      javalin.stop();
+    } catch (JavalinException outOfGrace) {
+      // Their clients see a broken connection, and ask again elsewhere.
+    }
+  }
+
+  private void configure(JavalinConfig config, List<Route> routes) {
+    config.startup.showJavalinBanner = false;
+    config.startup.showOldJavalinVersionWarning = false;
+    config.startup.startupWatcherEnabled = false;
+    config.http.compressionStrategy = CompressionStrategy.NONE;
+    config.http.prefer405over404 = true;
+    int places = routes.stream().map(Route::gate).distinct().mapToInt(Gate::capacity).sum();
+    var threads = new QueuedThreadPool(places + SPARE_THREADS, 16);
+    threads.setName("http");
+    threads.setMaxEvictCount(places);
+    config.jetty.threadPool = threads;
+    config.jetty.addConnector(this::connector);
+    config.jetty.modifyServer(
+        server -> {
+          server.setErrorHandler(Problems::answer);
+          server.setHandler(new GracefulHandler());
+          server.setStopTimeout(GRACE.toMillis());
+        });
+    config.routes.exception(Exception.class, Problems::answer);
+    config.routes.exception(HttpResponseException.class, Problems::answer);
+    for (Route route : routes) {
+      config.routes.addHttpHandler(route.method(), route.path(), call -> handle(route, call));
+    }
+  }
+
+  private void handle(Route route, Context request) {
+    long start = System.nanoTime();
+    request.header("Content-Security-Policy", CONTENT_POLICY);
+    request.header("X-Content-Type-Options", "nosniff");
+    request.header("Cache-Control", "no-store");
+    try {
+      guard.check(request, route.role());
+      try (Gate.Pass turn = route.gate().enter()) {
+        route.handler().handle(request);
+      }
+    } catch (Exception | OutOfMemoryError | StackOverflowError failure) {
+      Problems.answer(failure, request);
+    }
+    metrics.answered(
+        route.method().name(), route.path(), request.statusCode(), System.nanoTime() - start);
+  }
+
+  private ServerConnector connector(Server server, HttpConfiguration http) {
+    http.setRequestHeaderSize(LONGEST_HEAD_BYTES);
+    // A path is only ever split into names, and never names a file, so an id may hold a slash.
+    http.setUriCompliance(UriCompliance.LEGACY);
+    var plain = new HttpConnectionFactory(http);
+    ServerConnector connector;
+    if (address.tls().isPresent()) {
+      var tls = new SslContextFactory.Server();
+      tls.setKeyStorePath(address.tls().get().keystore().toString());
+      tls.setKeyStorePassword(address.tls().get().password());
+      http.addCustomizer(new SecureRequestCustomizer(false));
+      connector = new ServerConnector(server, tls, plain);
+    } else {
+      connector = new ServerConnector(server, plain);
+    }
+    connector.setHost(address.host());
+    connector.setPort(address.port());
+    connector.setAcceptQueueSize(BACKLOG);
+    connector.setIdleTimeout(IDLE_CONNECTION.toMillis());
+    connector.setShutdownIdleTimeout(200);
+    return connector;
+  }
+}

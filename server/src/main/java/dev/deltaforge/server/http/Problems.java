@@ -1,0 +1,113 @@
+package dev.deltaforge.server.http;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.log.Json;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.handler.ErrorHandler;
+import org.eclipse.jetty.util.Callback;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns every failure into an RFC 9457 problem document, or else into a broken connection. */
+final class Problems {
+  private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
+  private static final String TYPE = "application/problem+json";
+
+  private record Problem(String type, String title, int status, String detail, ErrorCode code) {
+    Problem(int status, String detail, ErrorCode code) {
+      this("about:blank", HttpStatus.forStatus(status).getMessage(), status, detail, code);
+    }
+
+    static Problem of(int status, String detail) {
+      ErrorCode code = status == 404 ? ErrorCode.NOT_FOUND : ErrorCode.BAD_USAGE;
+      return new Problem(status, detail, status == 503 ? ErrorCode.UNAVAILABLE : code);
+    }
+
+    boolean isWorthRetrying() {
+      return status == 429 || status == 503;
+    }
+  }
+
+  private Problems() {}
+
+  static void answer(Throwable failure, Context request) {
+    if (request.res().isCommitted()) {
+      // Part of the answer has left. Without its last chunk, no client can take it for the whole.
+      LOG.warn("Broke off the answer to {}: {}", request.path(), failure.toString());
+      ServletContextRequest.getServletContextRequest(request.req())
+          .getServletChannel()
+          .abort(failure);
+      return;
+    }
+    Problem problem = describe(failure);
+    if (problem.status() == 500) {
+      LOG.error("{} {} failed.", request.method(), request.path(), failure);
+    }
+    if (problem.status() != 401) {
+      discardBody(request);
+    }
+    request.res().resetBuffer();
+    if (problem.isWorthRetrying()) {
+      request.header(Header.RETRY_AFTER, "1");
+    }
+    request.status(problem.status()).contentType(TYPE).result(Json.write(problem));
+  }
+
+  /** Answers a request that Jetty refused before any route saw it. */
+  static boolean answer(Request request, Response response, Callback callback) {
+    Object reason = request.getAttribute(ErrorHandler.ERROR_MESSAGE);
+    Problem problem = Problem.of(response.getStatus(), "The request was refused: " + reason + ".");
+    response.getHeaders().put(HttpHeader.CONTENT_TYPE, TYPE);
+    if (problem.isWorthRetrying()) {
+      response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
+    }
+    response.write(true, ByteBuffer.wrap(Json.write(problem)), callback);
+    return true;
+  }
+
+  private static Problem describe(Throwable failure) {
+    if (failure instanceof DeltaForgeException known) {
+      return new Problem(statusOf(known.code()), known.getMessage(), known.code());
+    } else if (failure instanceof HttpResponseException refused) {
+      return Problem.of(refused.getStatus(), refused.getMessage());
+    } else if (failure instanceof HttpException malformed) {
+      return Problem.of(malformed.getCode(), malformed.getReason());
+    } else if (failure instanceof IOException) {
+      return Problem.of(503, "The connection failed: %s. Ask again.".formatted(failure));
+    }
+    return new Problem(500, "The server failed unexpectedly. Its log says where.", null);
+  }
+
+  private static int statusOf(ErrorCode code) {
+    return switch (code) {
+      case BAD_USAGE, BAD_INPUT -> 400;
+      case NOT_FOUND -> 404;
+      case ID_REUSED -> 409;
+      case EXPIRED -> 410;
+      case OVERLOADED -> 429;
+      case LOST_RACE, UNAVAILABLE -> 503;
+      default -> 500;
+    };
+  }
+
+  /** Most clients read no answer until they have sent everything, and would see only a reset. */
+  private static void discardBody(Context request) {
+    try {
+      request.bodyInputStream().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException | RuntimeException gone) {
+      LOG.debug("The client stopped sending.", gone);
+    }
+  }
+}

@@ -1,0 +1,7 @@
+package dev.deltaforge.server.http;
+
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
+
+/** A kind of request: who may make it, where it queues, and what answers it. */
+public record Route(HandlerType method, String path, Role role, Gate gate, Handler handler) {}

@@ -1,0 +1,113 @@
+package dev.deltaforge.server.routes;
+
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.POST;
+import static io.javalin.http.HandlerType.PUT;
+
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Staged;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.Submission.Kind;
+import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.server.http.Parameters;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.server.schedule.Bell;
+import dev.deltaforge.store.log.Json;
+import io.javalin.http.BadRequestResponse;
+import io.javalin.http.Context;
+import io.javalin.http.Header;
+import io.javalin.http.UnsupportedMediaTypeResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Takes batches: in one request, or as staged files that one last request accepts together. */
+public final class BatchRoutes {
+  private final Ingest ingest;
+  private final Supplier<JobCode> job;
+  private final Receipts receipts;
+  private final Bell arrivals;
+
+  public BatchRoutes(Ingest ingest, Supplier<JobCode> job, byte[] secret, Bell arrivals) {
+    this.ingest = ingest;
+    this.job = job;
+    this.receipts = new Receipts(secret);
+    this.arrivals = arrivals;
+  }
+
+  public List<Route> routes(Gates gates) {
+    String batch = "/v1/inputs/{input}/batches/{id}";
+    return List.of(
+        new Route(GET, "/v1/inputs", Role.READ, gates.reads(), this::inputs),
+        new Route(PUT, batch, Role.WRITE, gates.uploads(), this::submit),
+        new Route(POST, "/v1/inputs/{input}/files", Role.WRITE, gates.uploads(), this::stage),
+        new Route(POST, batch, Role.WRITE, gates.uploads(), this::accept));
+  }
+
+  private void inputs(Context request) throws IOException {
+    var inputs = job.get().graph().inputs().stream().map(input -> Map.of("name", input.name()));
+    Answers.json(request, Map.of("inputs", inputs.toList()));
+  }
+
+  private void submit(Context request) throws IOException {
+    answer(
+        request,
+        ingest.submit(
+            submission(request), name(request), packing(request), request.bodyInputStream()));
+  }
+
+  private void stage(Context request) throws IOException {
+    Staged staged =
+        ingest.stage(
+            request.pathParam("input"), name(request), packing(request), request.bodyInputStream());
+    Answers.json(request, Map.of("receipt", receipts.issue(Json.write(staged))));
+  }
+
+  private void accept(Context request) throws IOException {
+    Submission submission = submission(request);
+    List<Staged> files =
+        receipts.redeemAll(request.bodyInputStream(), signed -> Json.read(signed, Staged.class));
+    answer(request, ingest.accept(submission, files));
+  }
+
+  private void answer(Context request, Submitted accepted) throws IOException {
+    arrivals.ring();
+    Answers.json(request, accepted);
+  }
+
+  private static Submission submission(Context request) {
+    var given = new Parameters(request);
+    Kind snapshot = given.flag("confirm") ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
+    return new Submission(
+        request.pathParam("id"),
+        Optional.of(request.pathParam("input")),
+        given.flag("snapshot") ? snapshot : Kind.CHANGES);
+  }
+
+  /** The name tells the format, and appears in messages. No file is ever opened by it. */
+  private static String name(Context request) {
+    String name = new Parameters(request).text("name").orElse("the request's body");
+    if (name.length() > 1024) {
+      throw new BadRequestResponse("'name' may have 1,024 characters at most.");
+    }
+    return name;
+  }
+
+  private static Packing packing(Context request) {
+    String encoding = Optional.ofNullable(request.header(Header.CONTENT_ENCODING)).orElse("");
+    return switch (encoding.toLowerCase(Locale.ROOT)) {
+      case "", "identity" -> Packing.UNSTATED;
+      case "gzip", "x-gzip" -> Packing.GZIP;
+      case "zstd" -> Packing.ZSTD;
+      default ->
+          throw new UnsupportedMediaTypeResponse(
+              "Cannot unpack '%s'. Send gzip, zstd or plain bytes.".formatted(encoding));
+    };
+  }
+}

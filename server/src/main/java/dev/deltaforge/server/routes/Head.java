@@ -1,0 +1,72 @@
+package dev.deltaforge.server.routes;
+
+import dev.deltaforge.server.schedule.Bell;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Version;
+import java.time.Duration;
+import java.time.Instant;
+
+/** The ends of the store's two logs, confirmed, or else refused in good time. Thread-safe. */
+public final class Head implements AutoCloseable {
+  private static final Duration DEADLINE = Duration.ofSeconds(3);
+
+  /** How long a version that another server published may go unnoticed by those who wait. */
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /**
+   * The latest version, and the batches after it.
+   *
+   * @param pendingSince when the first of them arrived; null if there is none
+   */
+  record Ends(Version version, long accepted, Instant pendingSince) {}
+
+  private final Store store;
+  private final Bell publications;
+  private final Latest<Version> version;
+  private final Latest<Ends> ends;
+  private final Latest<Long> glimpse;
+
+  /** {@code publications} rings when this server has published. */
+  public Head(Store store, Bell publications) {
+    this.store = store;
+    this.publications = publications;
+    version = new Latest<>(store::head, DEADLINE);
+    ends = new Latest<>(this::readEnds, DEADLINE);
+    glimpse = new Latest<>(store::peekHead, DEADLINE);
+  }
+
+  Version version() throws InterruptedException {
+    return version.get();
+  }
+
+  Ends ends() throws InterruptedException {
+    return ends.get();
+  }
+
+  /** Waits until there seems to be a version after {@code number}, or for {@code most}. */
+  void awaitAfter(long number, Duration most) throws InterruptedException {
+    long deadline = System.nanoTime() + most.toNanos();
+    long heard = publications.rings();
+    while (glimpse.get() <= number && deadline - System.nanoTime() > 0) {
+      // All who wait wake on the same beat, and so share one look.
+      publications.await(heard, POLL.minusNanos(Math.floorMod(System.nanoTime(), POLL.toNanos())));
+      heard = publications.rings();
+    }
+  }
+
+  @Override
+  public void close() {
+    version.close();
+    ends.close();
+    glimpse.close();
+  }
+
+  /** Reads the version first, so that it never reflects more than was accepted. */
+  private Ends readEnds() {
+    Version head = store.head();
+    long accepted = store.accepted();
+    long next = head.inputVersion() + 1;
+    return new Ends(
+        head, accepted, accepted < next ? null : store.batches(next - 1, next).get(0).received());
+  }
+}

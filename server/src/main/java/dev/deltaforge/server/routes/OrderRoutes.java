@@ -1,0 +1,84 @@
+package dev.deltaforge.server.routes;
+
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.POST;
+
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.election.Order;
+import dev.deltaforge.server.http.Gate;
+import dev.deltaforge.server.http.Parameters;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.server.http.Route;
+import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
+import io.javalin.http.Handler;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Requests that the leader carries out, whichever server takes them. */
+public final class OrderRoutes {
+  /** Folder names that cannot climb out of the root, or mean anything special to Hadoop. */
+  private static final Pattern PLAIN_PATH = Pattern.compile("(/\\w[\\w.=-]{0,254}){1,16}/?");
+
+  private final Council council;
+  private final Optional<String> exportRoot;
+
+  /** Without an {@code exportRoot}, no request can make the cluster write outside the store. */
+  public OrderRoutes(Council council, Optional<String> exportRoot) {
+    this.council = council;
+    this.exportRoot = exportRoot.map(root -> root.replaceAll("/+$", ""));
+  }
+
+  public List<Route> routes(Gates gates) {
+    Gate waits = gates.waits();
+    String version = "/v1/versions/{version}";
+    return List.of(
+        new Route(POST, "/v1/runs", Role.WRITE, waits, ask(OrderRoutes::run)),
+        new Route(
+            GET, "/v1/explanation", Role.READ, gates.errands(), ask(any -> new Order.Explain())),
+        new Route(
+            POST,
+            version + "/verifications",
+            Role.ADMIN,
+            gates.errands(),
+            ask(OrderRoutes::verify)),
+        new Route(POST, version + "/exports", Role.ADMIN, gates.errands(), ask(this::export)));
+  }
+
+  private Handler ask(Function<Context, Order> order) {
+    return request -> Answers.json(request, council.ask(order.apply(request)));
+  }
+
+  private static Order run(Context request) {
+    return new Order.Run(
+        new Parameters(request).choice("mode", Mode.AUTO, Mode.INCREMENTAL, Mode.FULL));
+  }
+
+  private static Order verify(Context request) {
+    return new Order.Verify(new Parameters(request).pathNumber("version", Long.MAX_VALUE));
+  }
+
+  private Order export(Context request) {
+    var given = new Parameters(request);
+    String folder = given.text("out").orElse("");
+    String root =
+        exportRoot.orElseThrow(
+            () ->
+                new ForbiddenResponse(
+                    "This server has no --export-root. Export to a local folder."));
+    if (!folder.startsWith(root)
+        || !PLAIN_PATH.matcher(folder.substring(root.length())).matches()) {
+      throw new ForbiddenResponse(
+          "An export must go to a plainly named folder under " + root + ".");
+    }
+    return new Order.Export(
+        given.pathNumber("version", Long.MAX_VALUE),
+        given.all("table"),
+        given.choice("format", Format.values()),
+        folder);
+  }
+}

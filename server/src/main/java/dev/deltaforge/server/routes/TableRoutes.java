@@ -1,0 +1,93 @@
+package dev.deltaforge.server.routes;
+
+import static io.javalin.http.HandlerType.GET;
+
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.export.Shard;
+import dev.deltaforge.server.http.Parameters;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.read.Changes;
+import dev.deltaforge.store.read.RowQuery;
+import dev.deltaforge.store.read.Tables;
+import io.javalin.http.ContentType;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Reads tables: a page of rows, the changes between two versions, or a shard of an export. */
+public final class TableRoutes implements AutoCloseable {
+  private static final String LINES = "application/x-ndjson";
+  private static final String PARQUET = "application/vnd.apache.parquet";
+  private static final int USUAL_ROWS = 1000;
+  private static final int MOST_SHARDS = 1 << 16;
+
+  private final Store store;
+  private final FileSystem files;
+  private final Tables tables;
+  private final Head head;
+
+  /** Reads the store's segments through {@code files}, such as a cache. */
+  public TableRoutes(Store store, FileSystem files, Head head) {
+    this.store = store;
+    this.files = files;
+    this.head = head;
+    tables = new Tables(store, files);
+  }
+
+  public List<Route> routes(Gates gates) {
+    String table = "/v1/tables/{table}";
+    return List.of(
+        new Route(GET, table + "/rows", Role.READ, gates.reads(), this::rows),
+        new Route(GET, table + "/changes", Role.READ, gates.streams(), this::changes),
+        new Route(GET, table + "/shards/{shard}", Role.READ, gates.streams(), this::shard));
+  }
+
+  @Override
+  public void close() {
+    tables.close();
+  }
+
+  private void rows(Context request) throws InterruptedException, IOException {
+    var given = new Parameters(request);
+    OptionalLong version = given.number("version");
+    Optional<String> after = given.text("after");
+    int limit = given.count("limit", USUAL_ROWS, Integer.MAX_VALUE);
+    if (version.isEmpty() && after.isEmpty()) {
+      version = OptionalLong.of(head.version().number());
+    }
+    var query = new RowQuery(request.pathParam("table"), given.all("key"), version, after, limit);
+    Answers.bytes(request, ContentType.JSON, tables.rows(query).json());
+  }
+
+  private void changes(Context request) throws IOException {
+    var given = new Parameters(request);
+    Changes changes =
+        tables.changes(
+            request.pathParam("table"), given.requiredNumber("from"), given.requiredNumber("to"));
+    changes.writeTo(Answers.stream(request, LINES));
+  }
+
+  private void shard(Context request) throws IOException {
+    var given = new Parameters(request);
+    long version = given.requiredNumber("version");
+    Format format = given.choice("format", Format.values());
+    int number = (int) given.pathNumber("shard", MOST_SHARDS);
+    Shard shard =
+        Shard.of(
+            store, version, request.pathParam("table"), number, given.count("of", 1, MOST_SHARDS));
+    OutputStream body = Answers.stream(request, format == Format.JSONL ? LINES : PARQUET);
+    try {
+      shard.writeTo(body, format, files);
+    } catch (DeltaForgeException failure) {
+      store.requireKept(version);
+      throw failure;
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.deltaforge.server.routes;
+
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.POST;
+
+import dev.deltaforge.engine.report.VersionReport;
+import dev.deltaforge.server.http.Parameters;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.Pin;
+import dev.deltaforge.store.Store;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Describes the kept versions, and decides which stay. */
+public final class VersionRoutes {
+  private static final int USUAL_VERSIONS = 20;
+  private static final int MOST_VERSIONS = 10_000;
+  private static final int USUAL_LEASE_SECONDS = 600;
+  private static final int LONGEST_LEASE_SECONDS = 24 * 3600;
+
+  private record Pinned(long version, Instant until) {}
+
+  private record Lease(Pin pin, Instant until) {}
+
+  private final Store store;
+  private final int keepVersions;
+
+  /** Readers of one version share a pin, so that no number of them can swell the store's log. */
+  private final Map<Long, Lease> leases = new HashMap<>();
+
+  public VersionRoutes(Store store, int keepVersions) {
+    this.store = store;
+    this.keepVersions = keepVersions;
+  }
+
+  public List<Route> routes(Gates gates) {
+    return List.of(
+        new Route(GET, "/v1/versions", Role.READ, gates.streams(), this::history),
+        new Route(GET, "/v1/versions/{version}", Role.READ, gates.reads(), this::version),
+        new Route(POST, "/v1/versions/{version}/pins", Role.READ, gates.streams(), this::pin),
+        new Route(POST, "/v1/cleanups", Role.ADMIN, gates.errands(), this::clean));
+  }
+
+  private void history(Context request) throws IOException {
+    int limit =
+        Math.min(
+            MOST_VERSIONS,
+            new Parameters(request).count("limit", USUAL_VERSIONS, Integer.MAX_VALUE));
+    List<VersionReport> versions = store.history(limit).stream().map(VersionReport::of).toList();
+    Answers.json(request, Map.of("versions", versions));
+  }
+
+  private void version(Context request) throws IOException {
+    long number = new Parameters(request).pathNumber("version", Long.MAX_VALUE);
+    Answers.json(request, VersionReport.of(store.version(number)));
+  }
+
+  private void pin(Context request) throws IOException {
+    var given = new Parameters(request);
+    int seconds = given.count("seconds", USUAL_LEASE_SECONDS, LONGEST_LEASE_SECONDS);
+    long number = given.pathNumber("version", Long.MAX_VALUE);
+    Answers.json(request, new Pinned(number, extend(number, Duration.ofSeconds(seconds))));
+  }
+
+  private void clean(Context request) throws IOException {
+    int keep = new Parameters(request).count("keep", keepVersions, Integer.MAX_VALUE);
+    Answers.json(request, store.clean(keep));
+  }
+
+  private synchronized Instant extend(long version, Duration length) {
+    Instant now = Instant.now();
+    Instant until = now.plus(length);
+    leases.values().removeIf(lease -> lease.until().isBefore(now));
+    Lease held = leases.get(version);
+    if (held == null) {
+      leases.put(version, new Lease(store.pin(version, length), until));
+    } else if (held.until().isBefore(until)) {
+      held.pin().renew(length);
+      leases.put(version, new Lease(held.pin(), until));
+    }
+    return leases.get(version).until();
+  }
+}

@@ -1,0 +1,161 @@
+package dev.deltaforge.server.schedule;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.export.Exporter;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.server.election.Order;
+import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Version;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A leader's work, done by the engine on a runner that is held for the whole term. */
+public final class EngineWork implements Work {
+  private static final Logger LOG = LoggerFactory.getLogger(EngineWork.class);
+
+  private record Connection(Runner runner, Engine engine) {}
+
+  private final Store store;
+  private final Supplier<JobCode> job;
+  private final Supplier<Runner> runners;
+  private final int keepVersions;
+  private final Metrics metrics;
+  private final Bell publications;
+  private volatile Connection connection;
+  private volatile boolean closed;
+
+  /** An input version that is known to be published. */
+  private volatile long published;
+
+  public EngineWork(
+      Store store,
+      Supplier<JobCode> job,
+      Supplier<Runner> runners,
+      int keepVersions,
+      Metrics metrics,
+      Bell publications) {
+    this.store = store;
+    this.job = job;
+    this.runners = runners;
+    this.keepVersions = keepVersions;
+    this.metrics = metrics;
+    this.publications = publications;
+  }
+
+  @Override
+  public Optional<Instant> connect() {
+    connected();
+    Version head = store.head();
+    published = head.inputVersion();
+    return head.number() == 0 ? Optional.empty() : Optional.of(head.published());
+  }
+
+  @Override
+  public boolean seemsPending() {
+    return store.peekAccepted() > published;
+  }
+
+  @Override
+  public JsonNode carryOut(Order order, Progress progress) {
+    return Json.read(Json.write(resultOf(order, progress)), JsonNode.class);
+  }
+
+  @Override
+  public void merge() {
+    connected().engine().prepare(job.get());
+  }
+
+  @Override
+  public void clean() {
+    store.clean(keepVersions);
+  }
+
+  /** Does not wait for a connection in the making, which closes itself when it is made. */
+  @Override
+  public void close() {
+    closed = true;
+    Optional.ofNullable(connection).ifPresent(held -> held.runner().close());
+  }
+
+  private Object resultOf(Order order, Progress progress) {
+    if (order instanceof Order.Run run) {
+      return run(run.mode(), progress);
+    } else if (order instanceof Order.Verify verify) {
+      return connected().engine().verify(job.get(), verify.version());
+    } else if (order instanceof Order.Export export) {
+      return new Exporter(store, connected().runner(), job.get())
+          .export(export.version(), export.tables(), export.format(), export.folder());
+    }
+    return connected().engine().explain(job.get());
+  }
+
+  private synchronized Connection connected() {
+    if (connection == null && !closed) {
+      Runner runner = runners.get();
+      connection = new Connection(runner, new Engine(store, runner));
+      if (closed) {
+        runner.close();
+      }
+    }
+    if (closed) {
+      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
+    }
+    return connection;
+  }
+
+  private RunReport run(Mode mode, Progress progress) {
+    Instant started = Instant.now();
+    RunReport report;
+    try {
+      report = connected().engine().run(job.get(), mode, progress);
+    } catch (RuntimeException e) {
+      metrics.ran("failed", Duration.between(started, Instant.now()));
+      throw e;
+    }
+    published = report.inputVersion();
+    if (report.mode() != Mode.NONE) {
+      publications.ring();
+      record(report, started);
+    }
+    return report;
+  }
+
+  /** The version is published, so nothing here may turn the run into a failure. */
+  private void record(RunReport report, Instant started) {
+    Instant now = Instant.now();
+    LOG.info(
+        "Published version {}: {}, {} changed records, {} s.",
+        report.version(),
+        report.mode(),
+        report.changedRecords(),
+        report.wallS());
+    metrics.ran(report.mode().toString(), Duration.between(started, now));
+    metrics.count("changed.records", report.changedRecords());
+    metrics.count("tasks", report.tasks().total());
+    metrics.count("tasks.retried", report.tasks().retried());
+    metrics.count("tasks.speculated", report.tasks().speculated());
+    try {
+      List<String> added = store.version(report.version()).batchIds();
+      for (Batch batch : store.batches(published - added.size(), published)) {
+        metrics.published(Duration.between(batch.received(), now));
+      }
+    } catch (DeltaForgeException e) {
+      LOG.warn("The freshness of version {} is not recorded: {}", report.version(), e.getMessage());
+    }
+  }
+}

@@ -1,0 +1,184 @@
+package dev.deltaforge.server.schedule;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.server.election.Activity;
+import dev.deltaforge.server.election.Activity.Failure;
+import dev.deltaforge.server.election.Activity.Running;
+import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.election.Leader;
+import dev.deltaforge.server.election.Order;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One term of office. Runs go one at a time on its own thread; other orders go beside them.
+ *
+ * <p>Its threads are never interrupted, since that would close files that readers share. A run that
+ * outlasts the term is harmless, and its result is not reported.
+ */
+public final class Scheduler implements Leader {
+  private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+
+  /** How long a batch that another process accepted may go unnoticed. */
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** After so many failures of the storage or the cluster, the fault may be this server's. */
+  private static final int FAILURES_TO_RESIGN = 3;
+
+  private final Work work;
+  private final Schedule schedule;
+  private final Council council;
+  private final Bell arrivals;
+  private final Upkeep upkeep;
+  private final Orders runs = new Orders();
+  private final Orders errands = new Orders();
+  private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("leader"));
+  private final CompletableFuture<Void> resignation = new CompletableFuture<>();
+  private Timetable timetable;
+  private volatile Failure lastFailure;
+
+  /** Starts at once. {@code arrivals} rings when this server has accepted a batch. */
+  public Scheduler(Work work, Schedule schedule, Council council, Bell arrivals) {
+    this.work = work;
+    this.schedule = schedule;
+    this.council = council;
+    this.arrivals = arrivals;
+    upkeep = new Upkeep(work);
+    lastFailure = council.activity().lastFailure();
+    threads.execute(this::lead);
+  }
+
+  @Override
+  public CompletableFuture<JsonNode> obey(Order order) {
+    if (order instanceof Order.Run) {
+      CompletableFuture<JsonNode> result = runs.add(order);
+      arrivals.ring();
+      return result;
+    }
+    CompletableFuture<JsonNode> result = errands.add(order);
+    try {
+      threads.execute(
+          () -> errands.take().ifPresent(next -> errand(next.getKey(), next.getValue())));
+    } catch (RejectedExecutionException termOver) {
+      result.cancel(false);
+    }
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Void> resignation() {
+    return resignation;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+    runs.cancelAll();
+    errands.cancelAll();
+    upkeep.close();
+    work.close();
+  }
+
+  private void lead() {
+    timetable = new Timetable(schedule, Instant.now());
+    announce(null);
+    try {
+      work.connect().ifPresent(last -> timetable = new Timetable(schedule, last));
+    } catch (RuntimeException | LinkageError e) {
+      fail(explain(e));
+    }
+    try {
+      while (!threads.isShutdown()) {
+        long heard = arrivals.rings();
+        if (!runNext()) {
+          arrivals.await(heard, schedule.equals(Schedule.NOW) ? POLL : POLL.multipliedBy(10));
+        }
+      }
+    } catch (InterruptedException e) {
+      resignation.complete(null);
+    }
+  }
+
+  /** Returns whether a run was asked for or due. */
+  private boolean runNext() {
+    var asked = runs.take();
+    CompletableFuture<JsonNode> result =
+        asked.isPresent() ? asked.get().getValue() : new CompletableFuture<>();
+    try {
+      if (asked.isEmpty() && !timetable.isDue(Instant.now(), work::seemsPending)) {
+        return false;
+      }
+      JsonNode report = run(asked.isPresent() ? asked.get().getKey() : new Order.Run(Mode.AUTO));
+      timetable.succeeded();
+      lastFailure = null;
+      announce(null);
+      result.complete(report);
+    } catch (RuntimeException | Error e) {
+      DeltaForgeException failure = explain(e);
+      fail(failure);
+      result.completeExceptionally(failure);
+    }
+    return true;
+  }
+
+  private JsonNode run(Order order) {
+    Instant started = Instant.now();
+    upkeep.runStarted();
+    JsonNode report =
+        work.carryOut(
+            order, (stage, stages, name) -> announce(new Running(started, stage, stages, name)));
+    upkeep.runSucceeded();
+    return report;
+  }
+
+  private void errand(Order order, CompletableFuture<JsonNode> result) {
+    try {
+      result.complete(work.carryOut(order, Progress.IGNORED));
+    } catch (RuntimeException | Error e) {
+      result.completeExceptionally(explain(e));
+    }
+  }
+
+  private void fail(DeltaForgeException failure) {
+    if (threads.isShutdown()) {
+      return;
+    }
+    int attempts = lastFailure == null ? 1 : lastFailure.attempts() + 1;
+    LOG.warn("A run failed ({} in a row): {}", attempts, failure.getMessage());
+    lastFailure = new Failure(Instant.now(), failure.code(), failure.getMessage(), attempts);
+    timetable.failed(lastFailure.at(), attempts);
+    announce(null);
+    if (failure.code() == ErrorCode.UNAVAILABLE && attempts % FAILURES_TO_RESIGN == 0) {
+      resignation.complete(null);
+    }
+  }
+
+  private void announce(Running running) {
+    if (!threads.isShutdown()) {
+      council.announce(new Activity(running, lastFailure));
+    }
+  }
+
+  private DeltaForgeException explain(Throwable failure) {
+    if (failure instanceof DeltaForgeException known) {
+      return known;
+    }
+    if (!threads.isShutdown()) {
+      LOG.error("The leader met an unexpected failure.", failure);
+    }
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "The leader failed with %s. Accepted batches are safe. See its log.".formatted(failure),
+        failure);
+  }
+}

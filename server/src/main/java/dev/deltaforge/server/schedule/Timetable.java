@@ -1,0 +1,45 @@
+package dev.deltaforge.server.schedule;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.BooleanSupplier;
+
+/** Decides when a run that nobody asked for is due. It reads no clock, and is for one thread. */
+final class Timetable {
+  private static final Duration FIRST_BACK_OFF = Duration.ofMillis(500);
+  private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(30);
+
+  private final Schedule schedule;
+  private Instant nextTick;
+  private Instant retry;
+
+  /** The first period counts from {@code start}. */
+  Timetable(Schedule schedule, Instant start) {
+    this.schedule = schedule;
+    nextTick = schedule.period().map(start::plus).orElse(Instant.MAX);
+  }
+
+  /** Asks {@code pending} only if its answer matters. */
+  boolean isDue(Instant now, BooleanSupplier pending) {
+    if (retry != null && !schedule.equals(Schedule.OFF)) {
+      return !now.isBefore(retry);
+    }
+    if (now.isBefore(nextTick)) {
+      return schedule.equals(Schedule.NOW) && pending.getAsBoolean();
+    }
+    // Ticks that were missed are not made up for, and later ones keep to the beat.
+    Duration period = schedule.period().orElseThrow();
+    long missed = Duration.between(nextTick, now).dividedBy(period);
+    nextTick = nextTick.plus(period.multipliedBy(missed + 1));
+    return true;
+  }
+
+  void succeeded() {
+    retry = null;
+  }
+
+  void failed(Instant now, int attempts) {
+    Duration backOff = FIRST_BACK_OFF.multipliedBy(1L << Math.min(attempts - 1, 16));
+    retry = now.plus(backOff.compareTo(LONGEST_BACK_OFF) < 0 ? backOff : LONGEST_BACK_OFF);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.deltaforge.server.schedule;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.server.election.Order;
+import java.time.Instant;
+import java.util.Optional;
+
+/** What a leader does with the store and the cluster. Thread-safe. */
+public interface Work extends AutoCloseable {
+  /** Takes the cluster. Returns when the latest version was published, if there is one. */
+  Optional<Instant> connect();
+
+  /** Returns whether a batch seems to be waiting. Cheap enough to ask many times a second. */
+  boolean seemsPending();
+
+  /** Carries out an order, and tells {@code progress} how a run gets on. */
+  JsonNode carryOut(Order order, Progress progress);
+
+  /** Merges saved state, for the next run to commit. */
+  void merge();
+
+  /** Removes what no kept version needs. */
+  void clean();
+
+  /** Gives the cluster back, which ends whatever is running on it. */
+  @Override
+  void close();
+}

@@ -1,0 +1,151 @@
+package dev.deltaforge.server;
+
+import static dev.deltaforge.server.Rig.BATCH;
+import static dev.deltaforge.server.Rig.document;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.luben.zstd.Zstd;
+import dev.deltaforge.client.Accepted;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class BatchesTest extends ServerCase {
+  @Test
+  void anIdNamesOneContentAtEveryServer() throws IOException {
+    Client first = Rig.client(rig.start());
+    Server other = rig.start();
+    NewBatch batch = BATCH.withId("crawler-1.a_b");
+
+    assertThat(first.submit(batch, document("1", "a"))).isEqualTo(new Accepted(1, false, 0));
+    assertThat(Rig.client(other).submit(batch, document("1", "a")))
+        .isEqualTo(new Accepted(1, true, 0));
+    assertThat(Rig.raw(other, "PUT /v1/inputs/documents/batches/" + batch.id()).status())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void badLineAtTheStartOfALargeBodyIsNamed() {
+    Client client = Rig.client(rig.start());
+    String good = new String(document("1", "a".repeat(1000)), UTF_8);
+    byte[] lines = (good + "oops\n" + good.repeat(40_000)).getBytes(UTF_8);
+
+    assertRefused(ErrorCode.BAD_INPUT, () -> client.submit(BATCH, lines))
+        .hasMessageContaining("line 2");
+    assertThat(client.status().accepted()).isZero();
+  }
+
+  @Test
+  void bodyIsUnpackedAsItsHeaderSays() throws Exception {
+    Server server = rig.start();
+    var request =
+        HttpRequest.newBuilder(URI.create(server.url() + "/v1/inputs/documents/batches/1"))
+            .PUT(HttpRequest.BodyPublishers.ofByteArray(Zstd.compress(document("1", "a"))));
+    List<Integer> statuses = new ArrayList<>();
+    for (String encoding : List.of("br", "gzip", "zstd")) {
+      request.setHeader("Content-Encoding", encoding);
+      statuses.add(
+          HttpClient.newHttpClient()
+              .send(request.build(), HttpResponse.BodyHandlers.discarding())
+              .statusCode());
+    }
+
+    assertThat(statuses).containsExactly(415, 400, 200);
+  }
+
+  @Test
+  void uploadThatBreaksOffAtTheEndOfALineIsNotAccepted() throws Exception {
+    Server server = rig.start();
+    try (var socket = new Socket("127.0.0.1", URI.create(server.url()).getPort())) {
+      String head = "PUT /v1/inputs/documents/batches/1 HTTP/1.1\r\nHost: localhost\r\n";
+      socket.getOutputStream().write((head + "Content-Length: 999\r\n\r\n").getBytes(UTF_8));
+      socket.getOutputStream().write(document("1", "a"));
+      socket.shutdownOutput();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .doesNotContain("200 OK");
+    }
+    assertThat(Rig.client(server).status().accepted()).isZero();
+  }
+
+  @Test
+  void filesSpreadOverServersBecomeOneBatchInOrder() throws IOException {
+    Client client = Rig.client(rig.start(), rig.start());
+    List<Path> files = List.of(file("1", "early"), file("2", "kept"), file("1", "late"));
+
+    assertThat(client.submit(BATCH, files)).isEqualTo(new Accepted(1, false, 0));
+    assertThat(client.submit(BATCH, files)).isEqualTo(new Accepted(1, true, 0));
+    client.run("auto");
+
+    assertThat(words(client)).isEqualTo(Map.of("kept", 1L, "late", 1L));
+  }
+
+  @Test
+  void stagedFileOutlivesItsServerButItsReceiptCannotBeAltered() throws IOException {
+    Server stager = rig.start();
+    String receipt = Rig.client(stager).stage("documents", file("1", "a"));
+    stager.close();
+    Client client = Rig.client(rig.start());
+
+    assertRefused(
+        ErrorCode.BAD_INPUT, () -> client.accept(BATCH, List.of("f" + receipt.substring(1))));
+    assertRefused(ErrorCode.BAD_INPUT, () -> client.accept(BATCH, List.of(receipt, receipt)));
+    assertThat(client.accept(BATCH, List.of(receipt))).isEqualTo(new Accepted(1, false, 0));
+  }
+
+  @Test
+  void snapshotDeletesWhatItDoesNotMention() {
+    Client client = Rig.client(rig.start());
+    IntStream.range(0, 5).forEach(i -> Rig.submit(client, "old" + i, "old"));
+    client.run("auto");
+    byte[] lines = document("1", "new");
+
+    client.submit(BATCH.withKind(NewBatch.Kind.CONFIRMED_SNAPSHOT), lines);
+    client.run("auto");
+
+    assertThat(words(client)).isEqualTo(Map.of("new", 1L));
+  }
+
+  @Test
+  void concurrentWritersEachGetOnePlace() throws Exception {
+    Client client = Rig.client(rig.start());
+    List<Callable<Accepted>> writers = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      String id = "writer-" + i;
+      writers.add(() -> client.submit(BATCH.withId(id), document(id, "word")));
+    }
+    ExecutorService pool = Executors.newCachedThreadPool();
+    List<Future<Accepted>> answers = pool.invokeAll(writers);
+    pool.shutdown();
+    client.run("auto");
+
+    var order = client.version(1).get("batches");
+    for (int i = 0; i < answers.size(); i++) {
+      int place = (int) answers.get(i).get().inputVersion();
+      assertThat(order.get(place - 1).asText()).isEqualTo("writer-" + i);
+    }
+    assertThat(words(client)).isEqualTo(Map.of("word", 200L));
+  }
+
+  private Path file(String id, String text) throws IOException {
+    return Files.write(folder.resolve(text + ".jsonl"), document(id, text));
+  }
+}

@@ -1,0 +1,168 @@
+package dev.deltaforge.server;
+
+import static dev.deltaforge.server.Rig.submit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.election.Member;
+import dev.deltaforge.server.election.ZooKeeperCouncil;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryOneTime;
+import org.apache.curator.test.InstanceSpec;
+import org.apache.curator.test.TestingServer;
+import org.apache.zookeeper.KeeperException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two servers and a real ZooKeeper. The first leads, over a link that can fall silent. */
+class ElectionTest extends ServerCase {
+  private TestingServer zookeeper;
+  private ServerSocket link;
+  private volatile boolean silent;
+  private Council firstCouncil;
+  private Council secondCouncil;
+  private Server first;
+  private Server second;
+  private Client viaSecond;
+
+  @BeforeEach
+  void electTheFirst() throws Exception {
+    zookeeper = new TestingServer(new InstanceSpec(null, -1, -1, -1, true, -1, 500, -1), true);
+    link = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    inBackground(this::relay);
+    firstCouncil = council("127.0.0.1:" + link.getLocalPort());
+    first = rig.start(firstCouncil);
+    await(firstCouncil::leads);
+    secondCouncil = council(zookeeper.getConnectString());
+    second = rig.start(secondCouncil);
+    await(() -> secondCouncil.members().size() == 2);
+    viaSecond = Rig.client(second);
+    submit(viaSecond, "1", "a");
+  }
+
+  @AfterEach
+  void stopZooKeeper() throws IOException {
+    rig.close();
+    link.close();
+    zookeeper.close();
+  }
+
+  @Test
+  void leaderRunsWhatAnyServerIsAsked() throws IOException {
+    assertThat(viaSecond.run("auto").get("version").asLong()).isEqualTo(1);
+    assertThat(viaSecond.verify(1).get("ok").asBoolean()).isTrue();
+    assertThat(viaSecond.explain().get("steps")).isNotEmpty();
+
+    assertThat(Rig.raw(first, "GET /metrics").body()).contains("deltaforge_runs_seconds");
+    assertThat(Rig.raw(second, "GET /metrics").body()).doesNotContain("deltaforge_runs_seconds");
+    assertThat(secondCouncil.members())
+        .containsExactly(new Member(first.url(), true), new Member(second.url(), false));
+  }
+
+  @Test
+  void failureReachesEveryServerAndOutlivesItsLeader() throws Exception {
+    rig.onMap =
+        text -> {
+          throw new IllegalStateException("poisoned");
+        };
+
+    assertRefused(ErrorCode.USER_CODE, () -> viaSecond.run("auto"))
+        .hasMessageContaining("poisoned");
+    await(() -> viaSecond.status().lastFailure() != null);
+    first.close();
+    await(secondCouncil::leads);
+
+    assertThat(viaSecond.status().lastFailure().get("message").asText()).contains("poisoned");
+  }
+
+  @Test
+  void runOutlivesALeaderThatFreezesInIt() throws Exception {
+    var frozen = new CompletableFuture<Void>();
+    var thaw = new CompletableFuture<Void>();
+    rig.onMap =
+        text -> {
+          if (frozen.complete(null)) {
+            silent = true;
+            thaw.join();
+          }
+        };
+
+    JsonNode report = Rig.raw(second, "POST /v1/runs").json();
+
+    assertThat(frozen).isDone();
+    assertThat(report.get("version").asLong()).isEqualTo(1);
+    assertThat(secondCouncil.leads()).isTrue();
+    silent = false;
+    thaw.complete(null);
+    await(() -> !firstCouncil.leads() && secondCouncil.members().size() == 2);
+    Client viaFirst = Rig.client(first);
+    submit(viaFirst, "2", "a");
+    assertThat(viaFirst.run("auto").get("version").asLong()).isEqualTo(2);
+    assertThat(words(viaFirst)).isEqualTo(Map.of("a", 2L));
+  }
+
+  @Test
+  void strangersCannotReadOrGiveOrders() {
+    try (var stranger =
+        CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
+      stranger.start();
+
+      assertThatThrownBy(() -> stranger.create().forPath("/deltaforge-test/orders"))
+          .isInstanceOf(KeeperException.NoAuthException.class);
+      assertThatThrownBy(() -> stranger.getChildren().forPath("/deltaforge-test/election"))
+          .isInstanceOf(KeeperException.NoAuthException.class);
+    }
+  }
+
+  private static Council council(String connect) {
+    return new ZooKeeperCouncil(connect, "test", Optional.of("secret"));
+  }
+
+  private void relay() throws IOException {
+    while (true) {
+      Socket near = link.accept();
+      Socket far = new Socket(InetAddress.getLoopbackAddress(), zookeeper.getPort());
+      inBackground(() -> copy(near, far));
+      inBackground(() -> copy(far, near));
+    }
+  }
+
+  private void copy(Socket from, Socket to) throws IOException {
+    try (to;
+        InputStream in = from.getInputStream()) {
+      byte[] bytes = new byte[8192];
+      for (int count = in.read(bytes); count >= 0; count = in.read(bytes)) {
+        to.getOutputStream().write(bytes, 0, silent ? 0 : count);
+      }
+    }
+  }
+
+  private interface UntilClosed {
+    void run() throws IOException;
+  }
+
+  private static void inBackground(UntilClosed work) {
+    new Thread(
+            () -> {
+              try {
+                work.run();
+              } catch (IOException closed) {
+                // The only way that a relay ends.
+              }
+            })
+        .start();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.deltaforge.server;
+
+import static dev.deltaforge.server.Rig.raw;
+import static dev.deltaforge.server.Rig.submit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.Follower;
+import dev.deltaforge.client.Page;
+import dev.deltaforge.client.Query;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReadsTest extends ServerCase {
+  private Server server;
+  private Client client;
+
+  @BeforeEach
+  void publishFirstVersion() {
+    server = rig.start();
+    client = Rig.client(server);
+    publish("1", "a b b c");
+  }
+
+  @Test
+  void keysSurviveTheQueryString() {
+    String key = "é+%2F&=?#/" + "x".repeat(1 << 20);
+    publish("2", key);
+
+    assertThat(client.rows(Query.of("words", key)).rows()).hasSize(1);
+  }
+
+  @Test
+  void laterPagesStayInTheFirstPagesVersion() {
+    Query query = Query.of("words").withLimit(2);
+    Page first = client.rows(query);
+    publish("1", "");
+
+    Page second = client.rows(query.following(first));
+
+    assertThat(List.of(first.rows().size(), second.rows().size())).containsExactly(2, 1);
+    assertThat(second.version()).isEqualTo(1);
+    assertThat(second.next()).isNull();
+  }
+
+  @Test
+  void followerHearsEachStepWhole() {
+    List<String> heard = new ArrayList<>();
+    client.follow(
+        "words",
+        0,
+        new Follower() {
+          @Override
+          public void removed(JsonNode row) {
+            heard.add("-" + row.get("word").asText());
+          }
+
+          @Override
+          public void added(JsonNode row) {
+            heard.add("+" + row.get("word").asText());
+          }
+
+          @Override
+          public boolean reached(long version) {
+            heard.add("=" + version);
+            if (version == 1) {
+              CompletableFuture.runAsync(() -> publish("1", "a b b"));
+            }
+            return version < 2;
+          }
+        });
+
+    assertThat(heard.subList(0, 3)).containsExactlyInAnyOrder("+a", "+b", "+c");
+    assertThat(heard.subList(3, heard.size())).containsExactly("=1", "-c", "=2");
+  }
+
+  @Test
+  void shardsHoldEachRowOnce() throws IOException {
+    List<String> lines = new ArrayList<>();
+    Path file = folder.resolve("shard");
+    for (int shard = 0; shard < 3; shard++) {
+      client.downloadShard("words", 1, "jsonl", shard, 3, file);
+      lines.addAll(Files.readAllLines(file));
+    }
+    client.downloadShard("words", 1, "parquet", 0, 1, file);
+
+    assertThat(lines).hasSize(3).doesNotHaveDuplicates();
+    assertThat(Files.readAllBytes(file)).endsWith('P', 'A', 'R', '1');
+  }
+
+  @Test
+  void streamThatFailsHalfWayLacksItsLastChunk() throws IOException {
+    publish(
+        "2", IntStream.range(0, 50_000).mapToObj(i -> "w" + i).collect(Collectors.joining(" ")));
+    String shard = "GET /v1/tables/words/shards/0?version=2";
+    assertThat(raw(server, shard).body()).endsWith("\r\n0\r\n\r\n");
+    var opened = new AtomicInteger();
+    rig.onStorage = method -> opened.addAndGet(method.equals("open") ? 1 : 0);
+    raw(server, shard);
+    rig.onStorage =
+        method -> {
+          if (method.equals("open") && opened.decrementAndGet() == 0) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The disk failed.");
+          }
+        };
+
+    Rig.Raw broken = raw(server, shard);
+
+    assertThat(broken.status()).isEqualTo(200);
+    assertThat(broken.head()).contains("Transfer-Encoding: chunked");
+    assertThat(broken.body()).contains("\"word\"").doesNotEndWith("\r\n0\r\n\r\n");
+  }
+
+  @Test
+  void latestIsRefusedWhileTheStorageHangs() throws Exception {
+    var recovery = new CompletableFuture<Void>();
+    rig.onStorage =
+        method -> {
+          if (method.equals("confirm")) {
+            recovery.join();
+          }
+        };
+
+    Rig.Raw refused = raw(server, "GET /v1/tables/words/rows?key=a");
+    int health = raw(server, "GET /healthz").status();
+    recovery.complete(null);
+
+    assertThat(refused.status()).isEqualTo(503);
+    assertThat(refused.head()).contains("Retry-After: 1");
+    assertThat(health).isEqualTo(200);
+    assertThat(words(client)).hasSize(3);
+  }
+
+  @Test
+  void pinnedVersionOutlastsCleanUpAndOthersAreGone() throws IOException {
+    publish("2", "d");
+    publish("3", "e");
+    client.pin(2, Duration.ofHours(1));
+
+    assertThat(client.clean(1).get("oldest_kept").asLong()).isEqualTo(2);
+    assertThat(client.rows(Query.of("words", "d").at(2)).rows()).hasSize(1);
+    assertThat(raw(server, "GET /v1/tables/words/rows?version=1").status()).isEqualTo(410);
+    assertThat(client.history(10).get("versions")).hasSize(2);
+  }
+
+  @Test
+  void everyRefusalIsAProblemDocument() throws IOException {
+    for (String request :
+        List.of(
+            "404 GET /nowhere",
+            "405 DELETE /v1/status",
+            "404 GET /v1/versions/9",
+            "400 GET /v1/versions/x",
+            "400 GET /v1/%zz",
+            "400 GET /v1/tables/words/rows?limit=0",
+            "400 GET /v1/tables/words/rows?after=junk",
+            "400 GET /v1/tables/words/rows?key=%zz",
+            "400 GET /v1/tables/words/changes?from=0",
+            "400 POST /v1/runs?mode=none",
+            "404 PUT /v1/inputs/document/batches/1",
+            "400 POST /v1/inputs/documents/batches/1",
+            "404 GET /console/..%2Fopenapi.json",
+            "403 POST /v1/versions/1/exports?out=/tmp/x")) {
+      Rig.Raw answer = raw(server, request.substring(4));
+
+      assertThat(answer.head()).as(request).contains("application/problem+json");
+      assertThat(answer.json().get("status").asInt()).as(request).isEqualTo(answer.status());
+      assertThat(request).startsWith(answer.status() + " ");
+    }
+    assertRefused(ErrorCode.NOT_FOUND, () -> client.rows(Query.of("wrods")))
+        .hasMessageContaining("Did you mean 'words'?");
+  }
+
+  private void publish(String id, String text) {
+    submit(client, id, text);
+    client.run("auto");
+  }
+}

@@ -1,0 +1,164 @@
+package dev.deltaforge.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Reducers;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.election.SoleCouncil;
+import dev.deltaforge.server.http.Address;
+import dev.deltaforge.server.http.Tokens;
+import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.Json;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Real servers in this process, on one store whose job counts words, with hooks for faults. */
+final class Rig implements AutoCloseable {
+  static final NewBatch BATCH = NewBatch.of("documents");
+
+  record Document(String id, String text) {}
+
+  record Word(String word, long count) {}
+
+  /** Hears each document's text as it is mapped, and the name of each call to the storage. */
+  volatile Consumer<String> onMap = text -> {};
+
+  volatile Consumer<String> onStorage = method -> {};
+
+  /** These apply to the servers that are started next. */
+  Schedule schedule = Schedule.OFF;
+
+  Map<String, String> environment = Map.of();
+  Optional<Address.Tls> tls = Optional.empty();
+  Optional<String> exportRoot = Optional.empty();
+  int keep = 48;
+
+  private final Path folder;
+  private final JobCode job = JobCode.of("words", this::define);
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+
+  Rig(Path folder) {
+    this.folder = folder;
+    Store.create(new LocalStorage(folder), 4).close();
+  }
+
+  Server start() {
+    return start(new SoleCouncil());
+  }
+
+  Server start(Council council) {
+    Store store = Store.open(hooked(new LocalStorage(folder)));
+    var ingest = new Ingest(store, job, 2);
+    var server =
+        new Server(
+            new Server.Backend(
+                store,
+                store.storage(),
+                ingest,
+                () -> job,
+                () -> new ThreadRunner(store.storage(), 2)),
+            council,
+            new Settings(
+                new Address("127.0.0.1", 0, new Tokens(environment), tls),
+                schedule,
+                keep,
+                exportRoot));
+    List.<Runnable>of(store::close, ingest::close, server::close).forEach(closers::push);
+    return server;
+  }
+
+  @Override
+  public void close() {
+    onStorage = method -> {};
+    closers.forEach(Runnable::run);
+    closers.clear();
+  }
+
+  static Client client(Server... servers) {
+    List<URI> urls = Arrays.stream(servers).map(server -> URI.create(server.url())).toList();
+    return new Client(urls, null, Duration.ofSeconds(30));
+  }
+
+  static byte[] document(String id, String text) {
+    return (new String(Json.write(new Document(id, text)), UTF_8) + "\n").getBytes(UTF_8);
+  }
+
+  static void submit(Client client, String id, String text) {
+    client.submit(NewBatch.of("documents"), document(id, text));
+  }
+
+  /** An answer as it came over the wire. */
+  record Raw(int status, String head, String body) {
+    JsonNode json() {
+      return Json.read(body.getBytes(UTF_8), JsonNode.class);
+    }
+  }
+
+  /** Sends a request that no polite client would. */
+  static Raw raw(Server server, String methodAndPath, String... headers) throws IOException {
+    URI url = URI.create(server.url());
+    String given = String.join("", Arrays.stream(headers).map(line -> line + "\r\n").toList());
+    String host = given.contains("Host:") ? "" : "Host: " + url.getAuthority() + "\r\n";
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      String request = "%s HTTP/1.1\r\nConnection: close\r\n%s%s\r\n";
+      socket.getOutputStream().write(request.formatted(methodAndPath, host, given).getBytes(UTF_8));
+      String[] answer =
+          new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
+      return new Raw(Integer.parseInt(answer[0].substring(9, 12)), answer[0], answer[1]);
+    }
+  }
+
+  private void define(Pipeline pipeline) {
+    var counts =
+        pipeline
+            .input(Input.of("documents", Document.class, "id"))
+            .flatMap(
+                String.class,
+                (document, out) -> {
+                  onMap.accept(document.text());
+                  Arrays.stream(document.text().split(" ")).forEach(out);
+                })
+            .groupBy(String.class, word -> word)
+            .reduce("count words", Reducers.count())
+            .map(Word.class, Word::new);
+    pipeline.output("words", counts, "word");
+  }
+
+  private Storage hooked(Storage real) {
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(),
+            new Class<?>[] {Storage.class},
+            (proxy, method, arguments) -> {
+              onStorage.accept(method.getName());
+              try {
+                return method.invoke(real, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+  }
+}

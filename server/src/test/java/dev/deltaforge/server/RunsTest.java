@@ -1,0 +1,134 @@
+package dev.deltaforge.server;
+
+import static dev.deltaforge.server.Rig.submit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class RunsTest extends ServerCase {
+  @Test
+  void runsReportWhatTheyDid() {
+    Client client = Rig.client(rig.start());
+    submit(client, "1", "a");
+    assertThat(client.run("auto").get("mode").asText()).isEqualTo("full");
+    submit(client, "2", "a b");
+
+    assertThat(client.explain().at("/next/pending_batches").asLong()).isEqualTo(1);
+    assertThat(client.run("incremental").get("changed_records").asLong()).isEqualTo(1);
+    assertThat(client.run("auto").get("mode").asText()).isEqualTo("none");
+    assertThat(client.verify(2).get("ok").asBoolean()).isTrue();
+    assertThat(words(client)).isEqualTo(Map.of("a", 2L, "b", 1L));
+  }
+
+  @Test
+  void runAskedForDuringAnotherIncludesWhatCameSince() {
+    Client client = Rig.client(rig.start());
+    var mapping = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Void>();
+    rig.onMap =
+        text -> {
+          mapping.complete(null);
+          release.join();
+        };
+    submit(client, "1", "a");
+    new Thread(() -> client.run("auto")).start();
+    mapping.join();
+    submit(client, "2", "b");
+
+    CompletableFuture<JsonNode> second = CompletableFuture.supplyAsync(() -> client.run("auto"));
+    release.complete(null);
+
+    assertThat(second.join().get("input_version").asLong()).isEqualTo(2);
+  }
+
+  @Test
+  void batchAcceptedElsewhereIsPublishedOnArrival() {
+    Client elsewhere = Rig.client(rig.start());
+    rig.schedule = Schedule.NOW;
+    rig.start();
+
+    submit(elsewhere, "1", "a");
+
+    assertThat(elsewhere.awaitAfter(0).inputVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void failedRunIsShownAndTriedAgain() throws Exception {
+    rig.schedule = Schedule.parse("50ms");
+    Client client = Rig.client(rig.start());
+    rig.onMap =
+        text -> {
+          throw new IllegalStateException("poisoned");
+        };
+    submit(client, "1", "a");
+
+    assertRefused(ErrorCode.USER_CODE, () -> client.run("auto")).hasMessageContaining("poisoned");
+    assertThat(client.status().lastFailure().get("message").asText()).contains("poisoned");
+    rig.onMap = text -> {};
+
+    assertThat(client.awaitAfter(0).inputVersion()).isEqualTo(1);
+    await(() -> client.status().lastFailure() == null);
+  }
+
+  @Test
+  void oldVersionsGoByThemselves() throws Exception {
+    rig.keep = 1;
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    for (String id : List.of("1", "2")) {
+      submit(client, id, "a");
+      client.run("auto");
+    }
+
+    await(() -> Rig.raw(server, "GET /v1/versions/1").status() == 410);
+    assertThat(words(client)).isEqualTo(Map.of("a", 2L));
+  }
+
+  @Test
+  void clusterExportsOnlyUnderTheRoot() {
+    String root = folder.resolve("exports").toString();
+    rig.exportRoot = Optional.of(root);
+    Client client = Rig.client(rig.start());
+    submit(client, "1", "a b");
+    client.run("auto");
+
+    for (String outside : List.of(root, root + "2/x", root + "/../store", root + "/a/../..")) {
+      assertRefused(ErrorCode.BAD_USAGE, () -> client.export(1, List.of(), "jsonl", outside));
+    }
+    client.export(1, List.of(), "jsonl", root + "/today");
+
+    assertThat(Path.of(root, "today", "words")).isDirectoryContaining("glob:**.jsonl");
+  }
+
+  @Test
+  void metricsCountBatchesAndHaveWhatTheAlertsUse() throws IOException {
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    submit(client, "1", "a");
+    submit(client, "2", "a");
+    client.run("auto");
+    submit(client, "3", "a");
+
+    String metrics = Rig.raw(server, "GET /metrics").body();
+
+    assertThat(metrics.lines())
+        .allMatch(line -> line.matches("(# \\w+ )?deltaforge_.*"))
+        .contains("deltaforge_freshness_seconds_count 2", "deltaforge_pending_batches 1.0");
+    String alerts = Files.readString(Path.of("../docs/alerts.yml"));
+    assertThat(Pattern.compile("deltaforge_\\w+").matcher(alerts).results())
+        .isNotEmpty()
+        .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name.group() + "[ {]"));
+  }
+}

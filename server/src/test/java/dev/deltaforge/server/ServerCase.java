@@ -1,0 +1,56 @@
+package dev.deltaforge.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.Query;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives each test a new store. The time limit only turns a hang into a failure. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+abstract class ServerCase {
+  @TempDir Path folder;
+  Rig rig;
+
+  @BeforeEach
+  void makeStore() {
+    rig = new Rig(folder.resolve("store"));
+  }
+
+  @AfterEach
+  void stopServers() {
+    rig.close();
+  }
+
+  static Map<String, Long> words(Client client) {
+    Map<String, Long> counts = new TreeMap<>();
+    client.forEachRow(
+        Query.of("words"),
+        row -> counts.merge(row.get("word").asText(), row.get("count").asLong(), Long::sum));
+    return counts;
+  }
+
+  static AbstractThrowableAssert<?, ?> assertRefused(ErrorCode code, ThrowingCallable call) {
+    return assertThatThrownBy(call)
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(10);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.deltaforge.server.schedule;
+
+import static java.time.Instant.EPOCH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TimetableTest {
+  @Test
+  void periodKeepsItsBeatAndSkipsMissedTicks() {
+    var timetable = new Timetable(Schedule.parse("1m"), EPOCH);
+
+    assertThat(IntStream.of(59, 61, 62, 250, 251, 299, 300).filter(s -> isDue(timetable, s)))
+        .containsExactly(61, 250, 300);
+  }
+
+  @Test
+  void backOffDoublesUpToALimitAndEndsWithSuccess() {
+    var timetable = new Timetable(Schedule.NOW, EPOCH);
+
+    List<Integer> waits =
+        IntStream.of(2, 3, 4, 99)
+            .mapToObj(
+                attempts -> {
+                  timetable.failed(EPOCH, attempts);
+                  return IntStream.range(0, 99)
+                      .filter(s -> isDue(timetable, s))
+                      .min()
+                      .orElseThrow();
+                })
+            .toList();
+    timetable.succeeded();
+
+    assertThat(waits).containsExactly(1, 2, 4, 30);
+    assertThat(isDue(timetable, 0)).isTrue();
+    assertThat(timetable.isDue(EPOCH, () -> false)).isFalse();
+  }
+
+  @Test
+  void offDoesNotEvenRetry() {
+    var timetable = new Timetable(Schedule.OFF, EPOCH);
+    timetable.failed(EPOCH, 1);
+
+    assertThat(isDue(timetable, 1_000_000)).isFalse();
+  }
+
+  private static boolean isDue(Timetable timetable, int second) {
+    return timetable.isDue(Instant.ofEpochSecond(second), () -> true);
+  }
+}
