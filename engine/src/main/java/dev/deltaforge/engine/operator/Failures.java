@@ -16,12 +16,16 @@ public final class Failures {
 
   /** Says that a row was taken back more often than it was added. */
   public static RuntimeException belowZero() {
-    return new Inconsistent("was asked to take back a row that it never got");
+    return new Inconsistent(
+        ErrorCode.AUDIT_FAILED,
+        "it was to take back a row that it never got. If a retry fails too, the job is non-deterministic");
   }
 
   /** Says that an old record no longer maps to what it did. */
   public static RuntimeException mapsDifferently() {
-    return new Inconsistent("mapped the same record to other rows than before");
+    return new Inconsistent(
+        ErrorCode.NON_DETERMINISTIC,
+        "the job is non-deterministic, as the same record now maps to other rows than before");
   }
 
   /** Returns the failure to report for what was thrown while {@code step} worked on {@code key}. */
@@ -29,13 +33,13 @@ public final class Failures {
     if (thrown instanceof DeltaForgeException known) {
       return known;
     }
-    if (thrown instanceof Inconsistent) {
+    if (thrown instanceof Inconsistent inconsistent) {
       return new DeltaForgeException(
-          ErrorCode.NON_DETERMINISTIC,
+          inconsistent.code,
           """
-          The job is non-deterministic: step '%s' %s, at key %s. Nothing was published, and the \
-          batches stay pending. Make the job's functions depend on their arguments alone."""
-              .formatted(step, thrown.getMessage(), key));
+          The run stopped in step '%s', at key %s: %s. Nothing was published, and the batches \
+          stay pending. A job's functions must depend on their arguments alone."""
+              .formatted(step, key, thrown.getMessage()));
     }
     Throwable cause = thrown instanceof MapFailed ? thrown.getCause() : thrown;
     return new DeltaForgeException(
@@ -62,8 +66,11 @@ public final class Failures {
   private static final class Inconsistent extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    Inconsistent(String what) {
+    private final ErrorCode code;
+
+    Inconsistent(ErrorCode code, String what) {
       super(what);
+      this.code = code;
     }
   }
 }

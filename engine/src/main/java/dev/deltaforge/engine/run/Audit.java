@@ -23,16 +23,22 @@ final class Audit {
     }
   }
 
-  static void check(Plan plan, Ledger ledger, State start, State next) {
-    for (Plan.Station station : plan.stations()) {
+  /** Checks a stage, run or skipped, before any other builds on it. */
+  static void checkExchange(Plan plan, int stage, Ledger ledger) {
+    for (Plan.Station station : plan.inStage(stage)) {
       Ledger.Account account = ledger.of(station.channel());
-      String step = station.operator().name();
       if (!account.received.equals(account.sent.digest())) {
         throw refusal(
             "step '%s' was sent %s, but received %s"
-                .formatted(step, account.sent.digest(), account.received));
+                .formatted(station.operator().name(), account.sent.digest(), account.received));
       }
-      station.operator().mirror().ifPresent(set -> checkSaved(set, account.received, start, next));
+    }
+  }
+
+  static void checkState(Plan plan, Ledger ledger, State start, State next) {
+    for (Plan.Station station : plan.stations()) {
+      Digest delta = ledger.of(station.channel()).received;
+      station.operator().mirror().ifPresent(set -> checkSaved(set, delta, start, next));
     }
   }
 

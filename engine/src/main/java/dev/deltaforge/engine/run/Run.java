@@ -31,10 +31,11 @@ public record Run(Runner runner, JobCode job, int partitions, Progress progress)
           tasks = new Tasks(plan, lanes, pending, destination, base, choice.isFull());
         }
         runStage(stage, tasks.of(stage, ledger.lanesSentTo(stage)), plan, workflow, ledger);
+        Audit.checkExchange(plan, stage, ledger);
       }
       State start = choice.isFull() ? StateEdit.inputOf(base) : base;
       State next = ledger.applyTo(start);
-      Audit.check(plan, ledger, start, next);
+      Audit.checkState(plan, ledger, start, next);
       return new Outcome(next, choice, ledger, workflow.counts());
     }
   }
