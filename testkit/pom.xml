@@ -15,5 +15,12 @@
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-engine</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-store</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -31,20 +31,23 @@ import java.util.Map;
 /** Feeds a job on a real store and engine, and remembers its input so as to check its output. */
 public final class JobDriver implements AutoCloseable {
   private final JobCode job;
-  private final Store store;
-  private final Runner runner;
-  private final Engine engine;
-  private final Ingest ingest;
+  private Store store;
+  private Runner runner;
+  private Engine engine;
+  private Ingest ingest;
   private final Map<String, Map<ByteBuffer, Record>> inputs = new HashMap<>();
 
   /** Takes over a new store and a runner. */
   public JobDriver(Job job, Store store, Runner runner) {
     this.job = JobCode.of("under-test", job);
-    this.store = store;
-    this.runner = runner;
-    this.engine = new Engine(store, runner);
-    this.ingest = new Ingest(store, this.job, 1);
+    attach(store, runner);
     this.job.graph().inputs().forEach(input -> inputs.put(input.name(), new HashMap<>()));
+  }
+
+  /** Carries on with the same store, opened anew, as a process would after a crash. */
+  public void restart(Store reopened, Runner newRunner) {
+    close();
+    attach(reopened, newRunner);
   }
 
   /** Submits one batch. */
@@ -88,6 +91,13 @@ public final class JobDriver implements AutoCloseable {
     ingest.close();
     runner.close();
     store.close();
+  }
+
+  private void attach(Store newStore, Runner newRunner) {
+    store = newStore;
+    runner = newRunner;
+    engine = new Engine(store, runner);
+    ingest = new Ingest(store, job, 1);
   }
 
   private void submit(String name, List<Change> changes, Submission.Kind kind) {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +36,14 @@ record RandomJob(long seed) implements Job {
               Item item = new Item(random.nextInt(120), tag, random.nextInt(13) - 6);
               return random.nextInt(4) == 0 ? Change.delete(item) : Change.upsert(item);
             })
+        .toList();
+  }
+
+  /** Returns a new record for every key. */
+  static List<Change> allChanged(Random random) {
+    String tag = Long.toString(random.nextLong());
+    return IntStream.range(0, 120)
+        .mapToObj(id -> Change.upsert(new Item(id, tag, random.nextInt(13) - 6)))
         .toList();
   }
 
@@ -132,8 +141,7 @@ record RandomJob(long seed) implements Job {
     return rows.groupBy(Long.class, item -> (long) Math.floorMod(item.id, width));
   }
 
-  private static void withMedian(
-      Long key, Iterable<Item> items, java.util.function.Consumer<Item> out) {
+  private static void withMedian(Long key, Iterable<Item> items, Consumer<Item> out) {
     List<Item> all = new ArrayList<>();
     items.forEach(all::add);
     out.accept(all.get(all.size() / 2));

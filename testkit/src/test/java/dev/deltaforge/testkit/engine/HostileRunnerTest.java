@@ -1,0 +1,166 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HostileRunnerTest {
+  static LongStream seeds() {
+    return Drivers.seeds(16);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void eachDeltaCountsOnceHoweverItsTasksFare(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    Mishaps mishaps = new Mishaps(new Random(seed));
+    try (JobDriver driver = start(seed, folder, random, mishaps)) {
+      long retried = 0;
+      for (int version = 2; version <= 10; version++) {
+        RandomPipelinesTest.submitSome(driver, random);
+        mishaps.finishLateTwins();
+
+        RunReport report = driver.run(Mode.INCREMENTAL);
+
+        assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+        driver.checkAgainstRerun();
+        retried += report.tasks().retried();
+      }
+      assertThat(mishaps.struck).containsExactlyInAnyOrder(Mishap.values());
+      assertThat(retried).isPositive();
+    }
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void theAuditRefusesADeltaThatIsAppliedTwiceOrSkipped(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    Miscount miscount = new Miscount();
+    try (JobDriver driver = start(seed, folder, random, miscount)) {
+      for (int stage = 1; stage <= 4; stage++) {
+        for (boolean twice : new boolean[] {true, false}) {
+          RandomJob.INPUTS.forEach(input -> driver.submit(input, RandomJob.allChanged(random)));
+          miscount.plant(stage, twice);
+
+          assertThatThrownBy(() -> driver.run(Mode.INCREMENTAL))
+              .isInstanceOfSatisfying(
+                  DeltaForgeException.class,
+                  e -> assertThat(e.code()).isEqualTo(ErrorCode.AUDIT_FAILED));
+
+          assertThat(driver.run(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
+          driver.checkAgainstRerun();
+        }
+      }
+    }
+  }
+
+  private static JobDriver start(
+      long seed, Path folder, Random random, MeddlingRunner.Meddler meddler) {
+    JobDriver driver =
+        Drivers.anyShape(
+            new RandomJob(seed), folder, random, runner -> new MeddlingRunner(runner, meddler));
+    RandomPipelinesTest.submitSome(driver, random);
+    driver.run(Mode.FULL);
+    return driver;
+  }
+
+  private enum Mishap {
+    FAILS_BEFORE_WRITING,
+    FAILS_AFTER_WRITING,
+    ONE_TWIN_SENDS_AND_THE_OTHER_REPORTS,
+    A_TWIN_FINISHES_AFTER_THE_COMMIT
+  }
+
+  /** Makes the first attempt of each task go wrong in one of the ways that a cluster's can. */
+  private static final class Mishaps implements MeddlingRunner.Meddler {
+    private final Random random;
+    private final Set<Task<?>> tried = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<Mishap> struck = EnumSet.noneOf(Mishap.class);
+    private final List<Runnable> lateTwins = new ArrayList<>();
+
+    Mishaps(Random random) {
+      this.random = random;
+    }
+
+    @Override
+    public synchronized <R extends Serializable> R attempt(
+        int stage, Task<R> task, TaskContext context) {
+      if (!tried.add(task)) {
+        return task.run(context);
+      }
+      Mishap mishap = Mishap.values()[random.nextInt(Mishap.values().length)];
+      struck.add(mishap);
+      if (mishap == Mishap.FAILS_BEFORE_WRITING) {
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "planted");
+      }
+      R result = task.run(context);
+      TaskContext mute = new MeddlingRunner.Context(context, shuffledCopy(context.inbox()), false);
+      switch (mishap) {
+        case FAILS_AFTER_WRITING -> throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "planted");
+        case ONE_TWIN_SENDS_AND_THE_OTHER_REPORTS -> result = task.run(mute);
+        default -> lateTwins.add(() -> task.run(mute));
+      }
+      return result;
+    }
+
+    synchronized void finishLateTwins() {
+      lateTwins.forEach(Runnable::run);
+      lateTwins.clear();
+    }
+
+    private List<Block> shuffledCopy(List<Block> blocks) {
+      List<Block> copies = new ArrayList<>();
+      for (Block block : blocks) {
+        byte[] bytes = new byte[block.size()];
+        block.read(0, bytes, 0, bytes.length);
+        copies.add(Block.of(bytes));
+      }
+      Collections.shuffle(copies, random);
+      return copies;
+    }
+  }
+
+  /** Delivers one block of one stage twice, or not at all. */
+  private static final class Miscount implements MeddlingRunner.Meddler {
+    private int target = -1;
+    private boolean twice;
+
+    synchronized void plant(int stage, boolean doubled) {
+      target = stage;
+      twice = doubled;
+    }
+
+    @Override
+    public synchronized <R extends Serializable> R attempt(
+        int stage, Task<R> task, TaskContext context) {
+      List<Block> inbox = new ArrayList<>(context.inbox());
+      if (target >= 0 && stage >= target && !inbox.isEmpty()) {
+        target = -1;
+        Block block = inbox.remove(0);
+        inbox.addAll(Collections.nCopies(twice ? 2 : 0, block));
+      }
+      return task.run(new MeddlingRunner.Context(context, inbox, true));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.hostile.Crash;
+import dev.deltaforge.store.hostile.Disk;
+import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.testkit.JobDriver;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HostileStorageTest {
+  private Disk disk;
+  private HostileStorage storage;
+  private Store store;
+
+  static LongStream seeds() {
+    return Drivers.seeds(16);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void aRunThatLosesPowerOrItsRepliesLeavesTheNextOneExact(long seed) {
+    Random random = new Random(~seed);
+    disk = new Disk(seed);
+    Store.create(disk.connect(), 7).close();
+    connect();
+    try (JobDriver driver = new JobDriver(new RandomJob(seed), store, runner(random))) {
+      RandomPipelinesTest.submitSome(driver, random);
+      driver.run(Mode.FULL);
+      long struck = 0;
+      for (int round = 0; round < 25; round++) {
+        RandomPipelinesTest.submitSome(driver, random);
+        long confirmed = runUnderFaults(driver, random);
+        struck += storage.faults().struck();
+        disk.losePower();
+        connect();
+        driver.restart(store, runner(random));
+
+        assertThat(store.head().number()).isGreaterThanOrEqualTo(confirmed);
+        RunReport report = driver.run(Mode.INCREMENTAL);
+
+        assertThat(report.mode()).isIn(Mode.INCREMENTAL, Mode.NONE);
+        driver.checkAgainstRerun();
+      }
+      assertThat(struck).isPositive();
+    }
+  }
+
+  /** Returns the last version that the process was told is published. */
+  private long runUnderFaults(JobDriver driver, Random random) {
+    long confirmed = store.head().number();
+    storage.faults().loseReplies(0.3);
+    storage.faults().fail(0.005);
+    storage.faults().crashAt(random.nextInt(1 << 3 + random.nextInt(8)));
+    try {
+      confirmed = driver.run(Mode.INCREMENTAL).version();
+      store.clean(1);
+    } catch (Crash expected) {
+      // The process is dead, and whatever it had not synced is about to be lost.
+    } catch (DeltaForgeException e) {
+      assertThat(e).hasMessageContaining("as the test wished");
+    }
+    return confirmed;
+  }
+
+  private void connect() {
+    storage = disk.connect();
+    store = Store.open(storage);
+  }
+
+  private Runner runner(Random random) {
+    return new AnyLanes(new ThreadRunner(storage, 1), random.nextLong());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.io.FileSystem;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Lets a test decide how each attempt of each task goes. */
+record MeddlingRunner(Runner runner, Meddler meddler) implements Runner {
+  interface Meddler {
+    <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context);
+  }
+
+  /** An attempt's context with another inbox, which may keep what the attempt sends to itself. */
+  record Context(TaskContext real, List<Block> inbox, boolean sends) implements TaskContext {
+    @Override
+    public FileSystem files() {
+      return real.files();
+    }
+
+    @Override
+    public Graph graph() {
+      return real.graph();
+    }
+
+    @Override
+    public long memoryBytes() {
+      return real.memoryBytes();
+    }
+
+    @Override
+    public Path scratch() {
+      return real.scratch();
+    }
+
+    @Override
+    public void send(int stage, int lane, byte[] block) {
+      if (sends) {
+        real.send(stage, lane, block);
+      }
+    }
+  }
+
+  private record Meddled<R extends Serializable>(int stage, Task<R> task, Meddler meddler)
+      implements Task<R> {
+    @Override
+    public int lane() {
+      return task.lane();
+    }
+
+    @Override
+    public R run(TaskContext context) {
+      return meddler.attempt(stage, task, context);
+    }
+  }
+
+  @Override
+  public int lanes(long inputBytes, int partitions) {
+    return runner.lanes(inputBytes, partitions);
+  }
+
+  @Override
+  public Workflow open(JobCode job, int lanes) {
+    Workflow workflow = runner.open(job, lanes);
+    return new Workflow() {
+      @Override
+      public <R extends Serializable> List<R> run(Stage<R> stage) {
+        List<Meddled<R>> tasks =
+            stage.tasks().stream().map(t -> new Meddled<>(stage.number(), t, meddler)).toList();
+        return workflow.run(new Stage<>(stage.number(), stage.name(), stage.sendsTo(), tasks));
+      }
+
+      @Override
+      public TaskCounts counts() {
+        return workflow.counts();
+      }
+
+      @Override
+      public void close() {
+        workflow.close();
+      }
+    };
+  }
+
+  @Override
+  public void close() {
+    runner.close();
+  }
+}
