@@ -1,0 +1,30 @@
+# Hot keys without a routing table to agree on
+
+## The problem
+
+One domain has 30 million inlinks. A top-k over them would put all into one task in a build. Nobody gives a hint, and a
+retraction must reach the partition that holds its addition.
+
+## The options
+
+All were weighed by reasoning; only the last was built.
+
+| option | cost |
+| --- | --- |
+| A fixed tree of hash buckets for every key | Every small key pays for the depth. Most keys are small. |
+| Keep values where they were mapped, and send only each partition's leaders | A key with fewer than k values in each partition sends them all, so nearly everything is saved twice. |
+| Sample first, agree on a table of hot keys, and move a key's values when it enters or leaves | An extra pass before each exchange, and a move that must be committed with the table. |
+| **Let each sender decide, and forward retractions that find no match** | One more lookup for each retraction of a hot key. |
+
+A sender counts keys in a small sketch. Once one passes a threshold, it routes that key's further values by their own hash
+to a `Spread` operator, which keeps them and sends home only the survivors: the first k, or their merge. Survivors are
+values, so home treats them like any other. The version records which keys have values in `Spread`. All retractions for
+those keys go there first, and one that finds no match goes on home, where its addition must then be.
+
+So turning hot moves nothing, senders need not agree, and a key is cold again when its last spread value is gone.
+
+It rests on one invariant of all operators: they take back only rows that the last version had. The usual linear formula
+for a join breaks that, as it adds and takes back pairs of a new row with a deleted one. Ours weighs each pair once, as the
+new product less the old, which also keeps a job's code from ever seeing a pair that never existed.
+
+Sums and counts need none of this: they combine at the sender, and are partitioned by their whole key.
