@@ -33,9 +33,9 @@ public final class Roster extends SparkListener {
 
   private final InstantSource clock;
 
-  // By executor. It takes part once Spark has added it and it has said which worker it is.
+  // By executor. It takes part once Spark has added it and it has said where its cache is.
   private final Map<String, ExecutorInfo> executors = new TreeMap<>();
-  private final Map<String, String> names = new HashMap<>();
+  private final Map<String, String> caches = new HashMap<>();
   private final Map<String, Instant> shunnedUntil = new HashMap<>();
 
   private final Map<String, Absence> absent = new HashMap<>();
@@ -50,10 +50,9 @@ public final class Roster extends SparkListener {
     this.clock = clock;
   }
 
-  /** Notes that an executor is ready, and uses the cache of the worker with that name. */
-  public synchronized void introduce(String executor, String name) {
-    names.put(executor, name);
-    absent.remove(name);
+  /** Notes that an executor is ready, and has its cache in that folder of its host. */
+  public synchronized void introduce(String executor, String cache) {
+    caches.put(executor, cache);
     changed = true;
   }
 
@@ -66,10 +65,12 @@ public final class Roster extends SparkListener {
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
     ExecutorInfo executor = executors.remove(event.executorId());
-    String name = names.remove(event.executorId());
+    String cache = caches.remove(event.executorId());
     changed = true;
-    if (executor != null && name != null && !names.containsValue(name)) {
-      absent.put(name, new Absence(executor.totalCores(), clock.instant().plus(GRACE)));
+    if (executor != null && cache != null) {
+      absent.put(
+          executor.executorHost() + cache,
+          new Absence(executor.totalCores(), clock.instant().plus(GRACE)));
     }
   }
 
@@ -85,7 +86,7 @@ public final class Roster extends SparkListener {
   /** Returns the cores of the executors that are here. */
   public synchronized int cores() {
     return executors.entrySet().stream()
-        .filter(executor -> names.containsKey(executor.getKey()))
+        .filter(executor -> caches.containsKey(executor.getKey()))
         .mapToInt(executor -> executor.getValue().totalCores())
         .sum();
   }
@@ -127,11 +128,10 @@ public final class Roster extends SparkListener {
 
   private List<Worker> listWorkers() {
     Map<String, Worker> byName = new TreeMap<>();
-    absent.forEach((name, gone) -> byName.put(name, new Worker(name, gone.cores(), List.of())));
     executors.forEach(
         (id, executor) -> {
-          String name = names.get(id);
-          if (name != null) {
+          if (caches.containsKey(id)) {
+            String name = executor.executorHost() + caches.get(id);
             List<String> location =
                 shunnedUntil.containsKey(id)
                     ? List.of()
@@ -139,6 +139,8 @@ public final class Roster extends SparkListener {
             byName.merge(name, new Worker(name, executor.totalCores(), location), Worker::plus);
           }
         });
+    absent.keySet().removeAll(byName.keySet());
+    absent.forEach((name, gone) -> byName.put(name, new Worker(name, gone.cores(), List.of())));
     return List.copyOf(byName.values());
   }
 }

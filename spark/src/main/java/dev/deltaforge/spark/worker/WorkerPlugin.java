@@ -44,8 +44,8 @@ public final class WorkerPlugin implements SparkPlugin {
 
       @Override
       public Object receive(Object message) {
-        String[] executorAndName = (String[]) message;
-        roster.introduce(executorAndName[0], executorAndName[1]);
+        String[] executorAndCache = (String[]) message;
+        roster.introduce(executorAndCache[0], executorAndCache[1]);
         return null;
       }
     };
@@ -64,7 +64,7 @@ public final class WorkerPlugin implements SparkPlugin {
         // A storage's client takes seconds to load. If this fails, the first task says why.
         CompletableFuture.runAsync(site::files);
         try {
-          context.send(new String[] {context.executorID(), context.hostname() + cache.folder()});
+          context.send(new String[] {context.executorID(), cache.folder().toString()});
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }

@@ -106,7 +106,7 @@ class RosterTest {
   private void join(String executor, String host, int cores) {
     ExecutorInfo info = new ExecutorInfo(host, cores, Map$.MODULE$.empty());
     roster.onExecutorAdded(new SparkListenerExecutorAdded(0, executor, info));
-    roster.introduce(executor, host + "/cache");
+    roster.introduce(executor, "/cache");
   }
 
   private void leave(String executor) {
