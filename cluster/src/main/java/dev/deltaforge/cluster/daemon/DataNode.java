@@ -23,9 +23,7 @@ final class DataNode extends Program {
   @Override
   public String state() throws IOException {
     String nameNodes =
-        Probe.bean(daemon, "service=DataNode,name=DataNodeInfo")
-            .path("BPServiceActorInfo")
-            .asText();
+        Probe.attribute(daemon, "DataNode", "DataNodeInfo", "BPServiceActorInfo").asText();
     if (!nameNodes.contains("RUNNING")) {
       throw new IOException("a NameNode to accept it");
     }

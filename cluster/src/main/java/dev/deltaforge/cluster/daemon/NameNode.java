@@ -55,18 +55,17 @@ final class NameNode extends Program {
 
   @Override
   public String state() throws IOException {
-    if (!"Operational".equals(fileSystem().path("FSState").asText())) {
+    if (!"Operational".equals(attribute("FSNamesystemState", "FSState").asText())) {
       throw new IOException("DataNodes to report all its blocks");
     }
-    return Probe.bean(daemon, "service=NameNode,name=NameNodeStatus").path("State").asText();
+    return attribute("NameNodeStatus", "State").asText();
   }
 
   int liveDataNodes() throws IOException {
-    return fileSystem().path("NumLiveDataNodes").asInt();
+    return attribute("FSNamesystemState", "NumLiveDataNodes").asInt();
   }
 
-  private JsonNode fileSystem() throws IOException {
-    return Probe.bean(daemon, "service=NameNode,name=FSNamesystemState");
+  private JsonNode attribute(String bean, String name) throws IOException { return Probe.attribute(daemon, "NameNode", bean, name);
   }
 
   private boolean isBlank() throws IOException {

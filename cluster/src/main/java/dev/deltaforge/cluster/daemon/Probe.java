@@ -24,9 +24,10 @@ final class Probe {
     return answer(request(daemon, "GET", path));
   }
 
-  /** Returns what one of Hadoop's daemons says in a management bean. */
-  static JsonNode bean(Daemon daemon, String name) throws IOException {
-    return get(daemon, "/jmx?qry=Hadoop:" + name).path("beans").path(0);
+  /** Returns one attribute of a management bean in one of Hadoop's daemons. */
+  static JsonNode attribute(Daemon daemon, String service, String bean, String name) throws IOException {
+    String path = "/jmx?get=Hadoop:service=%s,name=%s::%s".formatted(service, bean, name);
+    return get(daemon, path).path("beans").path(0).path(name);
   }
 
   static HttpURLConnection request(Daemon daemon, String method, String path) throws IOException {

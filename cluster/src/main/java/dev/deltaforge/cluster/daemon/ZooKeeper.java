@@ -20,7 +20,8 @@ final class ZooKeeper extends Program {
   Command prepare(Disks disks) throws IOException {
     catchUp(disks);
     return Command.onSpark(site, daemon)
-        .tuned(Command.QUIET + " -Xmx256m -Dzookeeper.jmx.log4j.disable=true")
+        .tuned(Command.QUIET + " -Xmx256m -XX:ActiveProcessorCount=2")
+.tuned("-Dzookeeper.jmx.log4j.disable=true")
         .options(ZooKeeperSettings.writeLogin(site, daemon))
         .arguments("org.apache.zookeeper.server.quorum.QuorumPeerMain")
         .arguments(ZooKeeperSettings.writeForServer(site, daemon));
