@@ -65,7 +65,8 @@ final class NameNode extends Program {
     return attribute("FSNamesystemState", "NumLiveDataNodes").asInt();
   }
 
-  private JsonNode attribute(String bean, String name) throws IOException { return Probe.attribute(daemon, "NameNode", bean, name);
+  private JsonNode attribute(String bean, String name) throws IOException {
+    return Probe.attribute(daemon, "NameNode", bean, name);
   }
 
   private boolean isBlank() throws IOException {

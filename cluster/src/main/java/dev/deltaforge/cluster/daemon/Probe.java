@@ -25,7 +25,8 @@ final class Probe {
   }
 
   /** Returns one attribute of a management bean in one of Hadoop's daemons. */
-  static JsonNode attribute(Daemon daemon, String service, String bean, String name) throws IOException {
+  static JsonNode attribute(Daemon daemon, String service, String bean, String name)
+      throws IOException {
     String path = "/jmx?get=Hadoop:service=%s,name=%s::%s".formatted(service, bean, name);
     return get(daemon, path).path("beans").path(0).path(name);
   }

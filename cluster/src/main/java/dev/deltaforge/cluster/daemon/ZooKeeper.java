@@ -21,7 +21,7 @@ final class ZooKeeper extends Program {
     catchUp(disks);
     return Command.onSpark(site, daemon)
         .tuned(Command.QUIET + " -Xmx256m -XX:ActiveProcessorCount=2")
-.tuned("-Dzookeeper.jmx.log4j.disable=true")
+        .tuned("-Dzookeeper.jmx.log4j.disable=true")
         .options(ZooKeeperSettings.writeLogin(site, daemon))
         .arguments("org.apache.zookeeper.server.quorum.QuorumPeerMain")
         .arguments(ZooKeeperSettings.writeForServer(site, daemon));
