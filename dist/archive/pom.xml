@@ -8,7 +8,6 @@
   </parent>
 
   <artifactId>deltaforge-dist-archive</artifactId>
-  <packaging>pom</packaging>
   <description>The distribution archive, and the tests of the product as it is packed.</description>
 
   <properties>
@@ -16,6 +15,11 @@
   </properties>
 
   <dependencies>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-cluster</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Only to be laid out first. -->
     <dependency>
       <groupId>dev.deltaforge</groupId>
@@ -49,6 +53,28 @@
     <plugins>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <archive>${project.basedir}/../target/deltaforge-${project.version}.tar</archive>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -1,0 +1,166 @@
+package dev.deltaforge.dist;
+
+import static dev.deltaforge.dist.Product.system;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.cluster.catchup.LocalDisks;
+import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.Role;
+import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.dist.Product.Outcome;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The life of one cluster on this machine. A start is dear, so the tests follow on each other. */
+@TestMethodOrder(OrderAnnotation.class)
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
+class ClusterIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path folder;
+
+  private static Product product;
+  private static Path cluster;
+  private static int batches;
+
+  @BeforeAll
+  static void unpack() throws Exception {
+    product = new Product(folder);
+    cluster = folder.resolve("cluster");
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    product.run("cluster", "down", cluster);
+  }
+
+  @Test
+  @Order(1)
+  void oneCommandStartsAClusterThatPublishes() throws Exception {
+    Sighting up =
+        new Sighting(
+            product
+                .run("cluster", "up", cluster, "--workers=2", "--pipeline=wordcount", "--every=off")
+                .json());
+
+    assertThat(up.pids()).hasSize(3 + 3 + 2 + 2 + 5 + 2 + 2 + 3);
+    assertThat(status().pids()).isEqualTo(up.pids());
+    submit(up);
+    assertAllBatchesArePublished(up);
+  }
+
+  @Test
+  @Order(2)
+  void theLauncherReadsZooKeepersDiskAsZooKeeperDoes() throws Exception {
+    Site site = Site.open(cluster);
+    Daemon zooKeeper = site.topology().of(Role.ZOOKEEPER).get(0);
+    long applied;
+    try (Socket socket = new Socket(zooKeeper.host(), zooKeeper.port("client"))) {
+      socket.getOutputStream().write("srvr".getBytes(UTF_8));
+      String answer = new String(socket.getInputStream().readAllBytes(), UTF_8);
+      applied = Long.decode(answer.replaceAll("(?s).*Zxid: (\\w+).*", "$1"));
+    }
+
+    long[] progress = new LocalDisks(site).inventory(zooKeeper).progress();
+
+    assertThat(progress[1]).isBetween(applied, applied + 1000);
+  }
+
+  @Test
+  @Order(3)
+  void upAgainStartsOnlyWhatDied() throws Exception {
+    Sighting before = status();
+    String[] victims = {"namenode-1", "datanode-2", "master-1", "worker-1", "server-2"};
+    before.kill(victims);
+    assertThat(status().healthy()).isFalse();
+    assertThat(status().pids()).doesNotContainKeys(victims);
+
+    Sighting after = new Sighting(up().json());
+
+    Map<String, Long> survivors = before.pids();
+    List.of(victims).forEach(survivors::remove);
+    assertThat(after.pids()).containsKeys(victims).containsAllEntriesOf(survivors);
+    submit(after);
+    assertAllBatchesArePublished(after);
+  }
+
+  @Test
+  @Order(4)
+  void aColdStartKeepsABatchThatOnlyOneDiskOfThreeStillKnows() throws Exception {
+    Sighting before = status();
+    List<String> rolledBack = List.of("journal-2", "zookeeper-2", "namenode-2");
+    product.run("cluster", "down", cluster).json();
+    for (String name : rolledBack) {
+      system("cp", "-a", before.folder(name), folder.resolve(name));
+    }
+    Sighting running = new Sighting(up().json());
+    submit(running);
+    running.kill(running.pids().keySet().toArray(String[]::new));
+    for (String name : rolledBack) {
+      system("rm", "-r", before.folder(name));
+      system("mv", folder.resolve(name), before.folder(name));
+    }
+    system("rm", "-r", before.folder("journal-1"), before.folder("zookeeper-1"));
+    system("rm", "-r", before.folder("namenode-1"), before.folder("datanode-1"));
+
+    Outcome up = up();
+
+    assertThat(up.err())
+        .doesNotContain("Formatting")
+        .contains("journal-1 has caught up", "journal-2 has caught up")
+        .contains("zookeeper-1 has caught up", "zookeeper-2 has caught up")
+        .contains("namenode-1 has caught up");
+    assertAllBatchesArePublished(new Sighting(up.json()));
+  }
+
+  @Test
+  @Order(5)
+  void downLeavesNoProcessAndLostImagesAreNeverFormattedOver() throws Exception {
+    Sighting before = status();
+    product.run("cluster", "down", cluster).json();
+    assertThat(status().json().get("processes")).isEmpty();
+    system("rm", "-r", before.folder("namenode-1"), before.folder("namenode-2"));
+
+    Outcome up = up();
+
+    assertThat(up.exitCode()).isEqualTo(1);
+    assertThat(up.err())
+        .contains("namenode-1 cannot run", "Nothing was formatted", "namenode-1.log");
+  }
+
+  private static Outcome up() throws Exception {
+    return product.run("cluster", "up", cluster);
+  }
+
+  private static Sighting status() throws Exception {
+    return new Sighting(product.run("cluster", "status", cluster).json());
+  }
+
+  private static void submit(Sighting sighting) throws Exception {
+    Path batch = folder.resolve("batch.jsonl");
+    Files.writeString(batch, "{\"id\": \"%d\", \"text\": \"word\"}\n".formatted(++batches));
+    product.run("submit", sighting.server(), batch).json();
+  }
+
+  private static void assertAllBatchesArePublished(Sighting sighting) throws Exception {
+    JsonNode run = product.run("run", sighting.server()).json();
+    assertThat(run.get("input_version").asInt()).isEqualTo(batches);
+    assertThat(
+            product.run("get", sighting.server(), "words", "word").json().findValuesAsText("count"))
+        .containsExactly(String.valueOf(batches));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.deltaforge.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The distribution archive, unpacked, and run through a link to its script. */
+final class Product {
+  static final ObjectMapper JSON = new ObjectMapper();
+
+  final Map<String, String> environment = new HashMap<>();
+  private final Path folder;
+
+  /** What a command did. */
+  record Outcome(int exitCode, String out, String err) {
+    JsonNode json() throws IOException {
+      assertThat(exitCode).as(err).isZero();
+      return JSON.readTree(out);
+    }
+  }
+
+  Product(Path folder) throws IOException, InterruptedException {
+    this.folder = folder;
+    system("tar", "xf", System.getProperty("archive"), "-C", folder);
+    Files.createSymbolicLink(folder.resolve("link"), Path.of("deltaforge/deltaforge"));
+  }
+
+  /** Runs a command with {@code --json}. */
+  Outcome run(Object... arguments) throws IOException, InterruptedException {
+    Path out = Files.createTempFile(folder, "out", "");
+    Path err = Files.createTempFile(folder, "err", "");
+    ProcessBuilder builder = command(arguments);
+    builder.command().add("--json");
+    int exitCode =
+        builder.redirectOutput(out.toFile()).redirectError(err.toFile()).start().waitFor();
+    return new Outcome(exitCode, Files.readString(out), Files.readString(err));
+  }
+
+  ProcessBuilder command(Object... arguments) {
+    ProcessBuilder builder = new ProcessBuilder(words(arguments));
+    builder.command().add(0, folder.resolve("link").toString());
+    builder.environment().putAll(environment);
+    return builder;
+  }
+
+  /** Runs one of the system's programs, which must succeed. */
+  static void system(Object... words) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(words(words)).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes());
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  /** Kills a process, and returns once it has let go of its files. */
+  static void kill(long pid) throws InterruptedException {
+    ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
+    while (ProcessHandle.of(pid).flatMap(process -> process.info().command()).isPresent()) {
+      Thread.sleep(20);
+    }
+  }
+
+  private static List<String> words(Object... words) {
+    return new ArrayList<>(Stream.of(words).map(Object::toString).toList());
+  }
+}
