@@ -9,11 +9,32 @@
 
   <artifactId>deltaforge-dist-hdfs</artifactId>
   <packaging>pom</packaging>
-  <description>lib/hdfs: the class path of HDFS's and ZooKeeper's daemons. Spark's Hadoop is only a client.</description>
+  <description>lib/hdfs: the class path of HDFS's daemons. Spark's Hadoop is only a client.</description>
 
   <properties>
     <layout.target>hdfs</layout.target>
   </properties>
+
+  <!-- Spark's versions, so that the archive holds one copy. -->
+  <dependencyManagement>
+    <dependencies>
+      <dependency>
+        <groupId>org.apache.zookeeper</groupId>
+        <artifactId>zookeeper</artifactId>
+        <version>3.9.5</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.curator</groupId>
+        <artifactId>curator-client</artifactId>
+        <version>5.9.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.apache.curator</groupId>
+        <artifactId>curator-framework</artifactId>
+        <version>5.9.0</version>
+      </dependency>
+    </dependencies>
+  </dependencyManagement>
 
   <dependencies>
     <dependency>
@@ -30,6 +51,17 @@
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-common</artifactId>
       <version>${hadoop.version}</version>
+      <!-- Large, and only for encryption zones and native TLS. -->
+      <exclusions>
+        <exclusion>
+          <groupId>org.bouncycastle</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>netty-tcnative-boringssl-static</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <!-- Only to be laid out first. -->
     <dependency>

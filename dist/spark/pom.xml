@@ -20,6 +20,17 @@
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-spark</artifactId>
       <version>${project.version}</version>
+      <!-- Large, and only for SQL's collations and native TLS. -->
+      <exclusions>
+        <exclusion>
+          <groupId>com.ibm.icu</groupId>
+          <artifactId>icu4j</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>io.netty</groupId>
+          <artifactId>netty-tcnative-boringssl-static</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <!-- Only to be laid out first. -->
     <dependency>

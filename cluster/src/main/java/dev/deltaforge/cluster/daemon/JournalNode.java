@@ -1,5 +1,6 @@
 package dev.deltaforge.cluster.daemon;
 
+import dev.deltaforge.cluster.description.Topology;
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
@@ -21,9 +22,13 @@ final class JournalNode extends Program {
         .arguments("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
   }
 
+  /** One that has just started adds nothing to a majority until the next segment begins. */
   @Override
   public String state() throws IOException {
-    Probe.say(daemon, "rpc", "");
+    String journal = "Journal-" + Topology.NAME_SERVICE;
+    if (Probe.attribute(daemon, "JournalNode", journal, "BatchesWritten").asLong() == 0) {
+      throw new IOException("its first edits");
+    }
     return "serving";
   }
 }

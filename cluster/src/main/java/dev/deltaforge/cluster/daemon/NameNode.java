@@ -47,7 +47,6 @@ final class NameNode extends Program {
     if (isBlank()) {
       format(disks);
     }
-    awaitAny(Role.JOURNAL, state -> true, "a JournalNode");
     return Command.onHdfs(site, daemon)
         .tuned("-XX:+UseSerialGC -Xms128m -XX:MaxRAMPercentage=25")
         .arguments(MAIN);
@@ -87,7 +86,7 @@ final class NameNode extends Program {
             Nothing was formatted. Restore %s from a backup."""
                 .formatted(journal, site.data(daemon)));
       }
-      of(site, journal).state();
+      Probe.say(journal, "rpc", "");
     }
     LOG.info("Formatting HDFS, since every disk is new");
     // Forced, because a first attempt that was cut short may have formatted some JournalNodes.
