@@ -47,13 +47,16 @@ final class Command {
   static Command onSpark(Site site, Daemon daemon) {
     return new Command(site, daemon, sparkLibraries())
         .options(List.of("@" + home().resolve("lib/spark/jvm.options")))
-        .options(List.of("-Ddeltaforge.home=" + home()))
-        .tuned("-Dorg.slf4j.simpleLogger.showDateTime=true")
-        .tuned("-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSS");
+        .options(List.of("-Ddeltaforge.home=" + home()));
   }
 
   static String sparkLibraries() {
     return home().resolve("lib/core/*") + File.pathSeparator + home().resolve("lib/spark/*");
+  }
+
+  /** Has the log tell what the classes in one package do, and not only their warnings. */
+  Command logging(String javaPackage) {
+    return tuned("-Dorg.slf4j.simpleLogger.log." + javaPackage + "=info");
   }
 
   /** Adds JVM options that are set apart by spaces. */

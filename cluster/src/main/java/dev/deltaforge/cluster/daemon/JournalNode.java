@@ -1,9 +1,9 @@
 package dev.deltaforge.cluster.daemon;
 
-import dev.deltaforge.cluster.description.Topology;
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.description.Topology;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import java.io.IOException;
 

@@ -38,6 +38,7 @@ final class SparkMaster extends Program {
     SparkSettings.writeForDaemon(site, site.conf(daemon));
     return Command.onSpark(site, daemon)
         .tuned(Command.QUIET + " -XX:ActiveProcessorCount=2")
+        .logging("org.apache.spark.deploy")
         .environment("SPARK_LOCAL_IP", daemon.host())
         .environment("SPARK_PUBLIC_DNS", daemon.host())
         .arguments(mainClass, "--host", daemon.host(), "--port", daemon.port("rpc"))

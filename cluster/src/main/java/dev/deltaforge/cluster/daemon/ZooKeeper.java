@@ -22,6 +22,7 @@ final class ZooKeeper extends Program {
     return Command.onSpark(site, daemon)
         .tuned(Command.QUIET + " -Xmx256m -XX:ActiveProcessorCount=2")
         .tuned("-Dzookeeper.jmx.log4j.disable=true")
+        .logging("org.apache.zookeeper.server.quorum.QuorumPeer")
         .options(ZooKeeperSettings.writeLogin(site, daemon))
         .arguments("org.apache.zookeeper.server.quorum.QuorumPeerMain")
         .arguments(ZooKeeperSettings.writeForServer(site, daemon));

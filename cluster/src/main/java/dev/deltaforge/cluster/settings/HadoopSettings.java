@@ -18,12 +18,12 @@ public final class HadoopSettings {
 
   /** For a client that someone waits on: it gives up on a silent daemon soon. */
   public static void writeForServer(Site site, Path conf) throws IOException {
-    write(site, shared(site).setAll(client()).setAll(Settings.defaults("hdfs-server")), conf);
+    write(site, shared(site).setAll(Settings.defaults("hdfs-server")), conf);
   }
 
   /** For a client that shares one busy core with its own tasks. */
   public static void writeForExecutor(Site site, Path conf) throws IOException {
-    write(site, shared(site).setAll(client()), conf);
+    write(site, shared(site).setAll(Settings.defaults("hdfs-executor")), conf);
   }
 
   public static void writeForDaemon(Site site, Daemon daemon) throws IOException {
@@ -45,10 +45,6 @@ public final class HadoopSettings {
     settings.writeXml(conf.resolve("hdfs-site.xml"));
   }
 
-  private static Settings client() {
-    return Settings.defaults("hdfs-client");
-  }
-
   private static Settings shared(Site site) {
     List<Daemon> nameNodes = site.topology().of(Role.NAMENODE);
     Settings settings =
@@ -56,6 +52,7 @@ public final class HadoopSettings {
             .set("fs.defaultFS", "hdfs://" + NAME_SERVICE)
             .set("dfs.nameservices", NAME_SERVICE)
             .set("dfs.replication", Topology.REPLICAS)
+            .set("dfs.client.use.datanode.hostname", true)
             .set(
                 "dfs.client.failover.proxy.provider." + NAME_SERVICE,
                 "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
