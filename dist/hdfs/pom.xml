@@ -15,14 +15,17 @@
     <layout.target>hdfs</layout.target>
   </properties>
 
-  <!-- Spark's versions, so that the archive holds one copy. -->
   <dependencyManagement>
     <dependencies>
+      <!-- Hadoop's version. -->
       <dependency>
-        <groupId>org.apache.zookeeper</groupId>
-        <artifactId>zookeeper</artifactId>
-        <version>3.9.5</version>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-bom</artifactId>
+        <version>4.1.130.Final</version>
+        <type>pom</type>
+        <scope>import</scope>
       </dependency>
+      <!-- Spark's versions, so that the archive holds one copy. -->
       <dependency>
         <groupId>org.apache.curator</groupId>
         <artifactId>curator-client</artifactId>
@@ -51,15 +54,11 @@
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-common</artifactId>
       <version>${hadoop.version}</version>
-      <!-- Large, and only for encryption zones and native TLS. -->
+      <!-- Large, and only for encryption zones. -->
       <exclusions>
         <exclusion>
           <groupId>org.bouncycastle</groupId>
           <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>io.netty</groupId>
-          <artifactId>netty-tcnative-boringssl-static</artifactId>
         </exclusion>
       </exclusions>
     </dependency>
