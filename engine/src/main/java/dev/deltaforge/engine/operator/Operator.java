@@ -3,7 +3,6 @@ package dev.deltaforge.engine.operator;
 import dev.deltaforge.store.sorted.Cursor;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 
 /** One step of a plan. It holds no state of its own, and tasks share it. */
 public interface Operator {
@@ -13,16 +12,18 @@ public interface Operator {
   Kind kind();
 
   /** Returns the sets that it reads or writes. */
-  List<String> sets();
+  default List<String> sets() {
+    return List.of(set());
+  }
 
   /** Returns the name of the set that is its own. */
   default String set() {
     return "step/" + name();
   }
 
-  /** Returns the set, if any, to which it adds exactly the rows that it receives. */
-  default Optional<String> mirror() {
-    return Optional.empty();
+  /** Returns the sets, if any, to whose sum it adds exactly the rows that it receives. */
+  default List<String> mirror() {
+    return List.of();
   }
 
   /** Takes all of one lane's change. */

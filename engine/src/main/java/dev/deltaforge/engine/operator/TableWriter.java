@@ -5,7 +5,6 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.List;
-import java.util.Optional;
 
 /** Saves the change to an output table, having checked that each row it takes back is there. */
 public record TableWriter(String table, Shape firstField) implements Operator {
@@ -20,19 +19,19 @@ public record TableWriter(String table, Shape firstField) implements Operator {
   }
 
   @Override
-  public List<String> sets() {
-    return List.of(Table.setOf(table));
+  public String set() {
+    return Table.setOf(table);
   }
 
   @Override
-  public Optional<String> mirror() {
-    return Optional.of(Table.setOf(table));
+  public List<String> mirror() {
+    return sets();
   }
 
   @Override
   public void run(Cursor delta, Step step) {
-    SetCursor saved = step.saved(Table.setOf(table));
-    Group rows = new Group(delta, firstField).savedTo(step.changes(Table.setOf(table)));
+    SetCursor saved = step.saved(set());
+    Group rows = new Group(delta, firstField).savedTo(step.changes(set()));
     rows.forEachKey(
         name(),
         () -> {

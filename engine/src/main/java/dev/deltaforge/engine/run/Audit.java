@@ -37,16 +37,16 @@ final class Audit {
 
   static void checkState(Plan plan, Ledger ledger, State start, State next) {
     for (Plan.Station station : plan.stations()) {
-      Digest delta = ledger.of(station.channel()).received;
-      station.operator().mirror().ifPresent(set -> checkSaved(set, delta, start, next));
+      List<String> sets = station.operator().mirror();
+      Digest expected = sum(start, sets).plus(ledger.of(station.channel()).received);
+      if (!sets.isEmpty() && (!sum(next, sets).equals(expected) || expected.rows() < 0)) {
+        throw refusal("%s should now be %s, but is %s".formatted(sets, expected, sum(next, sets)));
+      }
     }
   }
 
-  private static void checkSaved(String set, Digest delta, State start, State next) {
-    Digest expected = start.digest(set).plus(delta);
-    if (!next.digest(set).equals(expected) || expected.rows() < 0) {
-      throw refusal("%s should now be %s, but is %s".formatted(set, expected, next.digest(set)));
-    }
+  private static Digest sum(State state, List<String> sets) {
+    return sets.stream().map(state::digest).reduce(Digest.EMPTY, Digest::plus);
   }
 
   private static DeltaForgeException refusal(String finding) {

@@ -26,13 +26,8 @@ public record Join<K, L, R, T>(String name, Node.Join<K, L, R, T> join, Sink.Fac
   }
 
   @Override
-  public List<String> sets() {
-    return List.of(set());
-  }
-
-  @Override
-  public Optional<String> mirror() {
-    return Optional.of(set());
+  public List<String> mirror() {
+    return sets();
   }
 
   @Override

@@ -13,7 +13,6 @@ import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 
 /** An outer join of any number of columns that have at most one value for each key. */
 public record Zip<K, T>(String name, Node.Zip<K, T> zip, Sink.Factory<T> output)
@@ -24,13 +23,8 @@ public record Zip<K, T>(String name, Node.Zip<K, T> zip, Sink.Factory<T> output)
   }
 
   @Override
-  public List<String> sets() {
-    return List.of(set());
-  }
-
-  @Override
-  public Optional<String> mirror() {
-    return Optional.of(set());
+  public List<String> mirror() {
+    return sets();
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
 import java.util.List;
-import java.util.Optional;
 
 /** An ordered or mergeable reducer at each key's home. Some values may be a {@link Spread}'s. */
 public record Contract<K, V, R>(
@@ -25,8 +24,8 @@ public record Contract<K, V, R>(
   }
 
   @Override
-  public Optional<String> mirror() {
-    return Optional.of(set());
+  public List<String> mirror() {
+    return contraction.valueSets(set());
   }
 
   @Override

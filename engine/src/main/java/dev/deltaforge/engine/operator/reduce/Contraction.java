@@ -24,8 +24,13 @@ public interface Contraction<V, R> {
   /** Returns the result of a key that has survivors. */
   R result(List<V> survivors);
 
-  /** Returns the sets that it needs if it keeps its values in {@code set}. */
-  List<String> sets(String set);
+  /** Returns the sets, named after {@code set}, whose sum is all the values. */
+  List<String> valueSets(String set);
+
+  /** Returns all the sets that it keeps. */
+  default List<String> sets(String set) {
+    return valueSets(set);
+  }
 
   /** Starts one task's pass over the keys of {@code group}. */
   Pass<V> open(Step step, String set, Group group);

@@ -10,7 +10,6 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.LongFunction;
 
 /**
@@ -25,13 +24,8 @@ public record Count<K, R>(
   }
 
   @Override
-  public List<String> sets() {
-    return List.of(set());
-  }
-
-  @Override
-  public Optional<String> mirror() {
-    return Optional.of(set());
+  public List<String> mirror() {
+    return sets();
   }
 
   @Override

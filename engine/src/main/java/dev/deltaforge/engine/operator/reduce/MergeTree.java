@@ -49,6 +49,11 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Con
   }
 
   @Override
+  public List<String> valueSets(String set) {
+    return List.of(set);
+  }
+
+  @Override
   public List<String> sets(String set) {
     return List.of(set, nodesOf(set));
   }

@@ -36,7 +36,7 @@ public record OrderedCopy<V, R>(Reducer.Ordered<?, V, R> reducer) implements Con
   }
 
   @Override
-  public List<String> sets(String set) {
+  public List<String> valueSets(String set) {
     return List.of(set);
   }
 

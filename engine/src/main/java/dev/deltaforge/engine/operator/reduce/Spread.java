@@ -63,14 +63,14 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
   private final class Matched extends Cursor {
     private final Group group;
     private final Step step;
-    private final SetCursor saved;
+    private final List<SetCursor> saved;
     private final RowWriter unmatched = new RowWriter();
     private long values;
 
     Matched(Group group, Step step) {
       this.group = group;
       this.step = step;
-      this.saved = step.saved(set());
+      this.saved = contraction.valueSets(set()).stream().map(step::saved).toList();
     }
 
     @Override
@@ -78,7 +78,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
       while (group.next()) {
         standOn(group);
         if (weight < 0) {
-          weight = Math.max(weight, -saved.weightOf(row, length));
+          weight = Math.max(weight, -savedCopies());
         }
         if (weight != group.weight()) {
           unmatched.truncate(0).writeBytes(row, 0, length);
@@ -91,6 +91,14 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
         }
       }
       return false;
+    }
+
+    private long savedCopies() {
+      long copies = 0;
+      for (SetCursor set : saved) {
+        copies += set.weightOf(row, length);
+      }
+      return copies;
     }
   }
 }

@@ -13,7 +13,6 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
-import java.util.List;
 
 /**
  * An invertible reducer. A row, sent or saved, is a key, a count of rows and the sum of their
@@ -36,11 +35,6 @@ public record Sum<K, V, R>(
   @Override
   public Kind kind() {
     return Kind.INVERTIBLE;
-  }
-
-  @Override
-  public List<String> sets() {
-    return List.of(set());
   }
 
   @Override

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.Optional;
 import java.util.function.ToLongFunction;
 
 /** An arbitrary reducer: a changed group is streamed through it as it was, and as it now is. */
@@ -31,13 +30,8 @@ public record WholeGroup<K, V, R>(
   }
 
   @Override
-  public List<String> sets() {
-    return List.of(set());
-  }
-
-  @Override
-  public Optional<String> mirror() {
-    return Optional.of(set());
+  public List<String> mirror() {
+    return sets();
   }
 
   @Override

@@ -1,0 +1,51 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.Reducer;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Step;
+import java.util.List;
+
+/**
+ * An ordered reducer. A key's first values, and some to spare, are saved in a short <em>head</em>;
+ * the others, if any, in order in its <em>tail</em>. Most changes read only the head.
+ *
+ * <p>Invariant: each value of a head is below all of its tail, and a head that has fewer values
+ * than the reducer's limit has no tail.
+ */
+public record HeadAndTail<V, R>(Reducer.Ordered<?, V, R> reducer) implements Contraction<V, R> {
+  @Override
+  public Operator.Kind kind() {
+    return Operator.Kind.ORDERED;
+  }
+
+  @Override
+  public int mostSurvivors() {
+    return reducer.limit();
+  }
+
+  @Override
+  public void writeValue(RowWriter row, V value) {
+    reducer.values().write(row, value);
+  }
+
+  @Override
+  public R result(List<V> survivors) {
+    return reducer.result(survivors);
+  }
+
+  @Override
+  public List<String> valueSets(String set) {
+    return List.of(set, tailOf(set));
+  }
+
+  @Override
+  public Pass<V> open(Step step, String set, Group group) {
+    return new HeadWalk<>(reducer, step, set, group);
+  }
+
+  static String tailOf(String set) {
+    return set + "/tail";
+  }
+}

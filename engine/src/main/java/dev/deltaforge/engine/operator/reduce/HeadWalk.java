@@ -1,0 +1,118 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.Reducer;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.Arrays;
+
+/** Brings a {@link HeadAndTail} up to date, in one pass over the change. */
+final class HeadWalk<V> implements Contraction.Pass<V> {
+  private static final int FEWEST_SPARES = 16;
+
+  private final Group group;
+  private final long capacity;
+  private final SetCursor head;
+  private final SetCursor tail;
+  private final SetWriter headChanges;
+  private final SetWriter tailChanges;
+  private final FirstValues<V> before;
+  private final FirstValues<V> after;
+  private final RowWriter lastOfHead = new RowWriter();
+  private Cursor delta;
+  private boolean hasDelta;
+  private long inNewHead;
+
+  HeadWalk(Reducer.Ordered<?, V, ?> reducer, Step step, String set, Group group) {
+    this.group = group;
+    capacity = (long) reducer.limit() + Math.max(reducer.limit(), FEWEST_SPARES);
+    head = step.saved(set);
+    tail = step.saved(HeadAndTail.tailOf(set));
+    headChanges = step.changes(set);
+    tailChanges = step.changes(HeadAndTail.tailOf(set));
+    before = new FirstValues<>(reducer);
+    after = new FirstValues<>(reducer);
+  }
+
+  @Override
+  public Contraction.Change<V> apply(Cursor rows) {
+    delta = rows;
+    hasDelta = delta.next();
+    inNewHead = 0;
+    before.clear();
+    after.clear();
+    passHead();
+    boolean tailIsUnseen = before.isFull() && (after.isFull() || refill());
+    for (; hasDelta; hasDelta = delta.next()) {
+      if (tailIsUnseen) {
+        tailChanges.add(delta);
+      } else {
+        place(delta, 0, 0, delta.weight());
+      }
+    }
+    return before.isSameAs(after)
+        ? null
+        : new Contraction.Change<>(before.decode(), after.decode());
+  }
+
+  private void passHead() {
+    for (group.in(head); head.next(); ) {
+      before.add(head, group.key().length(), head.weight());
+      lastOfHead.truncate(0).writeBytes(head.row(), 0, head.length());
+      place(head, head.weight(), 0, changeUpTo(head));
+    }
+  }
+
+  /**
+   * Fills the head from the tail, and returns whether some of that is left unread. It starts where
+   * the head ended, and so never walks again over the cancelled rows of former leaders.
+   */
+  private boolean refill() {
+    tail.select(lastOfHead.bytes(), group.key().length(), lastOfHead.length());
+    while (inNewHead < capacity) {
+      if (!tail.next()) {
+        return false;
+      }
+      place(tail, 0, tail.weight(), changeUpTo(tail));
+    }
+    return true;
+  }
+
+  /** Places the changes that come before a saved row, and takes the change to that row. */
+  private long changeUpTo(Cursor saved) {
+    for (; hasDelta; hasDelta = delta.next()) {
+      int order =
+          Arrays.compareUnsigned(delta.row(), 0, delta.length(), saved.row(), 0, saved.length());
+      if (order > 0) {
+        break;
+      } else if (order == 0) {
+        long change = delta.weight();
+        hasDelta = delta.next();
+        return change;
+      }
+      place(delta, 0, 0, delta.weight());
+    }
+    return 0;
+  }
+
+  /** Puts all copies of a value in the head if that has room, and otherwise in the tail. */
+  private void place(Cursor value, long wasInHead, long wasInTail, long change) {
+    long copies = wasInHead + wasInTail + change;
+    if (copies < 0) {
+      throw Failures.belowZero();
+    }
+    long inHead = inNewHead < capacity ? copies : 0;
+    inNewHead += inHead;
+    after.add(value, group.key().length(), inHead);
+    if (inHead != wasInHead) {
+      headChanges.add(value.row(), value.length(), inHead - wasInHead);
+    }
+    if (copies - inHead != wasInTail) {
+      tailChanges.add(value.row(), value.length(), copies - inHead - wasInTail);
+    }
+  }
+}
