@@ -81,8 +81,8 @@ public final class Main {
     try {
       int code = line.execute(args);
       return out.checkError() ? Failures.ofOutput(err) : code;
-    } catch (OutOfMemoryError e) {
-      return Failures.ofMemory(err);
+    } catch (OutOfMemoryError | LinkageError e) {
+      return Failures.ofAny(e, err, List.of(args));
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Target;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

@@ -1,7 +1,7 @@
 package dev.deltaforge.cli.command;
 
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.demo.Demo;
-import dev.deltaforge.cli.target.Target;
 import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.engine.job.Jobs;

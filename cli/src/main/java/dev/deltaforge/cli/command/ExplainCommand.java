@@ -1,6 +1,6 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.text.ReportText;
 import dev.deltaforge.engine.report.Explanation;
 import picocli.CommandLine.Command;

@@ -1,8 +1,8 @@
 package dev.deltaforge.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.cli.target.Json;
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Json;
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.cli.text.RowText;
 import dev.deltaforge.client.Page;

@@ -1,7 +1,7 @@
 package dev.deltaforge.cli.command;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.text.RunText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;

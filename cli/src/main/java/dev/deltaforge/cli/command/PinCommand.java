@@ -1,6 +1,6 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;

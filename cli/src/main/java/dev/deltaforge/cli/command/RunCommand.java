@@ -1,6 +1,6 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.engine.report.Mode;

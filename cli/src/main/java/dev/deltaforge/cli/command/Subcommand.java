@@ -1,6 +1,6 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.cli.target.Json;
+import dev.deltaforge.cli.access.Json;
 import dev.deltaforge.cli.terminal.Output;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;

@@ -3,7 +3,7 @@ package dev.deltaforge.cli.demo;
 import static dev.deltaforge.cli.terminal.Words.count;
 import static dev.deltaforge.cli.terminal.Words.seconds;
 
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;

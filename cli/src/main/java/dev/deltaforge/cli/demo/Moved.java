@@ -1,8 +1,8 @@
 package dev.deltaforge.cli.demo;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.cli.target.Json;
-import dev.deltaforge.cli.target.Target;
+import dev.deltaforge.cli.access.Json;
+import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
 import java.io.ByteArrayOutputStream;

@@ -18,7 +18,7 @@ public final class ProgressLine implements AutoCloseable {
 
   /** Shows a step whose length is not known. */
   public void show(String step) {
-    draw(err.isTerminal() ? "  " + Words.cut(step, LONGEST_STEP) + "…" : step + "...");
+    draw((err.isTerminal() ? "  " : "") + Words.cut(step, LONGEST_STEP));
   }
 
   /** Shows the step that is under way, and the fraction of the whole that is done. */

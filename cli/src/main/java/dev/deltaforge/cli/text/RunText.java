@@ -32,11 +32,12 @@ public final class RunText {
 
   /** Returns where the run's time went, and how many changes each step took in and passed on. */
   public static String steps(RunReport run) {
-    TextTable table = new TextTable("stage", ">time", "step", ">rows in", ">rows out", ">CPU");
+    TextTable table = new TextTable(">stage took", "step", ">rows in", ">rows out", ">CPU");
     for (RunReport.StageReport stage : run.stages()) {
-      table.add(stage.name(), seconds(stage.wallS()), "", "", "", seconds(stage.cpuS()));
+      String took = seconds(stage.wallS());
       for (RunReport.StepReport step : stage.steps()) {
-        table.add("", "", step.name(), step.rowsIn(), step.rowsOut(), seconds(step.cpuS()));
+        table.add(took, step.name(), step.rowsIn(), step.rowsOut(), seconds(step.cpuS()));
+        took = "";
       }
     }
     return table.toString();

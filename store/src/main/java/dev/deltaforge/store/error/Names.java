@@ -24,7 +24,7 @@ public final class Names {
     String lower = wanted.toLowerCase(Locale.ROOT);
     return real.stream()
         .filter(name -> lower.length() <= 2 * name.length())
-        .filter(name -> edits(lower, name) <= Math.max(2, name.length() / 3))
+        .filter(name -> edits(lower, name) <= Math.max(2, name.length() / 2))
         .min(Comparator.comparingInt(name -> edits(lower, name)));
   }
 

@@ -1,0 +1,89 @@
+package dev.deltaforge.cli.access;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.engine.export.Export;
+import dev.deltaforge.engine.export.ExportFolder;
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.export.Staging;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+
+/** An export from servers to a local folder: shards, fetched side by side from all of them. */
+record Download(Client client, long version, Format format) {
+  private static final long ROWS_A_SHARD = 2_000_000;
+  private static final int MOST_SHARDS = 2_000;
+  private static final int AT_ONCE = 8;
+
+  /** A pin that a server took cannot be given back, so it is kept short. */
+  private static final Duration LEASE = Duration.ofHours(1);
+
+  Export to(String out, List<String> names) {
+    JsonNode described = client.version(version);
+    Map<String, Long> rows = new LinkedHashMap<>();
+    described
+        .path("tables")
+        .forEach(t -> rows.put(t.path("name").asText(), t.path("rows").asLong()));
+    List<String> all = List.copyOf(rows.keySet());
+    List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
+    List<Export.Written> tables = chosen.stream().map(name -> find(name, rows)).toList();
+    client.pin(version, LEASE);
+    try (ExportFolder folder = new ExportFolder(out, version, format, all, chosen)) {
+      Staging staging = folder.begin();
+      folder.publish(fetch(tables, staging));
+      long inputVersion = described.path("input_version").asLong();
+      return new Export(version, inputVersion, format, staging.location(), tables);
+    }
+  }
+
+  private Export.Written find(String name, Map<String, Long> rows) {
+    if (!rows.containsKey(name)) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND,
+          "Version %d has no table '%s'. %s"
+              .formatted(version, name, Names.hint(name, rows.keySet())));
+    }
+    return new Export.Written(name, rows.get(name));
+  }
+
+  private Set<String> fetch(List<Export.Written> tables, Staging staging) {
+    ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE);
+    try {
+      List<CompletableFuture<String>> files = new ArrayList<>();
+      for (Export.Written table : tables) {
+        int shards = (int) Math.min(MOST_SHARDS, 1 + table.rows() / ROWS_A_SHARD);
+        for (int i = 0; i < shards; i++) {
+          int shard = i;
+          files.add(
+              CompletableFuture.supplyAsync(
+                  () -> fetch(table.name(), shard, shards, staging), threads));
+        }
+      }
+      return files.stream().map(CompletableFuture::join).collect(Collectors.toSet());
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof DeltaForgeException known ? known : e;
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private String fetch(String table, int shard, int shards, Staging staging) {
+    String file = staging.newFile(table, shard);
+    Path path = Path.of(staging.location(), file);
+    client.downloadShard(table, version, format.toString(), shard, shards, path);
+    return file;
+  }
+}

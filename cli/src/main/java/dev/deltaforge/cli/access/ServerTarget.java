@@ -1,0 +1,111 @@
+package dev.deltaforge.cli.access;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.client.Accepted;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.client.Page;
+import dev.deltaforge.client.Query;
+import dev.deltaforge.client.Status;
+import dev.deltaforge.engine.export.Export;
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.ingest.BatchFiles;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.report.Verification;
+import dev.deltaforge.store.CleanUp;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** Asks running servers to do the work. */
+record ServerTarget(Client client) implements Target {
+  @Override
+  public Submitted submit(Submission submission, List<Path> paths) {
+    List<Path> files = BatchFiles.of(paths);
+    String input = submission.input().orElseGet(this::onlyInput);
+    NewBatch.Kind kind = NewBatch.Kind.valueOf(submission.kind().name());
+    Accepted accepted = client.submit(new NewBatch(input, submission.id(), kind), files);
+    return new Submitted(accepted.inputVersion(), accepted.duplicate(), accepted.skipped());
+  }
+
+  @Override
+  public RunReport run(Mode mode, Progress progress) {
+    progress.stageBegins(0, 1, "waiting for the servers");
+    return Json.read(client.run(mode.toString()), RunReport.class);
+  }
+
+  @Override
+  public void tidy(int keepVersions) {}
+
+  @Override
+  public Status status() {
+    return client.status();
+  }
+
+  @Override
+  public JsonNode history(int limit) {
+    return client.history(limit);
+  }
+
+  @Override
+  public Page rows(Query query) {
+    return client.rows(query);
+  }
+
+  @Override
+  public void changes(String table, long from, long to, OutputStream out) throws IOException {
+    try (InputStream lines = client.changes(table, from, to)) {
+      lines.transferTo(out);
+    }
+  }
+
+  @Override
+  public Export export(long version, List<String> tables, Format format, String out) {
+    return out.contains("://")
+        ? Json.read(client.export(version, tables, format.toString(), out), Export.class)
+        : new Download(client, version, format).to(out, tables);
+  }
+
+  @Override
+  public Verification verify(long version) {
+    return Json.read(client.verify(version), Verification.class);
+  }
+
+  @Override
+  public Explanation explain() {
+    return Json.read(client.explain(), Explanation.class);
+  }
+
+  @Override
+  public void pin(long version, Duration lease) {
+    client.pin(version, lease);
+  }
+
+  @Override
+  public CleanUp clean(int keepVersions) {
+    return Json.read(client.clean(keepVersions), CleanUp.class);
+  }
+
+  @Override
+  public void close() {}
+
+  private String onlyInput() {
+    List<String> inputs = client.inputs();
+    if (inputs.size() != 1) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The job has several inputs. Name one with --input: " + String.join(", ", inputs) + ".");
+    }
+    return inputs.get(0);
+  }
+}

@@ -1,0 +1,175 @@
+package dev.deltaforge.cli.access;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.client.Page;
+import dev.deltaforge.client.Query;
+import dev.deltaforge.client.Status;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.export.Export;
+import dev.deltaforge.engine.export.Exporter;
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.report.Verification;
+import dev.deltaforge.engine.report.VersionReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.RunnerProvider;
+import dev.deltaforge.store.CleanUp;
+import dev.deltaforge.store.Pin;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.read.RowQuery;
+import dev.deltaforge.store.read.Tables;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Does the work in this process, or on the Spark cluster that it was given. */
+final class StoreTarget implements Target {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreTarget.class);
+  private static final int THREADS = Runtime.getRuntime().availableProcessors();
+
+  private final Store store;
+  private final Optional<String> sparkUrl;
+  private Tables tables;
+
+  StoreTarget(String location, Optional<String> sparkUrl) {
+    this.store = Store.open(Storage.at(location));
+    this.sparkUrl = sparkUrl;
+  }
+
+  @Override
+  public Submitted submit(Submission submission, List<Path> paths) {
+    try (Ingest ingest = new Ingest(store, THREADS)) {
+      return ingest.submit(submission, paths);
+    }
+  }
+
+  @Override
+  public RunReport run(Mode mode, Progress progress) {
+    JobCode job = Jobs.current(store);
+    try (Runner runner = runner()) {
+      return new Engine(store, runner).run(job, mode, progress);
+    } catch (DeltaForgeException failure) {
+      LastFailure.record(store, failure);
+      throw failure;
+    }
+  }
+
+  @Override
+  public void tidy(int keepVersions) {
+    try {
+      LastFailure.forget(store);
+      store.clean(keepVersions);
+    } catch (DeltaForgeException e) {
+      LOG.warn("Clean-up failed, and will be tried again after the next run. {}", e.getMessage());
+    }
+  }
+
+  @Override
+  public Status status() {
+    // In this order, the head can never be ahead of what was accepted.
+    Version head = store.head();
+    long accepted = store.accepted();
+    JsonNode failure = LastFailure.find(store, head.number()).orElse(null);
+    return new Status(head.number(), head.inputVersion(), accepted, failure);
+  }
+
+  @Override
+  public JsonNode history(int limit) {
+    return Json.tree(
+        Map.of("versions", store.history(limit).stream().map(VersionReport::of).toList()));
+  }
+
+  @Override
+  public Page rows(Query query) {
+    OptionalLong version =
+        query.version() == null ? OptionalLong.empty() : OptionalLong.of(query.version());
+    Optional<String> after = Optional.ofNullable(query.after());
+    var asked = new RowQuery(query.table(), query.key(), version, after, query.limit());
+    return Json.read(tables().rows(asked).json(), Page.class);
+  }
+
+  @Override
+  public void changes(String table, long from, long to, OutputStream out) throws IOException {
+    tables().changes(table, from, to).writeTo(out);
+  }
+
+  @Override
+  public Export export(long version, List<String> names, Format format, String out) {
+    if (sparkUrl.isPresent() && !out.contains("://")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "A cluster cannot write to a local folder. Export to hdfs://…, or leave out --spark.");
+    }
+    try (Runner runner = runner()) {
+      return new Exporter(store, runner, Jobs.current(store)).export(version, names, format, out);
+    }
+  }
+
+  @Override
+  public Verification verify(long version) {
+    try (Runner runner = runner()) {
+      Engine engine = new Engine(store, runner);
+      return store.reading(version, () -> engine.verify(Jobs.current(store), version));
+    }
+  }
+
+  @Override
+  public Explanation explain() {
+    try (Runner runner = runner()) {
+      return new Engine(store, runner).explain(Jobs.current(store));
+    }
+  }
+
+  @Override
+  public void pin(long version, Duration lease) {
+    // Never closed: it is to outlast this process.
+    Pin unused = store.pin(version, lease);
+  }
+
+  @Override
+  public CleanUp clean(int keepVersions) {
+    return store.clean(keepVersions);
+  }
+
+  @Override
+  public void close() {
+    try (store) {
+      if (tables != null) {
+        tables.close();
+      }
+    }
+  }
+
+  private Runner runner() {
+    return sparkUrl
+        .map(url -> RunnerProvider.find().connect(url, store))
+        .orElseGet(() -> new ThreadRunner(store.storage(), THREADS));
+  }
+
+  private Tables tables() {
+    if (tables == null) {
+      tables = new Tables(store);
+    }
+    return tables;
+  }
+}

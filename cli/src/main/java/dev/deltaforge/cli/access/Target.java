@@ -1,0 +1,73 @@
+package dev.deltaforge.cli.access;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.Page;
+import dev.deltaforge.client.Query;
+import dev.deltaforge.client.Status;
+import dev.deltaforge.engine.export.Export;
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.report.Verification;
+import dev.deltaforge.store.CleanUp;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** A store, reached directly or through its servers. Both ways give the same answers. */
+public interface Target extends AutoCloseable {
+  /** Opens a store's location, or servers' URLs joined by commas. */
+  static Target open(String name, Optional<String> sparkUrl) {
+    if (!name.startsWith("http://") && !name.startsWith("https://")) {
+      return new StoreTarget(name, sparkUrl);
+    }
+    if (sparkUrl.isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Servers use their own cluster. Leave out --spark, or name a store.");
+    }
+    return new ServerTarget(Client.connect(name));
+  }
+
+  /** Accepts files, and the files under folders, as one batch. */
+  Submitted submit(Submission submission, List<Path> paths);
+
+  RunReport run(Mode mode, Progress progress);
+
+  /** Cleans up after a run, unless servers see to that. Never fails. */
+  void tidy(int keepVersions);
+
+  Status status();
+
+  /** Describes the newest versions, newest first, under {@code versions}. */
+  JsonNode history(int limit);
+
+  Page rows(Query query);
+
+  /** Writes a line of JSON for each row that went or came. */
+  void changes(String table, long from, long to, OutputStream out) throws IOException;
+
+  /** Exports the named tables, or all if none is named. */
+  Export export(long version, List<String> tables, Format format, String out);
+
+  Verification verify(long version);
+
+  Explanation explain();
+
+  void pin(long version, Duration lease);
+
+  CleanUp clean(int keepVersions);
+
+  @Override
+  void close();
+}
