@@ -1,0 +1,43 @@
+package dev.deltaforge.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Reads and harms the files under a folder. */
+final class Folders {
+  private Folders() {}
+
+  static List<Path> files(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      return paths.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  /** Returns the rows of a file of JSON Lines, or of all under a folder. */
+  static List<JsonNode> rows(Path path) throws IOException {
+    List<JsonNode> rows = new ArrayList<>();
+    for (Path file : files(path)) {
+      Files.readAllLines(file).forEach(line -> rows.add(Cli.parse(line)));
+    }
+    return rows;
+  }
+
+  /** Flips a bit in every sixteenth byte of every file. */
+  static void damage(Path folder) throws IOException {
+    assertThat(files(folder)).isNotEmpty();
+    for (Path file : files(folder)) {
+      byte[] bytes = Files.readAllBytes(file);
+      for (int i = 15; i < bytes.length; i += 16) {
+        bytes[i] ^= 1;
+      }
+      Files.write(file, bytes);
+    }
+  }
+}

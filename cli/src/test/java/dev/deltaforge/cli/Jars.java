@@ -1,0 +1,54 @@
+package dev.deltaforge.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.Job;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.spi.ToolProvider;
+
+/** Makes jars with the JDK's own tools. */
+final class Jars {
+  private Jars() {}
+
+  /** Compiles the job {@code com.example.Tally}, which puts {@code prefix} before each word. */
+  static void tally(Path jar, String prefix) throws IOException {
+    Path classes = Files.createTempDirectory(jar.getParent(), "classes");
+    Path source = Files.createTempDirectory(jar.getParent(), "source").resolve("Tally.java");
+    try (InputStream template = Jars.class.getResourceAsStream("/Tally.java.txt")) {
+      String text = new String(template.readAllBytes(), StandardCharsets.UTF_8);
+      Files.writeString(source, text.replace("@PREFIX@", prefix));
+    }
+    tool("javac", "-cp", homeOf(Job.class).toString(), "-d", classes.toString(), source.toString());
+    pack(classes, jar);
+  }
+
+  /** Puts in {@code folder} the jars that these classes come from. */
+  static void copy(Path folder, Class<?>... classes) throws IOException {
+    Files.createDirectories(folder);
+    for (Class<?> type : classes) {
+      Path jar = folder.resolve(type.getSimpleName() + ".jar");
+      if (Files.isDirectory(homeOf(type))) {
+        pack(homeOf(type), jar);
+      } else {
+        Files.copy(homeOf(type), jar);
+      }
+    }
+  }
+
+  private static void pack(Path classes, Path jar) {
+    tool("jar", "--create", "--file", jar.toString(), "-C", classes.toString(), ".");
+  }
+
+  private static Path homeOf(Class<?> type) {
+    return Path.of(type.getProtectionDomain().getCodeSource().getLocation().getPath());
+  }
+
+  private static void tool(String name, String... args) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, args))
+        .isZero();
+  }
+}

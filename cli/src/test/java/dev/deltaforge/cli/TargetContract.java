@@ -1,0 +1,193 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.parse;
+import static dev.deltaforge.cli.Cli.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What every command promises, whether its TARGET is a store or a server. */
+abstract class TargetContract {
+  @TempDir Path folder;
+  private Notebook book;
+  private String target;
+
+  abstract String reach(Path store) throws IOException;
+
+  @BeforeEach
+  void createStore() throws IOException {
+    book = new Notebook(folder);
+    target = reach(book.store);
+  }
+
+  @Test
+  void answersInTheDocumentedJson() throws IOException {
+    assertThat(json("status", target)).isEqualTo(status(0, 0, 0));
+    Path first = book.batch("a", "red fox", "b", "red hen");
+    assertThat(json("submit", target, first, "--id", "first"))
+        .isEqualTo(parse("{\"input_version\":1,\"duplicate\":false}"));
+    assertThat(json("submit", target, first, "--id", "first"))
+        .isEqualTo(parse("{\"input_version\":1,\"duplicate\":true}"));
+    assertThat(json("status", target)).isEqualTo(status(0, 0, 1));
+    assertThat(json("run", target).get("mode").asText()).isEqualTo("full");
+    json("submit", target, book.batch("b", "grey hen"), "--id", "second");
+    assertThat(json("explain", target).at("/next/pending_batches").asInt()).isEqualTo(1);
+
+    JsonNode second = json("run", target, "--mode", "incremental");
+
+    assertThat(second.toString())
+        .startsWith("{\"version\":2,\"input_version\":2,\"mode\":\"incremental\",\"reason\":")
+        .contains("\"changed_records\":1,", "\"wall_s\":", "\"retried\":0,\"speculated\":0");
+    assertThat(json("run", target).get("mode").asText()).isEqualTo("none");
+    assertThat(json("history", target).findValues("batches"))
+        .hasToString("[[\"second\"], [\"first\"]]");
+    assertThat(json("get", target, "words", "red", "--version", 1).get("rows"))
+        .hasToString("[{\"word\":\"red\",\"count\":2}]");
+    assertThat(run("changes", target, "words", "--from", 1, "--to", 2).lines())
+        .containsExactlyInAnyOrder(
+            change("-", "red", 2), change("+", "red", 1), change("+", "grey", 1));
+    assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
+  }
+
+  @Test
+  void speaksPlainlyToAPerson() throws IOException {
+    Path batch = book.batch("a", "red red \\u001b[2J");
+
+    assertThat(run("submit", target, batch).out()).contains("input version 1");
+    assertThat(run("status", target).out()).contains("1 batch is pending");
+    assertThat(run("explain", target).out()).contains("count words", "invertible", "first version");
+    assertThat(run("run", target, "--steps").out()).contains("Published version 1", "count words");
+    assertThat(run("history", target).out()).contains("full", "ago");
+    assertThat(run("verify", target).out()).contains("Version 1 equals");
+    assertThat(Cli.onTerminal("get", target, "words").out())
+        .containsPattern("red +2")
+        .contains("(2 rows of version 1)")
+        .doesNotContain("\u001b");
+  }
+
+  @Test
+  void getsAWholeTableAcrossPages() throws IOException {
+    publish(book.randomBatch(3_000, 20_000));
+
+    assertThat(book.expected()).hasSizeGreaterThan(10_000);
+    assertThat(Notebook.counts(run("get", target, "words").lines())).isEqualTo(book.expected());
+    assertThat(json("get", target, "words", "--limit", 5_001).get("rows")).hasSize(5_001);
+    run("get", target, "wrods").failed(2, "Did you mean 'words'?");
+    run("get", target, "words", "--version", 9).failed(2, "no version 9");
+  }
+
+  @Test
+  void refusesABatchWholeForOneBadLine() throws IOException {
+    Path good = book.file("{\"id\": \"a\", \"text\": \"x\"}\n");
+    Path bad = book.file("{\"id\": \"b\", \"text\": \"x\"}\n\n{\"text\": \"no id\"}\n");
+
+    run("submit", target, good, bad).failed(2, bad.getFileName().toString(), "line 3");
+
+    assertThat(json("status", target)).isEqualTo(status(0, 0, 0));
+  }
+
+  @Test
+  void refusesAnArchiveThatIsCutShort() throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream gzip = new GZIPOutputStream(packed)) {
+      Files.copy(book.randomBatch(200, 200), gzip);
+    }
+    for (int lost : new int[] {1, 8, packed.size() / 2}) {
+      Path cut = folder.resolve("cut.jsonl.gz");
+      Files.write(cut, Arrays.copyOf(packed.toByteArray(), packed.size() - lost));
+
+      run("submit", target, cut).failed(2, "cut.jsonl.gz");
+    }
+    assertThat(json("status", target)).isEqualTo(status(0, 0, 0));
+  }
+
+  @Test
+  void refusesAnIdThatNamesOtherLines() throws IOException {
+    json("submit", target, book.batch("a", "one"), "--id", "monday");
+
+    run("submit", target, book.file("{\"id\":\"a\",\"text\":\"two\"}"), "--id", "monday")
+        .failed(2, "monday");
+
+    json("run", target);
+    book.assertExact();
+  }
+
+  @Test
+  void keepsABatchThatMakesTheJobThrowUntilALaterOneMendsIt() throws IOException {
+    publish(book.batch("a", "calm"));
+    json("submit", target, book.batch("b", "fine", "culprit", "boom"));
+
+    run("run", target).failed(1, "map notes", "culprit", "too loud");
+
+    JsonNode status = json("status", target);
+    assertThat(status.toString()).startsWith("{\"version\":1,\"input_version\":1,\"accepted\":2,");
+    assertThat(status.at("/last_failure/message").asText()).contains("culprit");
+    assertThat(run("status", target).out()).contains("The last run failed", "culprit");
+
+    assertThat(publish(book.batch("culprit", null)).get("mode").asText()).isEqualTo("incremental");
+    assertThat(json("status", target)).isEqualTo(status(2, 3, 3));
+    book.assertExact();
+  }
+
+  @Test
+  void replacesAnEarlierExportAndNeverMixesWithIt() throws IOException {
+    Path out = folder.resolve("out");
+    publish(book.batch("a", "old words"));
+    Map<String, Long> first = book.expected();
+    publish(book.batch("a", "new words words"));
+
+    json("export", target, "--out", out, "--format", "parquet");
+    json("export", target, "--out", out, "--version", 1);
+    assertThat(Notebook.counts(Folders.rows(out))).isEqualTo(first);
+    assertThat(json("export", target, "--out", out).at("/tables/0/rows").asInt()).isEqualTo(2);
+    assertThat(Notebook.counts(Folders.rows(out))).isEqualTo(book.expected());
+    assertThat(out.toFile().list()).containsExactly("words");
+
+    Path mine = Files.writeString(out.resolve("words/mine.jsonl"), "{}");
+    run("export", target, "--out", out).failed(2, "mine.jsonl");
+    run("export", target, "--out", out, "--table", "word").failed(2, "Did you mean 'words'?");
+    assertThat(mine).exists();
+  }
+
+  @Test
+  void cleansUpAllButTheNewestAndThePinned() throws IOException {
+    for (int version = 1; version <= 4; version++) {
+      publish(book.batch("a", "v" + version));
+    }
+    json("pin", target, "--version", 3, "--for", "2h");
+
+    assertThat(json("clean", target, "--keep", 1).get("oldest_kept").asInt()).isEqualTo(3);
+
+    assertThat(run("get", target, "words", "v3", "--version", 3).lines()).hasSize(1);
+    run("get", target, "words", "--version", 2).failed(2, "ersion 2");
+    run("changes", target, "words", "--from", 2, "--to", 4).failed(2, "ersion 2");
+  }
+
+  private JsonNode publish(Path batch) {
+    json("submit", target, batch);
+    return json("run", target, "--mode", "incremental");
+  }
+
+  private static JsonNode status(int version, int inputVersion, int accepted) {
+    return parse(
+        "{\"version\":%d,\"input_version\":%d,\"accepted\":%d}"
+            .formatted(version, inputVersion, accepted));
+  }
+
+  private static JsonNode change(String op, String word, int count) {
+    return parse(
+        "{\"op\":\"%s\",\"row\":{\"word\":\"%s\",\"count\":%d}}".formatted(op, word, count));
+  }
+}

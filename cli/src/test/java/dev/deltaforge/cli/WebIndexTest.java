@@ -1,0 +1,101 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.net.InternetDomainName;
+import dev.deltaforge.examples.webindex.WebIndex;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jsoup.Jsoup;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The built-in job, from a newcomer's first commands to the example's answers. */
+class WebIndexTest {
+  private static final Path EXAMPLE = Path.of("../examples/src/test/resources/webindex-example");
+  private static final List<String> TABLES = List.of("inlinks", "pages", "domain_terms", "domains");
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void installJobs(@TempDir Path home) throws IOException {
+    Jars.copy(home.resolve("lib/jobs"), WebIndex.class, Jsoup.class, InternetDomainName.class);
+    System.setProperty("deltaforge.home", home.toString());
+  }
+
+  @AfterAll
+  static void removeJobs() {
+    System.clearProperty("deltaforge.home");
+  }
+
+  @Test
+  void theExampleGivesItsAnswersByEitherPath() throws IOException {
+    Path store = folder.resolve("store");
+    json("init", store, "--pipeline", "webindex");
+    json("submit", store, EXAMPLE.resolve("batch-000"));
+    json("run", store);
+    assertAnswers(store, "after-000");
+
+    json("submit", store, EXAMPLE.resolve("batch-001"));
+    for (String mode : List.of("incremental", "full")) {
+      assertThat(json("run", store, "--mode", mode).get("mode").asText()).isEqualTo(mode);
+      assertAnswers(store, "after-001");
+    }
+
+    assertThat(run("changes", store, "domains", "--from", 2, "--to", 3).lines()).isEmpty();
+    assertThat(Cli.onTerminal("get", store, "domains").out()).contains("  top_links\n");
+    run("export", store, "--out", folder.resolve("out"), "--table", "pages", "--version", 1)
+        .failed(2, "is of version 3");
+  }
+
+  @Test
+  void theDemoRefreshesIncrementallyAndItsNextStepsWork() {
+    Cli.Result demo = run("demo", "--pages", 2_000, "--out", folder, "--json").succeeded();
+
+    JsonNode outcome = demo.json();
+    assertThat(outcome.at("/refresh/mode").asText()).isEqualTo("incremental");
+    assertThat(outcome.get("verified").asBoolean()).isTrue();
+    List<String> next = demo.err().lines().filter(line -> line.contains("./deltaforge")).toList();
+    assertThat(next).hasSize(5);
+    for (String line : next.subList(0, 4)) {
+      String command = line.replace("$STORE", folder + "/store").replace("| head", "");
+      Object[] words = command.replace("./deltaforge", "").strip().split(" ");
+      assertThat(run(words).succeeded().out()).as(line).isNotEmpty();
+    }
+  }
+
+  @Test
+  void mistakesGetAHintAndChangeNothing() {
+    Path store = folder.resolve("store");
+
+    run("staus").failed(2, "Did you mean 'status'?");
+    run().failed(2, "demo");
+    run("status", store).failed(2, "no store", "init");
+    run("init", store, "--pipeline", "webindx").failed(2, "Did you mean 'webindex'?");
+    run("init", store, "--pipeline", "webindex", "--partition", 4).failed(2, "--partitions");
+    assertThat(store).doesNotExist();
+
+    json("init", store, "--pipeline", "webindex");
+    run("init", store, "--pipeline", "wordcount").failed(2, "already", "deploy");
+    run("submit", store, EXAMPLE.resolve("batch-000"), "--input", "crawls").failed(2, "'crawl'");
+    run("submit", store, folder.resolve("absent")).failed(2, "absent");
+    run("run", store, "--mode", "none").failed(2, "--mode");
+    assertThat(run("completion").out()).contains("submit", "--snapshot");
+  }
+
+  private void assertAnswers(Path store, String answers) throws IOException {
+    Path out = folder.resolve("out");
+    json("export", store, "--out", out);
+    for (String table : TABLES) {
+      assertThat(Folders.rows(out.resolve(table)))
+          .containsExactlyInAnyOrderElementsOf(
+              Folders.rows(EXAMPLE.resolve(answers).resolve(table + ".jsonl")));
+    }
+  }
+}
