@@ -52,6 +52,8 @@ public final class HadoopSettings {
             .set("fs.defaultFS", "hdfs://" + NAME_SERVICE)
             .set("dfs.nameservices", NAME_SERVICE)
             .set("dfs.replication", Topology.REPLICAS)
+            // HDFS does not sync a closed file unless told to. Clients trust the inbox by this.
+            .set("dfs.datanode.synconclose", true)
             .set("dfs.client.use.datanode.hostname", true)
             .set(
                 "dfs.client.failover.proxy.provider." + NAME_SERVICE,

@@ -1,28 +1,25 @@
 package dev.deltaforge.engine.ingest;
 
-import dev.deltaforge.api.Input;
+import dev.deltaforge.engine.ingest.part.Parsed;
+import dev.deltaforge.engine.ingest.part.Parser;
+import dev.deltaforge.engine.ingest.part.Recipe;
+import dev.deltaforge.engine.ingest.part.Workers;
+import dev.deltaforge.engine.ingest.source.FileSource;
+import dev.deltaforge.engine.ingest.source.Sent;
 import dev.deltaforge.engine.ingest.stream.Buffers;
 import dev.deltaforge.engine.ingest.stream.Packing;
-import dev.deltaforge.engine.ingest.stream.ReadAhead;
-import dev.deltaforge.engine.job.InputFormat;
+import dev.deltaforge.engine.ingest.stream.Reception;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
-import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.error.Names;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.sorted.SegmentFile;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -37,7 +34,7 @@ public final class Ingest implements AutoCloseable {
   private final Supplier<JobCode> job;
   private final Workers workers;
   private final Buffers buffers;
-  private final AtomicLong spoolBudget;
+  private final Reception reception;
 
   /** Checks each batch against the job that the store has at that time. */
   public Ingest(Store store, int threads) {
@@ -54,39 +51,54 @@ public final class Ingest implements AutoCloseable {
     this.job = job;
     workers = new Workers(threads);
     buffers = new Buffers(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), PATIENCE);
-    spoolBudget = new AtomicLong(heap / 16);
+    reception = new Reception(heap / 5, PATIENCE);
   }
 
-  /** Accepts files, and the files under folders, as one batch. */
+  /** Accepts local files, and the files under folders, as one batch. */
   public Submitted submit(Submission submission, List<Path> paths) {
-    Input<?> input = input(submission.input());
-    List<LocalFile> files = BatchFiles.of(paths).stream().map(LocalFile::new).toList();
-    try (Upload upload = store.upload()) {
-      return accept(submission, List.of(stage(input, files, upload)), upload);
+    return submit(submission, paths.stream().map(Path::toString).toList(), Optional.empty());
+  }
+
+  /**
+   * Accepts the files and folders at paths or URLs as one batch. Those in the store's inbox are
+   * taken over, not copied.
+   *
+   * @param runner parses the files in place of this process, and so must be able to reach them
+   */
+  public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
+    try (Intake intake = new Intake(store, job.get(), submission)) {
+      Inbox inbox = new Inbox(store.storage(), intake.upload());
+      List<FileSource> files = BatchFiles.at(locations, inbox);
+      Recipe recipe = intake.recipe(files);
+      List<Parsed> parsed =
+          runner.isPresent() && !files.isEmpty()
+              ? ParseTask.runAll(runner.get(), intake.job(), intake.input().name(), recipe, files)
+              : parser(intake, recipe).parse(files);
+      Batch batch = intake.batch(parsed.stream().map(intake::staged).toList(), job.get());
+      return Submitted.of(inbox.takeOver(() -> intake.upload().accept(batch)), parsed);
     }
   }
 
   /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
   public Submitted submit(Submission submission, String name, Packing packing, InputStream sent) {
-    Input<?> input = input(submission.input());
-    try (Upload upload = store.upload()) {
-      return accept(submission, List.of(stage(input, name, packing, sent, upload)), upload);
+    try (Intake intake = new Intake(store, job.get(), submission)) {
+      return accept(intake, List.of(receive(intake, name, packing, sent)));
     }
   }
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
   public Staged stage(String input, String name, Packing packing, InputStream sent) {
-    try (Upload upload = store.upload()) {
-      Staged staged = stage(input(Optional.of(input)), name, packing, sent, upload);
-      upload.keep();
+    try (Intake intake = new Intake(store, job.get(), Submission.fresh().withInput(input))) {
+      Staged staged = receive(intake, name, packing, sent);
+      intake.upload().keep();
       return staged;
     }
   }
 
   /** Accepts staged files, in this order, as one batch. */
   public Submitted accept(Submission submission, List<Staged> files) {
-    try (Upload upload = store.upload()) {
-      return accept(submission, files, upload);
+    try (Intake intake = new Intake(store, job.get(), submission)) {
+      return accept(intake, files);
     }
   }
 
@@ -95,49 +107,23 @@ public final class Ingest implements AutoCloseable {
     workers.close();
   }
 
-  private Staged stage(
-      Input<?> input, String name, Packing stated, InputStream sent, Upload upload) {
-    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+  private Staged receive(Intake intake, String name, Packing stated, InputStream sent) {
+
     Packing packing = stated == Packing.UNSTATED ? Packing.ofName(name) : stated;
-    try (ReadAhead bytes = new ReadAhead(sent, () -> new Spool(scratch, spoolBudget))) {
-      return stage(input, List.of(new Sent(name, packing, bytes)), upload);
-    }
+    return reception.receive(
+        sent,
+        bytes -> {
+          Parser parser = parser(intake, intake.recipe(List.of()));
+          return intake.staged(parser.parse(List.of(new Sent(name, packing, bytes))).get(0));
+        });
   }
 
-  private Staged stage(Input<?> input, List<? extends Source> sources, Upload upload) {
-    try (SegmentFile file = new SegmentFile(store.storage(), upload.newPath())) {
-      Parser parser = new Parser(input, store.secret(), buffers, workers, file, 0);
-      return new Staged(input.name(), InputFormat.of(input), Parsed.join(parser.parse(sources)));
-    }
+  private Submitted accept(Intake intake, List<Staged> files) {
+    Accepted accepted = intake.upload().accept(intake.batch(files, job.get()));
+    return Submitted.of(accepted, files.stream().map(Staged::lines).toList());
   }
 
-  private Submitted accept(Submission submission, List<Staged> files, Upload upload) {
-    Input<?> input = input(submission.input());
-    files.forEach(file -> file.checkFits(input));
-    Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
-    boolean snapshot = submission.kind() != Submission.Kind.CHANGES;
-    String content = (snapshot ? "snapshot-" : "") + lines.content().text();
-    Accepted accepted =
-        upload.accept(
-            new Batch(
-                submission.id(), input.name(), content, snapshot, Instant.now(), lines.parts()));
-    return new Submitted(accepted.inputVersion(), accepted.duplicate(), lines.skipped());
-  }
-
-  private Input<?> input(Optional<String> name) {
-    List<Input<?>> inputs = job.get().graph().inputs();
-    List<String> names = inputs.stream().map(Input::name).toList();
-    if (name.isEmpty() && inputs.size() != 1) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The job has the inputs %s. Say with --input which the batch is for.".formatted(names));
-    }
-    int found = name.map(names::indexOf).orElse(0);
-    if (found < 0) {
-      throw new DeltaForgeException(
-          ErrorCode.NOT_FOUND,
-          "The job has no input '%s'. %s".formatted(name.get(), Names.hint(name.get(), names)));
-    }
-    return inputs.get(found);
+  private Parser parser(Intake intake, Recipe recipe) {
+    return new Parser(intake.input(), recipe, store.storage(), buffers, workers);
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.ingest;
 
 import dev.deltaforge.api.Input;
+import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;

@@ -1,6 +1,9 @@
 package dev.deltaforge.engine.ingest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.engine.ingest.part.Parsed;
+import dev.deltaforge.store.Accepted;
+import java.util.List;
 
 /**
  * Says that a batch is durable, and in the log.
@@ -12,4 +15,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 public record Submitted(
     long inputVersion,
     boolean duplicate,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skipped) {}
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skipped) {
+  static Submitted of(Accepted accepted, List<Parsed> files) {
+    long skipped = files.stream().mapToLong(Parsed::skipped).sum();
+    return new Submitted(accepted.inputVersion(), accepted.duplicate(), skipped);
+  }
+}

@@ -47,7 +47,7 @@ final class Planner {
     Shape key = ((Shape.Struct) codec.shape()).first(input.keyFields());
     Flow<T> records = new Flow<>();
     int mapper = stations.add(new Mapper<>(name, key, codec, records), records);
-    int fetch = stations.add(new Fetch(name, key, mapper), mapper);
+    int fetch = stations.add(new Fetch(input, key, mapper), mapper);
     int sieve = stations.add(new Sieve(name, key, fetch, mapper), fetch, mapper);
     stations.add(new Scan(name, key, sieve), sieve);
     inputs.put(name, records);

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
@@ -97,6 +98,31 @@ final class HdfsStorage implements Storage {
           // A NameNode that lost its last edits gives their ids out again, but at a later time.
           return OptionalLong.of(file.getFileId() ^ file.getModificationTime() << Integer.SIZE);
         });
+  }
+
+  @Override
+  public OptionalLong size(String path) {
+    return call(
+        "look for",
+        path,
+        OptionalLong.empty(),
+        () -> {
+          FileStatus file = hdfs.client().getFileStatus(hdfs.resolve(path));
+          return file.isFile() ? OptionalLong.of(file.getLen()) : OptionalLong.empty();
+        });
+  }
+
+  /** No client can sync a closed file, so the DataNodes must be set to sync every file. */
+  @Override
+  public boolean secure(String path) {
+    return hdfs.client().getConf().getBoolean("dfs.datanode.synconclose", false)
+        && call(
+            "look at",
+            path,
+            false,
+            () ->
+                hdfs.client().isFileClosed(hdfs.resolve(path))
+                    && SyncedFile.isReplicated(hdfs, path));
   }
 
   @Override

@@ -45,7 +45,7 @@ final class SyncedFile {
   void finish() throws IOException {
     out.close();
     if (!Folders.isDerived(path)) {
-      awaitReplicas(Math.min(REPLICAS, hdfs.client().getDefaultReplication()));
+      awaitReplicas(wantedReplicas(hdfs));
     }
   }
 
@@ -58,14 +58,26 @@ final class SyncedFile {
     }
   }
 
+  /** Returns whether a closed file has as many replicas as a precious one needs. */
+  static boolean isReplicated(Hdfs hdfs, String path) throws IOException {
+    return fewestReplicas(hdfs, path, wantedReplicas(hdfs)) == wantedReplicas(hdfs);
+  }
+
+  private static int wantedReplicas(Hdfs hdfs) {
+    return Math.min(REPLICAS, hdfs.client().getDefaultReplication());
+  }
+
+  private static int fewestReplicas(Hdfs hdfs, String path, int atMost) throws IOException {
+    return hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
+        .mapToInt(block -> block.isCorrupt() ? 0 : block.getLocations().length)
+        .reduce(atMost, Math::min);
+  }
+
   /** A DataNode reports a replica after it has synced it, and often just after the file closes. */
   private void awaitReplicas(int wanted) throws IOException {
     long deadline = System.nanoTime() + hdfs.duration("replicas-within").toNanos();
     for (long pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
-      int fewest =
-          hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
-              .mapToInt(block -> block.isCorrupt() ? 0 : block.getLocations().length)
-              .reduce(wanted, Math::min);
+      int fewest = fewestReplicas(hdfs, path, wanted);
       if (fewest == wanted) {
         return;
       }

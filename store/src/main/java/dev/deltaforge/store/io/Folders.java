@@ -15,6 +15,9 @@ public final class Folders {
   /** A folder for each batch that is on its way in, or not yet folded into the kept input. */
   public static final String UPLOADS = "uploads";
 
+  /** Where producers may write files, for a batch to take over. Never cleaned. */
+  public static final String INBOX = "inbox";
+
   /** The kept input: a folder for each draft of a version. */
   public static final String INPUT = "input";
 
@@ -28,7 +31,7 @@ public final class Folders {
   public static final String JOBS = "jobs";
 
   /** All folders that hold data, which is all but the logs. */
-  public static final List<String> DATA = List.of(UPLOADS, INPUT, STATE, IDS, JOBS);
+  public static final List<String> DATA = List.of(INBOX, UPLOADS, INPUT, STATE, IDS, JOBS);
 
   private static final Pattern UNIQUE_NAME = Pattern.compile("([0-9]{1,18})-[0-9a-z]+");
 

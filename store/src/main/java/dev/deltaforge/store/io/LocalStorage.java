@@ -140,6 +140,29 @@ public final class LocalStorage implements Storage {
   }
 
   @Override
+  public OptionalLong size(String path) {
+    File file = resolve(path).toFile();
+    return file.isFile() ? OptionalLong.of(file.length()) : OptionalLong.empty();
+  }
+
+  /** What a link leads to is not the store's, and may go or change. */
+  @Override
+  public boolean secure(String path) {
+    Path file = resolve(path);
+    try {
+      if (!file.toRealPath().equals(root.toRealPath().resolve(path))) {
+        return false;
+      }
+      for (Path name = file; !name.equals(root); name = name.getParent()) {
+        syncFolder(name);
+      }
+      return true;
+    } catch (IOException e) {
+      throw failure("sync", file, e);
+    }
+  }
+
+  @Override
   public List<String> list(String folder) {
     List<String> names = new ArrayList<>();
     try (DirectoryStream<Path> children = Files.newDirectoryStream(resolve(folder))) {

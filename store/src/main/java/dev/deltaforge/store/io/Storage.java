@@ -53,13 +53,22 @@ public interface Storage extends FileSystem, AutoCloseable {
   boolean putIfAbsent(String path, byte[] content);
 
   /**
-   * Renames a folder in one step. Returns false if it is missing, or the target is a folder that
-   * holds something.
+   * Renames a folder, or a file, in one step. Returns false if it is missing, or the target is a
+   * folder that holds something.
    */
   boolean moveFolder(String from, String to);
 
   /** Returns a number that tells this file from any other of its name, or none if it is missing. */
   OptionalLong stamp(String path);
+
+  /** Returns the size of a file, or none if it is a folder or missing. */
+  OptionalLong size(String path);
+
+  /**
+   * Makes a finished file that someone else wrote as durable as our own. Returns false if that
+   * cannot be promised.
+   */
+  boolean secure(String path);
 
   /** Returns the names in a folder, in no order. A missing folder has none. */
   List<String> list(String folder);

@@ -8,8 +8,17 @@ import java.io.Serializable;
  * so that a run reads only the bodies that changed.
  *
  * @param rawBytes the size of its records before compression
+ * @param original the file that was taken over whole and holds the bodies, or null
  */
-public record Part(Segment index, Segment bodies, long rawBytes) implements Serializable {
+public record Part(Segment index, Segment bodies, long rawBytes, Original original)
+    implements Serializable {
+  /** A file as its producer wrote it, somewhere under the folder that holds the part's segments. */
+  public record Original(String file, long size) implements Serializable {}
+
+  public Part(Segment index, Segment bodies, long rawBytes) {
+    this(index, bodies, rawBytes, null);
+  }
+
   public long lines() {
     return index.entries();
   }

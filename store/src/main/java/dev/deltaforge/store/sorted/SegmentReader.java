@@ -26,6 +26,10 @@ public final class SegmentReader implements AutoCloseable {
     return new SetCursor(this, segments);
   }
 
+  public FileSystem files() {
+    return files;
+  }
+
   /** Returns how many bytes its cursors have read from files. */
   public long bytesRead() {
     return bytesRead;

@@ -126,6 +126,18 @@ public final class HostileStorage implements Storage {
   }
 
   @Override
+  public OptionalLong size(String path) {
+    Node file = step(() -> seen(path));
+    return file == null || file.isFolder ? OptionalLong.empty() : OptionalLong.of(file.size);
+  }
+
+  /** Only its own {@link #create} makes files here. */
+  @Override
+  public boolean secure(String path) {
+    return false;
+  }
+
+  @Override
   public List<String> list(String folder) {
     return step(
         () -> {

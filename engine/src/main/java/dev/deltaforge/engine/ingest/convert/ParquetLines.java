@@ -14,6 +14,7 @@ import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnPath;
@@ -76,9 +77,8 @@ public final class ParquetLines extends Conversion {
     file.position(end - tail.getInt(0));
     ParquetMetadata footer =
         new ParquetMetadataConverter()
-            .readParquetMetadata(
-                new BufferedInputStream(Channels.newInputStream(file)),
-                ParquetMetadataConverter.NO_FILTER);
+            .fromParquetMetadata(
+                Util.readFileMetaData(new BufferedInputStream(Channels.newInputStream(file))));
     MessageType all = footer.getFileMetaData().getSchema();
     columns =
         new MessageType(

@@ -21,13 +21,13 @@ public final class LineReader {
   private final int fields;
   private boolean delete;
   private int line;
+  private int start;
 
-  /** Reads the bytes from {@code from} to {@code to}, the last of which is a line feed. */
-  public LineReader(Input<?> input, byte[] bytes, int from, int to) {
+  /** Reads the first {@code length} bytes, the last of which is a line feed. */
+  public LineReader(Input<?> input, byte[] bytes, int length) {
     Shape.Struct shape = (Shape.Struct) Codec.of(input.type()).shape();
     in = new Scanner(bytes);
-    in.position = from;
-    end = to;
+    end = length;
     object = new ObjectEncoder(shape);
     deleteMarker = ObjectEncoder.encoded(input.deleteMarker());
     keyFields = input.keyFields();
@@ -38,6 +38,7 @@ public final class LineReader {
   public boolean next() {
     while (in.position < end) {
       line++;
+      start = in.position;
       if (in.take('\n')) {
         continue;
       }
@@ -57,6 +58,16 @@ public final class LineReader {
   /** Returns how many lines it has begun to read, blank ones included. */
   public int line() {
     return line;
+  }
+
+  /** Returns where the line starts in the array. */
+  public int start() {
+    return start;
+  }
+
+  /** Returns the line's length without its line feed. */
+  public int length() {
+    return in.position - 1 - start;
   }
 
   public boolean isDelete() {

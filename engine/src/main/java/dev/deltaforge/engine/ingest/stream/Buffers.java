@@ -1,13 +1,9 @@
 package dev.deltaforge.engine.ingest.stream;
 
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Lends arrays out of a memory budget, first come first served. Thread-safe.
@@ -23,22 +19,21 @@ public final class Buffers {
   private static final int OVERHEAD_MIB = 1;
 
   private final int budgetMib;
-  private final Duration patience;
-  private final Semaphore freeMib;
-  private final Semaphore giant = new Semaphore(1, true);
+  private final Quota freeMib;
+  private final Quota giant;
   private final Queue<byte[]> idle = new ConcurrentLinkedQueue<>();
 
   /** A borrower that has waited for {@code patience} fails as {@code OVERLOADED}. */
   public Buffers(long budgetBytes, Duration patience) {
     this.budgetMib = (int) Math.max(1, budgetBytes >> 20);
-    this.patience = patience;
-    this.freeMib = new Semaphore(budgetMib, true);
+    this.freeMib = new Quota(budgetMib, patience);
+    this.giant = new Quota(1, patience);
   }
 
   /** Waits for an array of very nearly {@code mib} MiB. */
   Loan borrow(int mib) {
     int cost = Math.min(mib + OVERHEAD_MIB, budgetMib);
-    await(freeMib, cost);
+    freeMib.take(cost);
     int size = (mib << 20) - HEADER;
     // An array is made only when none is idle, so idle and lent ones together fit the budget.
     byte[] bytes;
@@ -46,19 +41,6 @@ public final class Buffers {
       bytes = idle.poll();
     } while (bytes != null && bytes.length != size);
     return new Loan(bytes == null ? new byte[size] : bytes, cost);
-  }
-
-  private void await(Semaphore semaphore, int permits) {
-    try {
-      if (semaphore.tryAcquire(permits, patience.toMillis(), TimeUnit.MILLISECONDS)) {
-        return;
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    throw new DeltaForgeException(
-        ErrorCode.OVERLOADED,
-        "Too many batches are arriving at once. None of this one was accepted. Send it again.");
   }
 
   /** An array on loan. It may pass from one thread to another. */
@@ -74,7 +56,7 @@ public final class Buffers {
 
     void grow(int size) {
       if (!grown) {
-        await(giant, 1);
+        giant.take(1);
         grown = true;
       }
       bytes = Arrays.copyOf(bytes, size);
@@ -83,12 +65,12 @@ public final class Buffers {
     @Override
     public void close() {
       if (grown) {
-        giant.release();
+        giant.giveBack(1);
       } else {
         idle.add(bytes);
       }
       bytes = null;
-      freeMib.release(cost);
+      freeMib.giveBack(cost);
     }
   }
 }

@@ -25,6 +25,7 @@ public final class Chunker implements AutoCloseable {
   private final Buffers buffers;
   private InputStream in;
   private byte[] carried = {};
+  private long position;
   private int length;
   private boolean ended;
   private IOException failure;
@@ -51,7 +52,9 @@ public final class Chunker implements AutoCloseable {
     try {
       System.arraycopy(carried, 0, loan.bytes, 0, carried.length);
       length = carried.length;
-      return new Chunk(loan, fill(loan));
+      Chunk chunk = new Chunk(loan, position, fill(loan));
+      position += chunk.length();
+      return chunk;
     } catch (RuntimeException | Error e) {
       loan.close();
       throw e;

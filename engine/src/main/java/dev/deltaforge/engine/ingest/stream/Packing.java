@@ -40,7 +40,8 @@ public enum Packing {
     return switch (this == UNSTATED ? ofFirstByte(first) : this) {
       case UNSTATED -> in;
       case GZIP -> new Gunzip(in);
-      case ZSTD -> new ZstdInputStreamNoFinalizer(in, RecyclingBufferPool.INSTANCE);
+      case ZSTD ->
+          new ZstdInputStreamNoFinalizer(new LastByteApart(in), RecyclingBufferPool.INSTANCE);
     };
   }
 

@@ -31,7 +31,7 @@ public final class ReadAhead extends BulkStream {
   private boolean ended;
 
   /** Leaves {@code client} open. */
-  public ReadAhead(InputStream client, Supplier<Spool> spools) {
+  ReadAhead(InputStream client, Supplier<Spool> spools) {
     this.client = client;
     this.spools = spools;
   }
@@ -51,6 +51,11 @@ public final class ReadAhead extends BulkStream {
         gathered += block.length;
       }
     }
+  }
+
+  /** Returns whether the client has sent all it has. */
+  boolean isComplete() {
+    return ended;
   }
 
   @Override

@@ -1,18 +1,20 @@
 package dev.deltaforge.engine.operator.input;
 
+import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.exchange.Lanes;
-import dev.deltaforge.engine.ingest.Parts;
+import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import java.util.List;
 
 /** Reads the bodies that the sieve asked for, in file order, and sends each to its key. */
-public record Fetch(String input, Shape key, int mapper) implements Operator {
+public record Fetch(Input<?> input, Shape key, int mapper) implements Operator {
   /** Returns the lane that scans the part with this place in the order, and fetches from it. */
   public static int laneOf(int part, Lanes lanes) {
     return part % lanes.count();
@@ -20,7 +22,7 @@ public record Fetch(String input, Shape key, int mapper) implements Operator {
 
   @Override
   public String name() {
-    return "fetch " + input;
+    return "fetch " + input.name();
   }
 
   @Override
@@ -37,17 +39,22 @@ public record Fetch(String input, Shape key, int mapper) implements Operator {
   public void run(Cursor requests, Step step) {
     RowReader in = new RowReader();
     RowWriter record = new RowWriter();
-    Parts.Bodies bodies = null;
-    for (int current = -1; requests.next(); ) {
-      int part = (int) in.reset(requests.row(), Partitions.PREFIX).readFixed(Scan.ORDINAL);
-      if (part != current) {
-        bodies = Parts.bodies(step.reader(), step.assignment().parts().get(input).get(part));
-        current = part;
+    for (boolean more = requests.next(); more; ) {
+      int ordinal = partOf(requests, in);
+      Part part = step.assignment().parts().get(input.name()).get(ordinal);
+      try (Bodies bodies = new Bodies(step.reader(), part, input)) {
+        for (; more && partOf(requests, in) == ordinal; more = requests.next()) {
+          bodies.read((int) in.readFixed(Scan.ORDINAL), Step.begin(record));
+          key.skip(in.reset(record.bytes(), Partitions.PREFIX));
+          step.route(record, in.position());
+          step.send(mapper, record, 1);
+        }
       }
-      bodies.read((int) in.readFixed(Scan.ORDINAL), Step.begin(record));
-      key.skip(in.reset(record.bytes(), Partitions.PREFIX));
-      step.route(record, in.position());
-      step.send(mapper, record, 1);
     }
+  }
+
+  /** Leaves {@code in} before the request's line. */
+  private static int partOf(Cursor request, RowReader in) {
+    return (int) in.reset(request.row(), Partitions.PREFIX).readFixed(Scan.ORDINAL);
   }
 }

@@ -58,7 +58,7 @@ class AgainstJacksonTest {
     random.nextBytes(bytes);
     System.arraycopy(line, 0, bytes, 0, line.length);
     bytes[line.length] = '\n';
-    LineReader reader = new LineReader(PAGES, bytes, 0, line.length + 1);
+    LineReader reader = new LineReader(PAGES, bytes, line.length + 1);
     RowWriter row = new RowWriter();
     try {
       if (!reader.next()) {

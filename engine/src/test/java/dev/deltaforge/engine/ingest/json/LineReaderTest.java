@@ -101,7 +101,7 @@ class LineReaderTest {
   private static byte[] encode(String line) {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
     byte[] padded = Arrays.copyOf(bytes, bytes.length + LineReader.PADDING);
-    LineReader reader = new LineReader(ORDERS, padded, 0, bytes.length);
+    LineReader reader = new LineReader(ORDERS, padded, bytes.length);
     RowWriter row = new RowWriter();
     assertThat(reader.next()).isTrue();
     reader.writeKey(row);

@@ -1,4 +1,4 @@
-package dev.deltaforge.engine.ingest;
+package dev.deltaforge.engine.ingest.source;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -12,7 +12,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 
 /** One file of a batch, or one upload. */
-interface Source {
+public interface Source {
   /** Returns what messages call it. A name also tells the format. */
   String name();
 

@@ -1,4 +1,4 @@
-package dev.deltaforge.engine.ingest;
+package dev.deltaforge.engine.ingest.source;
 
 import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
@@ -11,29 +11,33 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The kinds of file that a batch may have. */
-enum Format {
+public enum Format {
   JSON_LINES("line"),
   WARC("record"),
   PARQUET("row");
 
-  /** What it has one of for each line. */
-  final String unit;
+  private final String unit;
 
   Format(String unit) {
     this.unit = unit;
   }
 
-  static Format of(Source source) {
+  /** Returns what it has one of for each line. */
+  public String unit() {
+    return unit;
+  }
+
+  public static Format of(Source source) {
     String name = source.name().replaceFirst("\\.(gz|zst)$", "");
     return name.endsWith(".warc") ? WARC : name.endsWith(".parquet") ? PARQUET : JSON_LINES;
   }
 
   /** Returns how many of a source's bytes must have arrived to make so many bytes of lines. */
-  long bytesNeededFor(long lineBytes) {
+  public long bytesNeededFor(long lineBytes) {
     return this == PARQUET ? Long.MAX_VALUE : lineBytes;
   }
 
-  InputStream lines(Source source, Input<?> input) throws IOException {
+  public InputStream lines(Source source, Input<?> input) throws IOException {
     return switch (this) {
       case JSON_LINES -> source.unpack();
       case WARC -> new WarcLines(source.unpack(), input.deleteMarker());

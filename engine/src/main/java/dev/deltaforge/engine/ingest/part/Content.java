@@ -1,4 +1,4 @@
-package dev.deltaforge.engine.ingest;
+package dev.deltaforge.engine.ingest.part;
 
 import java.io.Serializable;
 import java.nio.ByteBuffer;
@@ -31,8 +31,14 @@ public record Content(long lines, long first, long second) implements Serializab
         (times(second, power(SECOND_BASE, next.lines)) + next.second) % PRIME);
   }
 
-  String text() {
-    return "%d-%016x%016x".formatted(lines, first, second);
+  static Content parse(String text) {
+    String[] numbers = text.split("-");
+    return new Content(
+        Long.parseLong(numbers[0]), Long.parseLong(numbers[1], 16), Long.parseLong(numbers[2], 16));
+  }
+
+  public String text() {
+    return "%d-%x-%x".formatted(lines, first, second);
   }
 
   private static long power(long base, long exponent) {

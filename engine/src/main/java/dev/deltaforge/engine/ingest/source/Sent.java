@@ -1,11 +1,11 @@
-package dev.deltaforge.engine.ingest;
+package dev.deltaforge.engine.ingest.source;
 
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.ingest.stream.ReadAhead;
 import java.io.InputStream;
 
 /** What a client is sending. */
-record Sent(String name, Packing packing, ReadAhead bytes) implements Source {
+public record Sent(String name, Packing packing, ReadAhead bytes) implements Source {
   @Override
   public InputStream open() {
     return bytes;

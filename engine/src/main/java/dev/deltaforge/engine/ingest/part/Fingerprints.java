@@ -1,4 +1,4 @@
-package dev.deltaforge.engine.ingest;
+package dev.deltaforge.engine.ingest.part;
 
 import java.security.DigestException;
 import java.security.MessageDigest;

@@ -1,4 +1,4 @@
-package dev.deltaforge.engine.ingest;
+package dev.deltaforge.engine.ingest.part;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * Threads that help if they are free. Nothing is queued: when all are busy the caller does the work
  * itself, which holds it back just enough, and means that work may wait for other work safely.
  */
-final class Workers implements AutoCloseable {
+public final class Workers implements AutoCloseable {
   private final int threads;
   private final Semaphore free;
   private final ExecutorService pool =
@@ -25,7 +25,7 @@ final class Workers implements AutoCloseable {
           });
 
   /** The caller counts as one of the threads. */
-  Workers(int threads) {
+  public Workers(int threads) {
     this.threads = threads;
     this.free = new Semaphore(threads - 1);
   }

@@ -1,10 +1,11 @@
-package dev.deltaforge.engine.ingest;
+package dev.deltaforge.engine.ingest.part;
 
-import static dev.deltaforge.engine.ingest.Parts.FINGERPRINT;
-import static dev.deltaforge.engine.ingest.Parts.HEADER;
+import static dev.deltaforge.engine.ingest.part.Parts.FINGERPRINT;
+import static dev.deltaforge.engine.ingest.part.Parts.HEADER;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.ingest.json.LineReader;
+import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Layout;
 import dev.deltaforge.store.sorted.SegmentFile;
@@ -16,33 +17,35 @@ final class PartWriter {
   private final SegmentWriter index;
   private final SegmentWriter bodies;
   private final Fingerprints fingerprints;
+  private final Part.Original original;
   private final RowWriter row = new RowWriter();
   private Content content = Content.EMPTY;
   private long rawBytes;
 
-  PartWriter(SegmentFile file, byte[] secret) {
+  /** Copies no bodies if they have an {@code original}, which may be null. */
+  PartWriter(SegmentFile file, Recipe recipe, Part.Original original) {
+    this.original = original;
     index = file.segment(Layout.PROBED);
-    bodies = file.segment(Layout.BULKY);
-    fingerprints = new Fingerprints(secret);
+    bodies = file.segment(original == null ? recipe.bodies() : Layout.PROBED);
+    fingerprints = new Fingerprints(recipe.secret());
   }
 
-  /** Adds the line that {@code line} has just read. */
-  void add(LineReader line) {
+  /** Adds the line that {@code line} has just read from {@code chunk}. */
+  void add(LineReader line, Chunk chunk) {
     Parts.start(row, (int) content.lines());
     line.writeKey(row);
-    content = content.then(line.isDelete() ? addDelete() : addUpsert(line));
-    rawBytes += row.length() - HEADER;
+    content = content.then(line.isDelete() ? addDelete() : addUpsert(line, chunk));
   }
 
   Parsed finish() {
     List<Part> parts =
         index.finish().stream()
-            .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes))
+            .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes, original))
             .toList();
-    return new Parsed(parts, content, 0);
+    return new Parsed(parts, content, 0, "");
   }
 
-  private byte[] addUpsert(LineReader line) {
+  private byte[] addUpsert(LineReader line, Chunk chunk) {
     int keyEnd = row.length();
     row.writeFixed(0, FINGERPRINT);
     line.writeRest(row);
@@ -53,6 +56,12 @@ final class PartWriter {
             .finish();
     System.arraycopy(fingerprint, 0, row.bytes(), keyEnd, FINGERPRINT);
     index.add(row.bytes(), keyEnd + FINGERPRINT, 1);
+    rawBytes += row.length() - HEADER;
+    if (original != null) {
+      row.truncate(keyEnd + FINGERPRINT).writeLong(chunk.start() + line.start());
+      row.writeLong(line.length());
+      row.writeLong(Parts.checksum(chunk.bytes(), line.start(), line.length()));
+    }
     bodies.add(row.bytes(), row.length(), 1);
     return fingerprint;
   }
@@ -60,6 +69,7 @@ final class PartWriter {
   private byte[] addDelete() {
     index.add(row.bytes(), row.length(), 1);
     bodies.add(row.bytes(), HEADER, 1);
+    rawBytes += row.length() - HEADER;
     // The other half of the hash, since a record may be nothing but its key.
     byte[] hash = fingerprints.add(row.bytes(), HEADER, row.length()).finish();
     System.arraycopy(hash, FINGERPRINT, hash, 0, FINGERPRINT);

@@ -1,0 +1,101 @@
+package dev.deltaforge.engine.ingest;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.engine.ingest.Submission.Kind;
+import dev.deltaforge.engine.ingest.part.Parsed;
+import dev.deltaforge.engine.ingest.part.Recipe;
+import dev.deltaforge.engine.ingest.source.FileSource;
+import dev.deltaforge.engine.job.InputFormat;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.sorted.Layout;
+import java.time.Instant;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** One batch on its way in. Closing it deletes its files, unless they were accepted or kept. */
+record Intake(Store store, JobCode job, Submission submission, Input<?> input, Upload upload)
+    implements AutoCloseable {
+
+  Intake(Store store, JobCode job, Submission submission) {
+    this(store, job, submission, inputOf(job, submission.input()), store.upload());
+  }
+
+  /** Says how to parse the batch, of which these files are known beforehand. */
+  Recipe recipe(List<FileSource> files) {
+    // To compress costs more than all the rest of ingest. It pays if the bodies cross a network,
+    // or if they stay, as a snapshot's do.
+    boolean compress = isSnapshot() || BatchFiles.isUrl(store.storage().location());
+    return new Recipe(
+        job.identity(),
+        store.secret(),
+        upload.folder(),
+        compress ? Layout.BULKY : Layout.PASSING,
+        isSnapshot() && !files.isEmpty() ? seenFiles() : null,
+        files.stream().mapToLong(FileSource::size).sum());
+  }
+
+  Staged staged(Parsed lines) {
+    return new Staged(input.name(), InputFormat.of(input), lines);
+  }
+
+  /** Returns the batch of these files, if it is fit for the job that the store has by now. */
+  Batch batch(List<Staged> files, JobCode current) {
+    Input<?> now = inputOf(current, Optional.of(input.name()));
+    files.forEach(file -> file.checkFits(now));
+    Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
+    if (submission.kind() == Kind.SNAPSHOT) {
+      new SnapshotGuard(store, now).check(lines.parts());
+    }
+    return new Batch(
+        submission.id(),
+        input.name(),
+        (isSnapshot() ? "snapshot-" : "") + lines.content().text(),
+        isSnapshot(),
+        Instant.now(),
+        lines.parts(),
+        isSnapshot() ? files.stream().map(file -> file.lines().asFile()).toList() : List.of());
+  }
+
+  @Override
+  public void close() {
+    upload.close();
+  }
+
+  private boolean isSnapshot() {
+    return submission.kind() != Kind.CHANGES;
+  }
+
+  /**
+   * A pending snapshot lends nothing: its parts may be damaged, and this one meant to mend that.
+   */
+  private NavigableMap<String, Parsed> seenFiles() {
+    return Backlog.read(store, input.name(), Backlog::hasSnapshot)
+        ? new TreeMap<>()
+        : store.lastSnapshot(input.name()).map(Parsed::filesOf).orElseGet(TreeMap::new);
+  }
+
+  private static Input<?> inputOf(JobCode job, Optional<String> name) {
+    List<Input<?>> inputs = job.graph().inputs();
+    List<String> names = inputs.stream().map(Input::name).toList();
+    if (name.isEmpty() && inputs.size() != 1) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The job has the inputs %s. Say with --input which the batch is for.".formatted(names));
+    }
+    int found = name.map(names::indexOf).orElse(0);
+    if (found < 0) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND,
+          "The job has no input '%s'. %s".formatted(name.get(), Names.hint(name.get(), names)));
+    }
+    return inputs.get(found);
+  }
+}

@@ -1,0 +1,94 @@
+package dev.deltaforge.engine.ingest.part;
+
+import static dev.deltaforge.engine.ingest.part.Parts.FINGERPRINT;
+import static dev.deltaforge.engine.ingest.part.Parts.HEADER;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.ingest.json.LineReader;
+import dev.deltaforge.engine.ingest.stream.FileStream;
+import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.sorted.SegmentCursor;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.io.IOException;
+import java.io.InputStream;
+
+/** Reads the bodies of chosen lines of one part, and as little else as it can. For one thread. */
+public final class Bodies implements AutoCloseable {
+  private final SegmentReader reader;
+  private final Part part;
+  private final Input<?> input;
+  private final SegmentCursor rows;
+  private final RowWriter header = new RowWriter();
+  private InputStream original;
+  private long position;
+
+  public Bodies(SegmentReader reader, Part part, Input<?> input) {
+    this.reader = reader;
+    this.part = part;
+    this.input = input;
+    rows = reader.cursor(part.bodies());
+  }
+
+  /** Appends an upsert's key, fingerprint and other fields. Lines must come in ascending order. */
+  public void read(int line, RowWriter out) {
+    Parts.start(header, line);
+    if (rows.seek(header.bytes(), HEADER) < HEADER) {
+      throw new DamagedFileException(part.bodies().file(), "a part lacks its line " + line);
+    }
+    if (part.original() == null) {
+      out.writeBytes(rows.row(), HEADER, rows.length());
+      return;
+    }
+    RowReader in = new RowReader().reset(rows.row(), HEADER);
+    ((Shape.Struct) Codec.of(input.type()).shape()).first(input.keyFields()).skip(in);
+    int place = in.position() + FINGERPRINT;
+    out.writeBytes(rows.row(), HEADER, place);
+    in.reset(rows.row(), place);
+    parseAgain(in.readLong(), (int) in.readLong(), in.readLong()).writeRest(out);
+  }
+
+  @Override
+  public void close() {
+    try {
+      if (original != null) {
+        original.close();
+      }
+    } catch (IOException e) {
+      throw damaged(e.getMessage());
+    }
+  }
+
+  /** Leaves the line feed out of what it reads, as the file's last line may have none. */
+  private LineReader parseAgain(long start, int length, long checksum) {
+    byte[] bytes = new byte[length + 1 + LineReader.PADDING];
+    try {
+      if (original == null) {
+        String path = part.original().file();
+        original =
+            Packing.ofName(path)
+                .unpack(new FileStream(reader.files(), path, part.original().size()));
+      }
+      original.skipNBytes(start - position);
+      position = start + original.readNBytes(bytes, 0, length);
+    } catch (IOException e) {
+      throw damaged("it cannot be unpacked (" + e.getMessage() + ")");
+    }
+    if (Parts.checksum(bytes, 0, length) != checksum) {
+      throw damaged("the line at byte " + start + " is not what was accepted");
+    }
+    bytes[length] = '\n';
+    LineReader line = new LineReader(input, bytes, length + 1);
+    line.next();
+    return line;
+  }
+
+  private DamagedFileException damaged(String problem) {
+    return new DamagedFileException(part.original().file(), problem);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.deltaforge.engine.ingest.part;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.engine.ingest.source.FileSource;
+import dev.deltaforge.engine.ingest.source.Source;
+import dev.deltaforge.engine.ingest.stream.Buffers;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.SegmentFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Turns the sources of one batch into parts, several side by side.
+ *
+ * <p>A failure stops all that comes after it and nothing that comes before, so the first bad line
+ * is always the one that is found.
+ */
+public final class Parser {
+  private static final int SMALL_CHUNK_MIB = 2;
+  private static final int LARGE_CHUNK_MIB = 16;
+
+  /** From here on parts are large, so that the list of them stays short. */
+  private static final long LARGE_BATCH_BYTES = 256 << 20;
+
+  final Input<?> input;
+  final Recipe recipe;
+  final Buffers buffers;
+  final Workers workers;
+  private final FileSystem files;
+  private final AtomicLong bytesRead = new AtomicLong();
+  private final AtomicInteger firstFailed = new AtomicInteger(Integer.MAX_VALUE);
+
+  public Parser(Input<?> input, Recipe recipe, FileSystem files, Buffers buffers, Workers workers) {
+    this.input = input;
+    this.recipe = recipe;
+    this.files = files;
+    this.buffers = buffers;
+    this.workers = workers;
+  }
+
+  /** Returns what each source held, once that is durable. */
+  public List<Parsed> parse(List<? extends Source> sources) {
+    List<CompletableFuture<Parsed>> results =
+        Stream.generate(CompletableFuture<Parsed>::new).limit(sources.size()).toList();
+    try (SegmentFile shared = new SegmentFile(files, recipe.newPath())) {
+      AtomicInteger next = new AtomicInteger();
+      Supplier<Void> reader =
+          () -> {
+            for (int i; (i = next.getAndIncrement()) < sources.size(); ) {
+              int number = i;
+              results
+                  .get(i)
+                  .completeAsync(() -> parse(sources.get(number), number, shared), Runnable::run)
+                  .whenComplete((parsed, failure) -> failIf(failure != null, number));
+            }
+            return null;
+          };
+      for (int i = 1; i < Math.min(workers.threads(), sources.size()); i++) {
+        workers.share(reader);
+      }
+      reader.get();
+      List<Parsed> parsed = Workers.join(results);
+      shared.finish();
+      return parsed;
+    }
+  }
+
+  /** Returns whether the source with this number may still hold the first bad line. */
+  boolean matters(int number) {
+    return number < firstFailed.get();
+  }
+
+  void failIf(boolean failed, int number) {
+    if (failed) {
+      firstFailed.accumulateAndGet(number, Math::min);
+    }
+  }
+
+  int nextChunkMib() {
+    boolean large = Math.max(bytesRead.get(), recipe.knownBytes()) >= LARGE_BATCH_BYTES;
+    return large ? LARGE_CHUNK_MIB : SMALL_CHUNK_MIB;
+  }
+
+  void count(int bytes) {
+    bytesRead.addAndGet(bytes);
+  }
+
+  private Parsed parse(Source source, int number, SegmentFile shared) {
+    if (recipe.isSnapshot() && source instanceof FileSource file && file.keptAs().isEmpty()) {
+      return seenBefore(file).orElseGet(() -> parseToLend(file, number));
+    }
+    return new SourceParser(this, source, number, shared).parse();
+  }
+
+  /** The parts get a file of their own, which can outlive the rest of this snapshot. */
+  private Parsed parseToLend(FileSource source, int number) {
+    try (SegmentFile own = new SegmentFile(files, recipe.newPath())) {
+      Hashed hashed = new Hashed(source, recipe);
+      Parsed parsed = new SourceParser(this, hashed, number, own).parse();
+      own.finish();
+      return parsed.withHash(hashed.finish());
+    }
+  }
+
+  /** Only a file that has the size of an old one is worth reading twice. */
+  private Optional<Parsed> seenBefore(FileSource file) {
+    String similar = recipe.seen().ceilingKey(Hashed.prefix(file));
+    if (file.size() == 0 || similar == null || !similar.startsWith(Hashed.prefix(file))) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.ofNullable(recipe.seen().get(Hashed.of(file, recipe)));
+    } catch (IOException e) {
+      // Parsing will meet this too, and say at which line.
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.deltaforge.engine.ingest.part;
+
+import dev.deltaforge.engine.ingest.json.BadLineException;
+import dev.deltaforge.engine.ingest.json.Checks;
+import dev.deltaforge.engine.ingest.json.LineReader;
+import dev.deltaforge.engine.ingest.source.FileSource;
+import dev.deltaforge.engine.ingest.source.Format;
+import dev.deltaforge.engine.ingest.source.Source;
+import dev.deltaforge.engine.ingest.stream.Chunk;
+import dev.deltaforge.engine.ingest.stream.Chunker;
+import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.sorted.SegmentFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Parses one source. Its thread unpacks it, and hands the chunks to whoever is free. Each chunk
+ * becomes a part, except that an archive which is kept as it is makes only one: a run must unpack
+ * it from its start, and should do that once.
+ */
+final class SourceParser {
+  private final Parser batch;
+  private final Source source;
+  private final int number;
+  private final SegmentFile file;
+  private final Format format;
+  private final Optional<Part.Original> original;
+  private final Optional<PartWriter> onlyPart;
+
+  /** What became of a chunk. If it has a problem, that is in the last of the lines it counts. */
+  private record Piece(Optional<Parsed> part, int lines, Optional<String> problem) {
+    static Piece bad(int lines, String problem) {
+      return new Piece(Optional.empty(), lines, Optional.of(problem));
+    }
+  }
+
+  SourceParser(Parser batch, Source source, int number, SegmentFile file) {
+    this.batch = batch;
+    this.source = source;
+    this.number = number;
+    this.file = file;
+    format = Format.of(source);
+    original =
+        source instanceof FileSource kept && format == Format.JSON_LINES
+            ? kept.keptAs().map(path -> new Part.Original(path, kept.size()))
+            : Optional.empty();
+    onlyPart = original.filter(kept -> source.packing() != Packing.UNSTATED).map(kept -> newPart());
+  }
+
+  Parsed parse() {
+    List<CompletableFuture<Piece>> pieces = new ArrayList<>();
+    try (Chunker chunker = new Chunker(() -> format.lines(source, batch.input), batch.buffers)) {
+      while (chunker.hasNext() && batch.matters(number)) {
+        int mib = batch.nextChunkMib();
+        source.gather(format.bytesNeededFor((long) mib << 20));
+        Chunk chunk = chunker.next(mib);
+        batch.count(chunk.length());
+        Supplier<Piece> work = () -> parse(chunk);
+        boolean shared = chunker.hasNext() && onlyPart.isEmpty();
+        pieces.add(shared ? batch.workers.share(work) : Workers.doHere(work));
+      }
+      chunker.checkEnd();
+    } catch (IOException e) {
+      String reason = Objects.requireNonNullElse(e.getMessage(), "the file ends too soon");
+      String problem = "cannot be read: " + reason.replaceFirst("\\.$", "");
+      pieces.add(CompletableFuture.completedFuture(Piece.bad(1, problem)));
+    } catch (RuntimeException | Error e) {
+      pieces.add(CompletableFuture.failedFuture(e));
+    }
+    return join(Workers.join(pieces));
+  }
+
+  private Piece parse(Chunk chunk) {
+    boolean good = false;
+    LineReader lines = new LineReader(batch.input, chunk.bytes(), chunk.length());
+    try (chunk) {
+      Checks<?> checks = new Checks<>(batch.input);
+      PartWriter part = onlyPart.orElseGet(this::newPart);
+      while (lines.next()) {
+        checks.check(lines);
+        part.add(lines, chunk);
+      }
+      Optional<Parsed> parsed = onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
+      good = true;
+      return new Piece(parsed, lines.line(), Optional.empty());
+    } catch (BadLineException e) {
+      return Piece.bad(lines.line(), e.getMessage());
+    } finally {
+      batch.failIf(!good, number);
+    }
+  }
+
+  private PartWriter newPart() {
+    return new PartWriter(file, batch.recipe, original.orElse(null));
+  }
+
+  private Parsed join(List<Piece> pieces) {
+    List<Parsed> parts = new ArrayList<>();
+    long line = 0;
+    for (Piece piece : pieces) {
+      line += piece.lines();
+      if (piece.problem().isPresent()) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_INPUT,
+            """
+            Cannot accept the batch: %s %d of %s %s.
+            None of the batch was accepted. Mend that file, then submit the batch again."""
+                .formatted(format.unit(), line, source.name(), piece.problem().get()));
+      }
+      piece.part().ifPresent(parts::add);
+    }
+    onlyPart.ifPresent(part -> parts.add(part.finish()));
+    Parsed parsed = Parsed.join(parts);
+    return parsed.withSkipped(format == Format.WARC ? line - parsed.content().lines() : 0);
+  }
+}
