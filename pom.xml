@@ -23,6 +23,7 @@
     <module>cli</module>
     <module>testkit</module>
     <module>dist</module>
+    <module>benchmarks</module>
   </modules>
 
   <properties>

@@ -1,0 +1,26 @@
+package dev.deltaforge.benchmarks;
+
+import dev.deltaforge.benchmarks.baseline.BaselineCommand;
+import dev.deltaforge.benchmarks.compare.CompareCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.ParseResult;
+
+/** What {@code benchmarks/run} starts. */
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new CompareCommand())
+            .addSubcommand(new BaselineCommand())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setUsageHelpWidth(100)
+            .setExecutionExceptionHandler(Main::explain)
+            .execute(args));
+  }
+
+  private static int explain(Exception failure, CommandLine command, ParseResult parsed) {
+    command.getErr().println("The benchmark has no result: " + failure);
+    return 1;
+  }
+}

@@ -1,0 +1,170 @@
+package dev.deltaforge.benchmarks.compare;
+
+import dev.deltaforge.benchmarks.baseline.Rerun;
+import dev.deltaforge.benchmarks.meter.Cost;
+import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.corpus.Compression;
+import dev.deltaforge.corpus.Corpus;
+import dev.deltaforge.corpus.Load;
+import dev.deltaforge.store.sorted.Digest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Option;
+
+/** The benchmark. It prints no result unless every answer was right. */
+@Command(
+    name = "benchmarks/run",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description =
+        "Take a server through a crawl and its loads, in turns with a full rerun on Spark.")
+public final class CompareCommand implements Callable<Integer> {
+  @Option(names = "--pages", description = "In the first crawl.")
+  long pages = 1_000_000;
+
+  @Option(
+      names = "--seed",
+      showDefaultValue = Visibility.NEVER,
+      description = "Default: a fresh one.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--loads", description = "What follows the build, as for `generate`.")
+  String loads = "tickx60,dayx3,recrawl";
+
+  @Option(names = "--warmups", description = "How many of the first ticks to report apart.")
+  int warmups = 12;
+
+  @Option(names = "--rounds", description = "Each has a new store, a new server, and then Spark.")
+  int rounds = 3;
+
+  @Option(names = "--cores", description = "Both sides are pinned to the same ones.")
+  int cores = 8;
+
+  @Option(names = "--heap", description = "Of both sides.")
+  String heap = "8g";
+
+  @Option(names = "--partitions", description = "Default: as for `init`.")
+  String partitions;
+
+  @Option(names = "--mode", description = "Of each run: auto, incremental or full.")
+  String mode = "auto";
+
+  @Option(names = "--files", description = "In each batch.")
+  int files = 8;
+
+  @Option(names = "--compression", description = "Of batches: plain, gz or zst.")
+  Compression compression = Compression.ZST;
+
+  @Option(names = "--no-spark", description = "Skip the baseline, and check by `verify` instead.")
+  boolean noSpark;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "URLS",
+      description = "Drive these for one round. They need a new store and --every off.")
+  String servers;
+
+  @Option(
+      names = "--pids",
+      split = ",",
+      description = "With --servers: the processes to measure, with their descendants.")
+  List<Long> pids = List.of();
+
+  @Option(
+      names = "--work",
+      paramLabel = "FOLDER",
+      description =
+          "Where to make a folder for the data, which is deleted, and the logs, which stay.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  private final Report report = new Report();
+  private Path logs;
+  private Path data;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Corpus corpus = new Corpus(pages, seed, Load.parse(loads));
+    logs =
+        Files.createTempDirectory(
+            Files.createDirectories(parent.toAbsolutePath()), "deltaforge-benchmark-");
+    data = logs.resolve("data");
+    Machine machine = new Machine(cores, heap, logs.resolve("processes.log"));
+    System.out.println(
+        Report.format(
+            "%,d pages, seed %d, %d cores. Logs: %s", pages, seed, machine.cores(), logs));
+    try {
+      compare(new Workload(corpus, data.resolve("batches"), files, compression), machine);
+    } finally {
+      Folders.delete(data);
+    }
+    System.out.println(report.table());
+    System.out.println(report.summary());
+    return 0;
+  }
+
+  private void compare(Workload workload, Machine machine)
+      throws IOException, InterruptedException {
+    List<Workload.Step> steps = workload.writeSteps(warmups);
+    Path finalCrawl = noSpark ? null : workload.writeFinalCrawl();
+    for (int round = 0; round < (servers == null ? rounds : 1); round++) {
+      Map<String, Digest> ours =
+          servers == null ? driveOwnServer(steps, machine) : driveGivenServers(steps);
+      if (!noSpark) {
+        Rerun rerun = machine.rerun(finalCrawl, data.resolve("spark"));
+        Contender.check(
+            ours.equals(rerun.digests()),
+            "Our tables are %s, and Spark's %s.",
+            ours,
+            rerun.digests());
+        record(Report.BASELINE, rerun.costs().get(0), data.resolve("spark"));
+      }
+    }
+  }
+
+  private Map<String, Digest> driveOwnServer(List<Workload.Step> steps, Machine machine)
+      throws IOException, InterruptedException {
+    List<String> options = partitions == null ? List.of() : List.of("--partitions", partitions);
+    try (Machine.Server server = machine.serve(data.resolve("store"), options)) {
+      return drive(steps, server.url(), List.of(server.process().toHandle()));
+    } finally {
+      Folders.delete(data.resolve("store"));
+    }
+  }
+
+  private Map<String, Digest> driveGivenServers(List<Workload.Step> steps) throws IOException {
+    return drive(
+        steps, servers, pids.stream().map(pid -> ProcessHandle.of(pid).orElseThrow()).toList());
+  }
+
+  private Map<String, Digest> drive(
+      List<Workload.Step> steps, String urls, List<ProcessHandle> processes) throws IOException {
+    Contender deltaForge = new Contender(urls, new Meter(processes), mode);
+    for (Workload.Step step : steps) {
+      record(step.load(), deltaForge.publish(step), data.resolve("store"));
+      Files.writeString(
+          logs.resolve("runs.jsonl"),
+          deltaForge.lastRun() + "\n",
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+    }
+    if (noSpark) {
+      deltaForge.verify();
+    }
+    return deltaForge.digests();
+  }
+
+  private void record(String load, Cost cost, Path kept) {
+    report.add(new Sample(load, cost, Folders.size(kept.toFile())));
+    System.err.println(
+        Report.format("%-10s %8.3f s %9.2f core-s", load, cost.wallS(), cost.coreS()));
+  }
+}

@@ -1,0 +1,74 @@
+package dev.deltaforge.benchmarks.compare;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.benchmarks.meter.Cost;
+import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.client.Query;
+import dev.deltaforge.store.sorted.Digest;
+import java.util.HashMap;
+import java.util.Map;
+
+/** DeltaForge's side: its servers, as a crawler and a reader see them. */
+final class Contender {
+  private final Client client;
+  private final Meter meter;
+  private final String mode;
+  private JsonNode lastRun;
+
+  /** Waits for the servers, whose store must be new. */
+  Contender(String urls, Meter meter, String mode) {
+    this.client = Client.connect(urls);
+    this.meter = meter;
+    this.mode = mode;
+    check(client.status().accepted() == 0, "The store at %s already has batches.", urls);
+    meter.awaitRest();
+  }
+
+  /** Measures one batch, from the start of its submission until a reader is shown its version. */
+  Cost publish(Workload.Step step) {
+    return meter.measure(
+        () -> {
+          long submitted = client.submit(NewBatch.of("crawl"), step.files()).inputVersion();
+          lastRun = client.run(mode);
+          long seen = client.rows(Query.of("domains").withLimit(1)).inputVersion();
+          check(
+              seen == submitted, "A reader saw batch %d after %d was published.", seen, submitted);
+          long changed = lastRun.path("changed_records").asLong();
+          check(
+              changed == step.changed(),
+              "A %s changed %d pages, but its run found %d.",
+              step.load(),
+              step.changed(),
+              changed);
+        });
+  }
+
+  /** Returns the server's own account of the last run. */
+  JsonNode lastRun() {
+    return lastRun;
+  }
+
+  /** Returns the digests of the last version, by table. */
+  Map<String, Digest> digests() {
+    Map<String, Digest> digests = new HashMap<>();
+    for (JsonNode table : client.version(lastRun.path("version").asLong()).path("tables")) {
+      long hash = Long.parseUnsignedLong(table.path("digest").asText(), 16);
+      digests.put(table.path("name").asText(), new Digest(table.path("rows").asLong(), hash));
+    }
+    return digests;
+  }
+
+  /** Has the servers recompute the last version, for when there is no baseline to compare with. */
+  void verify() {
+    JsonNode verification = client.verify(lastRun.path("version").asLong());
+    check(verification.path("ok").asBoolean(), "The last version is wrong: %s", verification);
+  }
+
+  static void check(boolean holds, String problem, Object... details) {
+    if (!holds) {
+      throw new IllegalStateException(problem.formatted(details));
+    }
+  }
+}

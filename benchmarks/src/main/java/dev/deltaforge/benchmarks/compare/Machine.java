@@ -1,0 +1,103 @@
+package dev.deltaforge.benchmarks.compare;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.benchmarks.baseline.Rerun;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Starts both contenders by their own scripts, on the same cores and with the same heap. */
+final class Machine {
+  private final Path root = Path.of(System.getProperty("benchmark.root"));
+  private final List<Integer> cores;
+  private final String heap;
+  private final Path log;
+
+  /** A running {@code serve}, which may not be listening yet. */
+  record Server(Process process, String url) implements AutoCloseable {
+    @Override
+    public void close() {
+      process.destroy();
+      process.onExit().join();
+    }
+  }
+
+  /** Takes the last {@code cores} of those that this process may use, or all if there are fewer. */
+  Machine(int cores, String heap, Path log) throws IOException {
+    List<Integer> allowed = allowedCores();
+    this.cores = allowed.subList(Math.max(0, allowed.size() - cores), allowed.size());
+    this.heap = heap;
+    this.log = log;
+  }
+
+  int cores() {
+    return cores.size();
+  }
+
+  /** Serves a new store, which runs only when asked. */
+  Server serve(Path store, List<String> initOptions) throws IOException, InterruptedException {
+    List<Object> init = new ArrayList<>(List.of("init", store, "--pipeline", "webindex"));
+    init.addAll(initOptions);
+    finish(start("deltaforge", init, Redirect.DISCARD));
+    int port;
+    try (ServerSocket free = new ServerSocket(0)) {
+      port = free.getLocalPort();
+    }
+    Process server =
+        start(
+            "deltaforge",
+            List.of("serve", store, "--port", port, "--every", "off"),
+            Redirect.DISCARD);
+    return new Server(server, "http://127.0.0.1:" + port);
+  }
+
+  /** Has the baseline index {@code crawl} twice in one JVM, and time the second run. */
+  Rerun rerun(Path crawl, Path work) throws IOException, InterruptedException {
+    List<Object> arguments =
+        List.of("spark", "--crawl", crawl, "--work", work, "--master", "local[" + cores() + "]");
+    return new ObjectMapper()
+        .readValue(finish(start("benchmarks/run", arguments, Redirect.PIPE)), Rerun.class);
+  }
+
+  private Process start(String script, List<Object> arguments, Redirect output) throws IOException {
+    String pinned = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+    ProcessBuilder builder =
+        new ProcessBuilder("taskset", "-c", pinned, root.resolve(script).toString());
+    arguments.forEach(argument -> builder.command().add(argument.toString()));
+    for (String options : List.of("DELTAFORGE_JAVA_OPTS", "BENCHMARK_JAVA_OPTS")) {
+      builder.environment().merge(options, "-Xmx" + heap, (given, ours) -> ours + " " + given);
+    }
+    Process process =
+        builder.redirectOutput(output).redirectError(Redirect.appendTo(log.toFile())).start();
+    Runtime.getRuntime().addShutdownHook(new Thread(process::destroy));
+    return process;
+  }
+
+  private byte[] finish(Process process) throws IOException, InterruptedException {
+    byte[] output = process.getInputStream().readAllBytes();
+    if (process.waitFor() != 0) {
+      throw new IOException(
+          "A step ended with exit code %d. See %s.".formatted(process.exitValue(), log));
+    }
+    return output;
+  }
+
+  /** Reads a list such as {@code 0-3,8}. */
+  private static List<Integer> allowedCores() throws IOException {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    List<Integer> allowed = new ArrayList<>();
+    for (String range :
+        status.replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1").split(",")) {
+      String[] ends = range.split("-");
+      IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
+          .forEach(allowed::add);
+    }
+    return allowed;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.deltaforge.benchmarks.compare;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Sums up the samples of each load. Waits are given by their median, and costs by their mean, so
+ * that a rare large merge counts in full.
+ */
+final class Report {
+  static final String BASELINE = "spark";
+
+  private static final String HEADER =
+      """
+      | load | runs | wall s: median (range) | p99 | core-s: mean (range) | Spark / this | peak MB | read MB | written MB | kept MB |
+      | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+      """;
+  private static final String ROW =
+      "| %s | %d | %.3f (%.3f to %.3f) | %.3f | %.2f (%.2f to %.2f) | %s | %.0f | %.1f | %.1f | %.0f |%n";
+
+  private final Map<String, List<Sample>> byLoad = new LinkedHashMap<>();
+
+  /** Some measurements, in ascending order. */
+  private record Spread(double[] sorted) {
+    double mean() {
+      return Arrays.stream(sorted).average().orElseThrow();
+    }
+
+    /** By nearest rank: of fewer than a hundred values, the 99th percentile is the greatest. */
+    double percentile(int percent) {
+      return sorted[Math.max(0, (sorted.length * percent + 99) / 100 - 1)];
+    }
+  }
+
+  void add(Sample sample) {
+    byLoad.computeIfAbsent(sample.load(), load -> new ArrayList<>()).add(sample);
+  }
+
+  /** Returns a table in Markdown. */
+  String table() {
+    StringBuilder table = new StringBuilder(HEADER);
+    byLoad.forEach(
+        (load, samples) ->
+            table.append(
+                format(
+                    ROW,
+                    load,
+                    samples.size(),
+                    wall(load).percentile(50),
+                    wall(load).percentile(0),
+                    wall(load).percentile(100),
+                    wall(load).percentile(99),
+                    cores(load).mean(),
+                    cores(load).percentile(0),
+                    cores(load).percentile(100),
+                    saving(load),
+                    spread(load, it -> it.cost().peakBytes()).percentile(100) / 1e6,
+                    spread(load, it -> it.cost().readBytes()).mean() / 1e6,
+                    spread(load, it -> it.cost().writtenBytes()).mean() / 1e6,
+                    spread(load, Sample::keptBytes).percentile(100) / 1e6)));
+    return table.toString();
+  }
+
+  /** Returns one line of {@code name=value} pairs, for scripts. */
+  String summary() {
+    StringBuilder line = new StringBuilder("RESULT");
+    for (String load : byLoad.keySet()) {
+      line.append(
+          format(
+              " %1$s_wall_s=%2$.3f %1$s_p99_s=%3$.3f %1$s_core_s=%4$.3f",
+              load.replace(':', '_'),
+              wall(load).percentile(50),
+              wall(load).percentile(99),
+              cores(load).mean()));
+    }
+    return line.toString();
+  }
+
+  private String saving(String load) {
+    return byLoad.containsKey(BASELINE) && cores(load).mean() > 0
+        ? format("%.2f", cores(BASELINE).mean() / cores(load).mean())
+        : "";
+  }
+
+  private Spread wall(String load) {
+    return spread(load, sample -> sample.cost().wallS());
+  }
+
+  private Spread cores(String load) {
+    return spread(load, sample -> sample.cost().coreS());
+  }
+
+  private Spread spread(String load, ToDoubleFunction<Sample> measure) {
+    return new Spread(byLoad.get(load).stream().mapToDouble(measure).sorted().toArray());
+  }
+
+  static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.deltaforge.benchmarks.compare;
+
+import dev.deltaforge.corpus.Batch;
+import dev.deltaforge.corpus.Compression;
+import dev.deltaforge.corpus.Corpus;
+import dev.deltaforge.corpus.Load;
+import dev.deltaforge.corpus.Shard;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes a crawl's batches before any clock starts. Every round submits the same files. */
+record Workload(Corpus end, Path folder, int files, Compression compression) {
+  /**
+   * A batch on disk.
+   *
+   * @param changed how many records the run that takes it in must find changed
+   */
+  record Step(String load, List<Path> files, long changed) {}
+
+  /** Writes the first crawl and each load. The first {@code warmups} ticks are named apart. */
+  List<Step> writeSteps(int warmups) throws IOException {
+    List<Step> steps = new ArrayList<>();
+    Corpus corpus = Corpus.of(end.pages(), end.seed());
+    steps.add(write("build", corpus.crawl(), "0"));
+    int ticks = 0;
+    for (Load load : end.loads()) {
+      corpus = corpus.then(load);
+      boolean warming = load.kind() == Load.Kind.TICK && ticks++ < warmups;
+      steps.add(
+          write(
+              warming ? "warmup" : load.toString(),
+              corpus.lastBatch(),
+              Integer.toString(steps.size())));
+    }
+    return steps;
+  }
+
+  /** Writes the crawl as it is after all loads, and returns its folder. */
+  Path writeFinalCrawl() throws IOException {
+    return write("final", end.crawl(), "final").files().get(0).getParent();
+  }
+
+  private Step write(String load, Batch batch, String name) throws IOException {
+    Batch.Size size = batch.writeFiles(folder.resolve(name), Shard.ALL, files, compression);
+    return new Step(load, Folders.list(folder.resolve(name)), size.changed());
+  }
+}

@@ -1,0 +1,105 @@
+package dev.deltaforge.benchmarks.meter;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/** Measures some processes and their descendants, which must all outlive the measurement. */
+public final class Meter {
+  /** The unit of times in {@code /proc}, which Linux fixes at a hundredth of a second. */
+  private static final double TICK_S = 0.01;
+
+  private static final Duration QUIET_SPELL = Duration.ofMillis(300);
+  private static final double QUIET_CORES_A_PROCESS = 0.07;
+  private static final int MOST_SPELLS = 1000;
+
+  private final List<ProcessHandle> roots;
+
+  public Meter(List<ProcessHandle> roots) {
+    this.roots = List.copyOf(roots);
+  }
+
+  /** Times {@code work}, then keeps counting until the processes have come to rest. */
+  public Cost measure(Runnable work) {
+    Totals before = totals();
+    long start = System.nanoTime();
+    work.run();
+    double wallS = (System.nanoTime() - start) / 1e9;
+    Totals after = totalsAtRest();
+    return new Cost(
+        wallS,
+        (after.ticks - before.ticks) * TICK_S,
+        after.peakBytes,
+        after.readBytes - before.readBytes,
+        after.writtenBytes - before.writtenBytes);
+  }
+
+  /** Waits out start-up or background work, so that the next measurement has none of it. */
+  public void awaitRest() {
+    totalsAtRest();
+  }
+
+  private Totals totalsAtRest() {
+    Totals last = totals();
+    for (int spell = 0; spell < MOST_SPELLS && last.processes > 0; spell++) {
+      LockSupport.parkNanos(QUIET_SPELL.toNanos());
+      Totals now = totals();
+      double cores = (now.ticks - last.ticks) * TICK_S * 1000 / QUIET_SPELL.toMillis();
+      if (cores <= QUIET_CORES_A_PROCESS * now.processes) {
+        return now;
+      }
+      last = now;
+    }
+    return last;
+  }
+
+  private Totals totals() {
+    Totals totals = new Totals();
+    roots.stream()
+        .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
+        .distinct()
+        .forEach(totals::add);
+    return totals;
+  }
+
+  private static final class Totals {
+    int processes;
+    long ticks;
+    long peakBytes;
+    long readBytes;
+    long writtenBytes;
+
+    void add(ProcessHandle process) {
+      Path proc = Path.of("/proc", Long.toString(process.pid()));
+      try {
+        String stat = Files.readString(proc.resolve("stat"));
+        List<String> io = Files.readAllLines(proc.resolve("io"));
+        List<String> status = Files.readAllLines(proc.resolve("status"));
+        // After the command's name come the state, ten more fields, and four times: user and
+        // system, of the process and of the children that it has waited for.
+        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
+        ticks += Stream.of(fields).skip(11).limit(4).mapToLong(Long::parseLong).sum();
+        peakBytes += 1024 * field(status, "VmHWM:");
+        readBytes += field(io, "rchar:");
+        writtenBytes += field(io, "write_bytes:");
+        processes++;
+      } catch (IOException e) {
+        // A helper that has just ended is counted in its parent's times.
+        if (process.isAlive()) {
+          throw new IllegalStateException("Cannot measure process " + process.pid() + ".", e);
+        }
+      }
+    }
+
+    private static long field(List<String> lines, String name) {
+      return lines.stream()
+          .filter(line -> line.startsWith(name))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    }
+  }
+}

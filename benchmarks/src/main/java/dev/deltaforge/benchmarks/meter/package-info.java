@@ -1,0 +1,2 @@
+/** What work costs, as Linux counts it. */
+package dev.deltaforge.benchmarks.meter;
