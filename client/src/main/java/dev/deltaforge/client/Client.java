@@ -66,6 +66,13 @@ public final class Client {
     return new Uploads(servers).submit(batch, files);
   }
 
+  /** Has the cluster take files or folders of the store's inbox, by their URLs, as one batch. */
+  public Accepted takeOver(NewBatch batch, List<String> locations) {
+    Request request = Uploads.request("POST", batch, "/takeover");
+    locations.forEach(location -> request.with("from", location));
+    return ask(request, Accepted.class);
+  }
+
   /** Uploads one file of a future batch. Returns a receipt that any machine can {@link #accept}. */
   public String stage(String input, Path file) {
     return new Uploads(servers).stage(input, file, 0);

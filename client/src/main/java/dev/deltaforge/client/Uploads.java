@@ -26,7 +26,11 @@ final class Uploads {
   }
 
   static Request request(String method, NewBatch batch) {
-    return new Request(method, "/v1/inputs/%s/batches/%s", batch.input(), batch.id())
+    return request(method, batch, "");
+  }
+
+  static Request request(String method, NewBatch batch, String below) {
+    return new Request(method, "/v1/inputs/%s/batches/%s" + below, batch.input(), batch.id())
         .with("snapshot", batch.kind() == NewBatch.Kind.CHANGES ? null : true)
         .with("confirm", batch.kind() == NewBatch.Kind.CONFIRMED_SNAPSHOT ? true : null);
   }

@@ -62,7 +62,8 @@ public final class Server implements AutoCloseable {
         Stream.of(
                 new BatchRoutes(backend.ingest(), backend.job(), store.secret(), arrivals)
                     .routes(gates),
-                new OrderRoutes(council, settings.exportRoot()).routes(gates),
+                new OrderRoutes(council, store.storage().location(), settings.exportRoot())
+                    .routes(gates),
                 new VersionRoutes(store, settings.keepVersions()).routes(gates),
                 new StatusRoutes(head, council, settings.schedule(), metrics).routes(gates),
                 tables.routes(gates),

@@ -4,6 +4,7 @@ import static dev.deltaforge.server.Rig.BATCH;
 import static dev.deltaforge.server.Rig.document;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.client.Accepted;
@@ -40,6 +41,23 @@ class BatchesTest extends ServerCase {
         .isEqualTo(new Accepted(1, true, 0));
     assertThat(Rig.raw(other, "PUT /v1/inputs/documents/batches/" + batch.id()).status())
         .isEqualTo(409);
+  }
+
+  @Test
+  void filesAreTakenOverFromTheInboxAndFromNowhereElse() throws IOException {
+    Client client = Rig.client(rig.start());
+    Path inside = Files.write(folder.resolve("store/inbox/a.jsonl"), document("1", "in"));
+    Path outside = Files.write(folder.resolve("a.jsonl"), document("2", "out"));
+
+    for (Path path : List.of(outside, folder.resolve("store/inbox/../../a.jsonl"))) {
+      assertThatThrownBy(() -> client.takeOver(BATCH, List.of(path.toString())))
+          .hasMessageContaining("takes only");
+    }
+    assertThat(client.takeOver(BATCH, List.of(inside.toString())).inputVersion()).isEqualTo(1);
+
+    client.run("auto");
+    assertThat(inside).doesNotExist();
+    assertThat(words(client)).isEqualTo(Map.of("in", 1L));
   }
 
   @Test

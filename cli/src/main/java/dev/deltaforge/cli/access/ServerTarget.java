@@ -30,11 +30,14 @@ import java.util.List;
 /** Asks running servers to do the work. */
 record ServerTarget(Client client) implements Target {
   @Override
-  public Submitted submit(Submission submission, List<Path> paths) {
-    List<Path> files = BatchFiles.of(paths);
+  public Submitted submit(Submission submission, List<String> locations) {
     String input = submission.input().orElseGet(this::onlyInput);
     NewBatch.Kind kind = NewBatch.Kind.valueOf(submission.kind().name());
-    Accepted accepted = client.submit(new NewBatch(input, submission.id(), kind), files);
+    NewBatch batch = new NewBatch(input, submission.id(), kind);
+    Accepted accepted =
+        locations.stream().anyMatch(BatchFiles::isUrl)
+            ? client.takeOver(batch, locations)
+            : client.submit(batch, BatchFiles.of(locations.stream().map(Path::of).toList()));
     return new Submitted(accepted.inputVersion(), accepted.duplicate(), accepted.skipped());
   }
 

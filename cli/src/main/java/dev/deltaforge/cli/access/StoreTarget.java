@@ -8,6 +8,7 @@ import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.export.Export;
 import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.ingest.BatchFiles;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
@@ -33,7 +34,6 @@ import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -57,9 +57,11 @@ final class StoreTarget implements Target {
   }
 
   @Override
-  public Submitted submit(Submission submission, List<Path> paths) {
-    try (Ingest ingest = new Ingest(store, THREADS)) {
-      return ingest.submit(submission, paths);
+  public Submitted submit(Submission submission, List<String> locations) {
+    boolean reachable = locations.stream().allMatch(BatchFiles::isUrl);
+    try (Ingest ingest = new Ingest(store, THREADS);
+        Runner cluster = reachable && sparkUrl.isPresent() ? runner() : null) {
+      return ingest.submit(submission, locations, Optional.ofNullable(cluster));
     }
   }
 

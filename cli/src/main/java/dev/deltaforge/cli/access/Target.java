@@ -19,7 +19,6 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -39,8 +38,8 @@ public interface Target extends AutoCloseable {
     return new ServerTarget(Client.connect(name));
   }
 
-  /** Accepts files, and the files under folders, as one batch. */
-  Submitted submit(Submission submission, List<Path> paths);
+  /** Accepts the files and folders at these paths or URLs as one batch. */
+  Submitted submit(Submission submission, List<String> locations);
 
   RunReport run(Mode mode, Progress progress);
 

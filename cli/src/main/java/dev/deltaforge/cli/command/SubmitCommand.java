@@ -5,7 +5,6 @@ import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
-import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,13 +14,15 @@ import picocli.CommandLine.Parameters;
     name = "submit",
     header = "Accept files or folders as one batch.",
     description = "A batch is accepted whole or not at all, and once accepted it is never lost.")
-public final class SubmitCommand extends TargetCommand {
+public final class SubmitCommand extends WorkCommand {
   @Parameters(
       index = "1..*",
       arity = "1..*",
       paramLabel = "PATH",
-      description = "JSON Lines (plain, .gz or .zst), WARC or Parquet, or folders of those.")
-  List<Path> paths;
+      description =
+          "JSON Lines (plain, .gz or .zst), WARC or Parquet, or folders of those, here or at "
+              + "hdfs://... Those in the store's inbox are taken over, not copied.")
+  List<String> paths;
 
   @Option(
       names = "--id",

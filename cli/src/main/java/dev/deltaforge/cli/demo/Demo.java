@@ -105,7 +105,7 @@ public final class Demo {
 
   private RunReport publish(String batch, String doing) {
     progress.show("Submitting " + batch);
-    target.submit(Submission.fresh().withId(batch), List.of(folder.resolve(batch)));
+    target.submit(Submission.fresh().withId(batch), List.of(folder.resolve(batch).toString()));
     return target.run(
         Mode.AUTO,
         (stage, stages, name) -> progress.show(doing + ": " + name, (double) stage / stages));

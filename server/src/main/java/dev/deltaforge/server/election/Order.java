@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.ingest.Submission.Kind;
 import dev.deltaforge.engine.report.Mode;
 import java.util.List;
 
@@ -11,12 +12,15 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @Type(Order.Run.class),
+  @Type(Order.TakeOver.class),
   @Type(Order.Explain.class),
   @Type(Order.Verify.class),
   @Type(Order.Export.class)
 })
 public sealed interface Order {
   record Run(Mode mode) implements Order {}
+
+  record TakeOver(String id, String input, Kind kind, List<String> locations) implements Order {}
 
   record Explain() implements Order {}
 

@@ -81,7 +81,7 @@ public final class BatchRoutes {
     Answers.json(request, accepted);
   }
 
-  private static Submission submission(Context request) {
+  static Submission submission(Context request) {
     var given = new Parameters(request);
     Kind snapshot = given.flag("confirm") ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
     return new Submission(

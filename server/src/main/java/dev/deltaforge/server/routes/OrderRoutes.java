@@ -4,6 +4,7 @@ import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 
 import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Order;
@@ -11,6 +12,7 @@ import dev.deltaforge.server.http.Gate;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.io.Folders;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
@@ -25,10 +27,12 @@ public final class OrderRoutes {
   private static final Pattern PLAIN_PATH = Pattern.compile("(/\\w[\\w.=-]{0,254}){1,16}/?");
 
   private final Council council;
+  private final String inbox;
   private final Optional<String> exportRoot;
 
   /** Without an {@code exportRoot}, no request can make the cluster write outside the store. */
-  public OrderRoutes(Council council, Optional<String> exportRoot) {
+  public OrderRoutes(Council council, String store, Optional<String> exportRoot) {
+    this.inbox = store + "/" + Folders.INBOX + "/";
     this.council = council;
     this.exportRoot = exportRoot.map(root -> root.replaceAll("/+$", ""));
   }
@@ -37,6 +41,12 @@ public final class OrderRoutes {
     Gate waits = gates.waits();
     String version = "/v1/versions/{version}";
     return List.of(
+        new Route(
+            POST,
+            "/v1/inputs/{input}/batches/{id}/takeover",
+            Role.WRITE,
+            gates.errands(),
+            ask(this::takeOver)),
         new Route(POST, "/v1/runs", Role.WRITE, waits, ask(OrderRoutes::run)),
         new Route(
             GET, "/v1/explanation", Role.READ, gates.errands(), ask(any -> new Order.Explain())),
@@ -56,6 +66,22 @@ public final class OrderRoutes {
   private static Order run(Context request) {
     return new Order.Run(
         new Parameters(request).choice("mode", Mode.AUTO, Mode.INCREMENTAL, Mode.FULL));
+  }
+
+  private Order takeOver(Context request) {
+    List<String> locations = new Parameters(request).all("from");
+    if (locations.isEmpty() || !locations.stream().allMatch(this::isInInbox)) {
+      throw new ForbiddenResponse(
+          "A server takes only plainly named files and folders under %s. Move them there, or submit them to the store itself."
+              .formatted(inbox));
+    }
+    Submission batch = BatchRoutes.submission(request);
+    return new Order.TakeOver(batch.id(), batch.input().orElseThrow(), batch.kind(), locations);
+  }
+
+  private boolean isInInbox(String location) {
+    return location.startsWith(inbox)
+        && PLAIN_PATH.matcher(location.substring(inbox.length() - 1)).matches();
   }
 
   private static Order verify(Context request) {

@@ -3,6 +3,8 @@ package dev.deltaforge.server.schedule;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.export.Exporter;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
@@ -95,6 +97,12 @@ public final class EngineWork implements Work {
   private Object resultOf(Order order, Progress progress) {
     if (order instanceof Order.Run run) {
       return run(run.mode(), progress);
+    } else if (order instanceof Order.TakeOver batch) {
+      try (Ingest ingest = new Ingest(store, job.get(), 1)) {
+        Submission submission =
+            new Submission(batch.id(), Optional.of(batch.input()), batch.kind());
+        return ingest.submit(submission, batch.locations(), Optional.of(connected().runner()));
+      }
     } else if (order instanceof Order.Verify verify) {
       return connected().engine().verify(job.get(), verify.version());
     } else if (order instanceof Order.Export export) {
