@@ -6,9 +6,12 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
+import org.apache.spark.util.ThreadUtils;
 
 /** One Spark application, from when it has its executors until it is stopped or killed. */
 final class Application implements AutoCloseable {
@@ -23,9 +26,13 @@ final class Application implements AutoCloseable {
   private final SparkContext spark;
   private final Roster roster;
 
+  /** Ignores what comes after the application's end, which takes all files with it. */
+  private final ThreadPoolExecutor drops = ThreadUtils.newDaemonCachedThreadPool("drop-shuffle");
+
   private Application(SparkContext spark) {
     this.spark = spark;
     roster = WorkerPlugin.roster(spark);
+    drops.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
   }
 
   static Application start(SparkConf conf) {
@@ -58,7 +65,7 @@ final class Application implements AutoCloseable {
 
   /** Deletes a shuffle's files from every executor, in the background. */
   void dropShuffle(int id) {
-    CompletableFuture.runAsync(() -> spark.cleaner().get().doCleanupShuffle(id, false));
+    drops.execute(() -> spark.cleaner().get().doCleanupShuffle(id, true));
   }
 
   DeltaForgeException noExecutors() {
@@ -72,7 +79,15 @@ final class Application implements AutoCloseable {
 
   @Override
   public void close() {
-    spark.stop();
+    drops.shutdown();
+    try {
+      // Or Spark prints a stack trace for each answer that comes too late.
+      drops.awaitTermination(1, TimeUnit.SECONDS);
+      spark.stop();
+    } catch (InterruptedException e) {
+      spark.stop();
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** The first run cuts its lanes for the executors that it sees, so let them all come. */

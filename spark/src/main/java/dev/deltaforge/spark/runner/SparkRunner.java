@@ -49,6 +49,7 @@ final class SparkRunner implements Runner {
           ErrorCode.UNAVAILABLE, "This server no longer runs tasks on Spark. Ask the leader.");
     }
     if (application.spark().isStopped()) {
+      application.close();
       application = Application.start(conf);
     }
     return application;

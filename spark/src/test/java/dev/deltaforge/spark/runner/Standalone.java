@@ -62,7 +62,10 @@ final class Standalone implements AutoCloseable {
 
   /** Returns the settings for an application here whose tasks are the tests' own. */
   SparkConf applicationSettings(String... ours) {
-    return settings(ours).set("spark.executor.memory", "512m").set("spark.jars", testJar() + "");
+    return settings(ours)
+        .set("spark.executor.memory", "512m")
+        .set("spark.executor.extraJavaOptions", "-XX:+UseSerialGC -XX:ActiveProcessorCount=1")
+        .set("spark.jars", testJar() + "");
   }
 
   String url() {

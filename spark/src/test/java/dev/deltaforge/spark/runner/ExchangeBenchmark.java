@@ -1,0 +1,103 @@
+package dev.deltaforge.spark.runner;
+
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.spark.runner.Couriers.Load;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+
+/**
+ * Times a stage in which every lane sends a block to every lane, on each of the exchange's ways.
+ * Its arguments are an empty folder, the number of workers, and the blocks' sizes.
+ */
+final class ExchangeBenchmark {
+  private static final int STAGES = 10;
+  private static final int ROUNDS = 9;
+
+  private enum Way {
+    DRIVER("1g", Integer.MAX_VALUE),
+    ONE_HOP("0", Integer.MAX_VALUE),
+    TWO_HOPS("0", 0);
+
+    final String driverBytes;
+    final int directPeers;
+
+    Way(String driverBytes, int directPeers) {
+      this.driverBytes = driverBytes;
+      this.directPeers = directPeers;
+    }
+  }
+
+  private ExchangeBenchmark() {}
+
+  public static void main(String[] arguments) throws IOException {
+    Path folder = Path.of(arguments[0]);
+    int workers = Integer.parseInt(arguments[1]);
+    try (Standalone cluster = new Standalone(folder, workers);
+        Store store = Store.create(new LocalStorage(folder.resolve("store")), workers);
+        Runner runner = new SparkRunner(cluster.url(), store, cluster.applicationSettings())) {
+      while (runner.lanes(0, workers) < workers) {
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      }
+      for (String size : List.of(arguments).subList(2, arguments.length)) {
+        compare(runner, workers, new Load(1, Integer.parseInt(size)));
+      }
+    }
+  }
+
+  private static void compare(Runner runner, int lanes, Load load) {
+    // For each way: wall time, the driver's processor time, and the workers'.
+    long[][][] nanos = new long[Way.values().length][3][ROUNDS];
+    for (int round = 0; round < ROUNDS; round++) {
+      for (Way way : Way.values()) {
+        SparkContext.getOrCreate()
+            .conf()
+            .set("spark.deltaforge.exchange.driverBytes", way.driverBytes)
+            .set("spark.deltaforge.exchange.directPeers", way.directPeers + "");
+        long[] before = clocks();
+        try (Couriers couriers = new Couriers(runner, lanes, load)) {
+          for (int stage = 0; stage < STAGES; stage++) {
+            couriers.run(stage, stage + 1);
+          }
+        }
+        long[] after = clocks();
+        for (int clock = 0; clock < after.length; clock++) {
+          nanos[way.ordinal()][clock][round] = (after[clock] - before[clock]) / STAGES;
+        }
+      }
+    }
+    for (Way way : Way.values()) {
+      long[][] own = nanos[way.ordinal()];
+      System.out.printf(
+          "%d workers, blocks of %d bytes, %s: %.0f ms a stage; for each task %.1f core-ms in the driver and %.1f in the workers%n",
+          lanes,
+          load.blockBytes(),
+          way,
+          median(own[0]) / 1e6,
+          median(own[1]) / 1e6 / lanes,
+          median(own[2]) / 1e6 / lanes);
+    }
+  }
+
+  private static long[] clocks() {
+    ProcessHandle self = ProcessHandle.current();
+    return new long[] {System.nanoTime(), cpuNanos(Stream.of(self)), cpuNanos(self.descendants())};
+  }
+
+  private static long cpuNanos(Stream<ProcessHandle> processes) {
+    return processes
+        .mapToLong(process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
+        .sum();
+  }
+
+  private static long median(long[] values) {
+    return Arrays.stream(values).sorted().toArray()[values.length / 2];
+  }
+}

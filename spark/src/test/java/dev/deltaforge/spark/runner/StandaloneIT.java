@@ -1,0 +1,215 @@
+package dev.deltaforge.spark.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.Input;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Reducers;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.spark.runner.Couriers.Load;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The runner on a real standalone cluster, to which it has to ship all of its own jars. */
+@Timeout(300)
+class StandaloneIT {
+  private static final int WORKERS = 4;
+  private static final int PARTITIONS = 2000;
+  private static final Load TINY = new Load(3, 50);
+
+  @TempDir static Path home;
+  private static Standalone cluster;
+
+  @TempDir Path folder;
+  private Store store;
+  private Runner runner;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new Standalone(home, WORKERS);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createStore() {
+    store = Store.create(new LocalStorage(folder.resolve("store")), PARTITIONS);
+  }
+
+  @AfterEach
+  void disconnect() {
+    runner.close();
+    store.close();
+  }
+
+  @ParameterizedTest(name = "SIG{0}, with {1} direct peers")
+  @CsvSource({"KILL, 48", "STOP, 1"})
+  void outputLostBetweenStagesIsMadeAgainAndCountsOnce(String signal, String peers)
+      throws Exception {
+    connect("exchange.driverBytes=0", "exchange.directPeers=" + peers);
+    try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
+      couriers.run(0, 1, 3);
+      long victim = couriers.run(1, 2).get(0).process();
+      Standalone.signal(signal, victim);
+
+      assertThat(couriers.run(2, 3)).noneMatch(receipt -> receipt.process() == victim);
+      Standalone.signal("CONT", victim);
+      couriers.run(3);
+
+      assertThat(couriers.counts().retried()).isPositive();
+      assertThat(couriers.counts().blocks()).isEqualTo(4 * WORKERS * WORKERS * TINY.blocks());
+    }
+  }
+
+  @Test
+  void aNewLeaderTakesTheCoresOfAFrozenOne() throws Exception {
+    Path leading = folder.resolve("leading");
+    Process old =
+        cluster.launch(OldLeader.class, cluster.url(), store.storage().location(), leading + "");
+    while (!Files.exists(leading)) {
+      assertThat(old.isAlive()).isTrue();
+      Thread.sleep(50);
+    }
+    Standalone.signal("STOP", old.pid());
+
+    connect();
+
+    try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
+      couriers.run(0, 1);
+      assertThat(couriers.run(1)).hasSize(WORKERS);
+    }
+  }
+
+  @Test
+  void theEngineIsExactAndIncrementalThoughTasksFailAndHaveTwins() throws IOException {
+    connect("faults.fail=0.05", "faults.twin=0.05", "exchange.driverBytes=64k");
+    TaskCounts tasks = TaskCounts.NONE;
+    try (Store reference = Store.create(new LocalStorage(folder.resolve("other")), PARTITIONS);
+        Runner threads = new ThreadRunner(reference.storage(), 2)) {
+      Engine onSpark = new Engine(store, runner);
+      Engine onThreads = new Engine(reference, threads);
+      for (int batch = 0; batch < 8; batch++) {
+        Path file = writeBatch(batch, batch == 0 ? 20_000 : 200);
+        JobCode job = submit(store, file);
+        RunReport report = onSpark.run(job, Mode.INCREMENTAL);
+        onThreads.run(submit(reference, file), Mode.FULL);
+        onSpark.prepare(job);
+
+        assertThat(report.mode()).isEqualTo(batch == 0 ? Mode.FULL : Mode.INCREMENTAL);
+        assertThat(store.head().tables()).isEqualTo(reference.head().tables());
+        tasks = tasks.plus(report.tasks());
+      }
+    }
+    assertThat(tasks.retried()).isPositive();
+    assertThat(tasks.speculated()).isPositive();
+    for (int worker = 0; worker < WORKERS; worker++) {
+      assertThat(cluster.cacheOf(worker)).isNotEmptyDirectory();
+    }
+  }
+
+  private void connect(String... settings) {
+    runner = new SparkRunner(cluster.url(), store, cluster.applicationSettings(settings));
+  }
+
+  private Path writeBatch(int number, int lines) throws IOException {
+    Random random = new Random(number);
+    Stream<String> batch =
+        random
+            .ints(0, 25_000)
+            .distinct()
+            .limit(lines)
+            .mapToObj(
+                id ->
+                    id % 10 == number
+                        ? "{\"id\":%d,\"deleted\":true}".formatted(id)
+                        : "{\"id\":%d,\"text\":\"all w%d v%d\"}"
+                            .formatted(id, random.nextInt(50), random.nextInt(5000)));
+    return Files.write(folder.resolve(number + ".jsonl"), batch.toList());
+  }
+
+  private static JobCode submit(Store store, Path batch) {
+    JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));
+    try (Ingest ingest = new Ingest(store, job, 2)) {
+      ingest.submit(Submission.fresh(), List.of(batch));
+    }
+    return job;
+  }
+
+  /** Two levels of reducers, with one key that every note has. */
+  public static final class Words implements Job {
+    public record Note(long id, String text) {}
+
+    public record Use(String word, long note) {}
+
+    public record Count(String word, long notes) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      Rows<Count> counts =
+          pipeline
+              .input(Input.of("notes", Note.class, "id"))
+              .flatMap(
+                  Use.class,
+                  (note, out) ->
+                      Stream.of(note.text().split(" "))
+                          .forEach(word -> out.accept(new Use(word, note.id()))))
+              .groupBy(String.class, Use::word)
+              .reduce("uses", Reducers.count())
+              .map(Count.class, Count::new);
+      pipeline.output("counts", counts, "word");
+      pipeline.output(
+          "commonest",
+          counts
+              .groupBy(String.class, count -> count.word().substring(0, 2))
+              .reduce("most uses", Reducers.max(Long.class, Count::notes))
+              .map(Count.class, Count::new),
+          "word");
+    }
+  }
+
+  /** Holds every core, and then says so by making a file. */
+  static final class OldLeader {
+    public static void main(String[] arguments) throws Exception {
+      Store store = Store.open(Storage.at(arguments[1]));
+      try (Runner runner =
+          new SparkRunner(
+              arguments[0], store, Standalone.settings().set("spark.executor.memory", "512m"))) {
+        while (runner.lanes(0, PARTITIONS) < WORKERS) {
+          Thread.sleep(50);
+        }
+        Files.createFile(Path.of(arguments[2]));
+        Thread.currentThread().join();
+      }
+    }
+  }
+}
