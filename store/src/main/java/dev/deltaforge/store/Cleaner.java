@@ -3,7 +3,6 @@ package dev.deltaforge.store;
 import dev.deltaforge.store.clean.DraftSweep;
 import dev.deltaforge.store.clean.IdSweep;
 import dev.deltaforge.store.clean.UploadSweep;
-import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Upkeep;
@@ -34,15 +33,7 @@ final class Cleaner {
     Version head = ledger.versions().head();
     long wanted = head.number() - keepVersions + 1;
     Upkeep fenced = ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now));
-    try {
-      sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
-    } catch (DamagedFileException e) {
-      // Another cleaner, which knew of more, may have deleted a file that this one wanted to read.
-      if (ledger.versions().head().number() == head.number()
-          && ledger.upkeep().get().ids().equals(fenced.ids())) {
-        throw e;
-      }
-    }
+    sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
     return new CleanUp(fenced.oldestKept(), fenced.oldestKept() - keptBefore, deleted);
   }
 

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
@@ -17,10 +19,15 @@ import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SegmentWriter;
+import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
@@ -49,19 +56,17 @@ public final class Fixtures {
     Version base = store.head();
     long accepted = store.accepted();
     try (Draft draft = store.draft(base)) {
-      List<Segment> kept = new ArrayList<>(store.state(base.number()).segments(WORDS));
-      List<String> words = new ArrayList<>();
-      if (kept.size() >= MERGE_AT) {
-        words.addAll(read(store, kept));
-        kept.clear();
+      List<Batch> batches;
+      State state;
+      try {
+        batches = store.batches(base.inputVersion(), accepted);
+        state = compute(store, draft, batches);
+      } catch (DeltaForgeException e) {
+        draft.checkNotOvertaken();
+        throw e;
       }
-      List<Batch> batches = store.batches(base.inputVersion(), accepted);
-      batches.forEach(batch -> words.addAll(read(store, batch)));
-      kept.add(write(store.storage(), draft.inputFolder() + "/words", String.join(" ", words)));
-      write(store.storage(), draft.stateFolder() + "/failed", "never named");
-      Segment count = write(store.storage(), draft.stateFolder() + "/count", "" + accepted);
       Version next = after(base, batches.stream().map(Batch::id).toList());
-      draft.commit(next, new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of()));
+      draft.commit(next, state);
       return next;
     }
   }
@@ -85,6 +90,32 @@ public final class Fixtures {
         .isInstanceOfSatisfying(
             DeltaForgeException.class,
             e -> Assertions.assertThat(e.code()).as(e.getMessage()).isEqualTo(code));
+  }
+
+  /** Submits and publishes so many batches, one to a version, and returns their ids. */
+  static List<String> advance(Store store, String prefix, int versions) {
+    List<String> ids = IntStream.range(0, versions).mapToObj(i -> prefix + i).toList();
+    for (String id : ids) {
+      submit(store, id);
+      run(store);
+    }
+    return ids;
+  }
+
+  /** Opens the store with a clock so far ahead that all uploads and pins look abandoned. */
+  static Store openLater(Disk disk) {
+    return Store.open(disk.connect(), Clock.offset(Clock.systemUTC(), Duration.ofDays(2)));
+  }
+
+  /** Checks that the data files are exactly those that the kept versions name. */
+  static void assertNoGarbage(Store store, Disk disk) {
+    Set<String> named = new HashSet<>();
+    for (long version = store.oldestKept(); version <= store.head().number(); version++) {
+      named.addAll(store.state(version).files());
+    }
+    Assertions.assertThat(disk.files().keySet())
+        .filteredOn(file -> !file.startsWith(Folders.LOGS) && !file.startsWith(Folders.IDS))
+        .containsExactlyInAnyOrderElementsOf(named);
   }
 
   static Version after(Version base, List<String> ids) {
@@ -124,6 +155,21 @@ public final class Fixtures {
       file.finish();
       return segment;
     }
+  }
+
+  private static State compute(Store store, Draft draft, List<Batch> batches) {
+    List<Segment> kept = new ArrayList<>(store.state(draft.base().number()).segments(WORDS));
+    List<String> words = new ArrayList<>();
+    if (kept.size() >= MERGE_AT) {
+      words.addAll(read(store, kept));
+      kept.clear();
+    }
+    batches.forEach(batch -> words.addAll(read(store, batch)));
+    kept.add(write(store.storage(), draft.inputFolder() + "/words", String.join(" ", words)));
+    write(store.storage(), draft.stateFolder() + "/failed", "never named");
+    String total = Integer.toString(read(store, kept).size());
+    Segment count = write(store.storage(), draft.stateFolder() + "/count", total);
+    return new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of());
   }
 
   private static List<String> read(Store store, List<Segment> segments) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.clean;
 
+import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.BatchEntry;
@@ -49,7 +50,16 @@ public final class IdSweep {
         entries.subMap(before.slot(), end).values().stream()
             .flatMap(entry -> entry.receipts().stream())
             .toList();
-    FoldedIds after = before.plus(receipts, end, storage);
+    FoldedIds after;
+    try {
+      after = before.plus(receipts, end, storage);
+    } catch (DeltaForgeException e) {
+      // A cleaner that folded first deletes the files that this one reads and writes.
+      if (ledger.upkeep().get().ids().equals(before)) {
+        throw e;
+      }
+      return before;
+    }
     return ledger.upkeep().update(upkeep -> upkeep.replacing(before, after)).ids();
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -61,7 +62,7 @@ public final class UploadSweep {
         garbage.add(upload);
       }
     }
-    head.snapshots().values().forEach(snapshot -> garbage.addAll(leftBehindBy(snapshot)));
+    head.snapshots().forEach((input, snapshot) -> garbage.addAll(leftBehindBy(snapshot, input)));
     return garbage;
   }
 
@@ -92,16 +93,20 @@ public final class UploadSweep {
   }
 
   /** Returns the files that a snapshot did not take over, in folders where it took some. */
-  private List<String> leftBehindBy(KeptSnapshot snapshot) {
+  private List<String> leftBehindBy(KeptSnapshot snapshot, String input) {
     List<String> folders = new ArrayList<>(snapshot.uploads());
     folders.remove(Folders.parentOf(snapshot.manifest()));
     folders.removeIf(folder -> pending.contains(folder) || !released.contains(folder));
     if (folders.isEmpty()) {
       return List.of();
     }
-    Set<String> live = snapshot.partFiles(storage);
-    return folders.stream()
-        .flatMap(folder -> Sweeps.filesBesides(live, storage, folder).stream())
-        .toList();
+    // A snapshot that has been replaced meanwhile leaves this to the clean-up after the new one.
+    Optional<Set<String>> live =
+        batches.withSnapshot(input, kept -> kept.equals(snapshot) ? kept.partFiles(storage) : null);
+    List<String> unused = new ArrayList<>();
+    live.ifPresent(
+        files ->
+            folders.forEach(folder -> unused.addAll(Sweeps.filesBesides(files, storage, folder))));
+    return unused;
   }
 }

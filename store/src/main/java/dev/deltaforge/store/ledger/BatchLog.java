@@ -127,7 +127,7 @@ public final class BatchLog implements AutoCloseable {
   }
 
   /** Reads an input's newest snapshot, and starts over if it is replaced and cleaned meanwhile. */
-  private <T> Optional<T> withSnapshot(String input, Function<KeptSnapshot, T> reader) {
+  public <T> Optional<T> withSnapshot(String input, Function<KeptSnapshot, T> reader) {
     while (true) {
       KeptSnapshot kept = head().snapshots().get(input);
       try {

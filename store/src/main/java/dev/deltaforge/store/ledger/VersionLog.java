@@ -1,7 +1,10 @@
 package dev.deltaforge.store.ledger;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Log;
 import dev.deltaforge.store.model.State;
@@ -9,6 +12,7 @@ import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** The published versions. An entry's summary is the version, and its body the state. */
 public final class VersionLog {
@@ -16,16 +20,13 @@ public final class VersionLog {
   private static final int CACHED_STATES = 8;
 
   private final Log log;
-  private final Recent<Version> versions;
-  private final Recent<State> states;
+  private final Cache<Long, Version> versions;
+  private final Cache<Long, State> states;
 
   VersionLog(Storage storage, String folder) {
     log = new Log(storage, folder);
-    versions =
-        new Recent<>(
-            CACHED_VERSIONS, n -> log.read(n, entry -> Json.read(entry.summary(), Version.class)));
-    states =
-        new Recent<>(CACHED_STATES, n -> log.read(n, entry -> StateCodec.decode(entry.body())));
+    versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
+    states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
   }
 
   static void create(Storage storage, String folder, Instant now) {
@@ -38,7 +39,7 @@ public final class VersionLog {
   public Version head() {
     Optional<Version> head;
     do {
-      head = versions.get(log.head());
+      head = version(log.head());
     } while (head.isEmpty());
     return head.get();
   }
@@ -60,12 +61,12 @@ public final class VersionLog {
 
   /** Returns a published version, unless its entry is gone. */
   public Optional<Version> version(long number) {
-    return versions.get(number);
+    return cached(versions, number, entry -> Json.read(entry.summary(), Version.class));
   }
 
   /** Returns a published version's state, unless its entry is gone. */
   public Optional<State> state(long number) {
-    return states.get(number);
+    return cached(states, number, entry -> StateCodec.decode(entry.body()));
   }
 
   /** Tries to publish a version. If this throws, the outcome is unknown. */
@@ -83,5 +84,9 @@ public final class VersionLog {
   /** Deletes old entries, but none from {@code number} on. */
   public void dropBefore(long number) {
     log.dropBefore(number);
+  }
+
+  private <T> Optional<T> cached(Cache<Long, T> cache, long number, Function<EntryFile, T> reader) {
+    return Optional.ofNullable(cache.get(number, absent -> log.read(number, reader).orElse(null)));
   }
 }

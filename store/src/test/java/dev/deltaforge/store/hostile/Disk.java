@@ -9,14 +9,28 @@ import java.util.TreeMap;
 /** What all processes share, and the faults that strike all of them. Its monitor guards all. */
 public final class Disk {
   final Random random;
-  final Node root = new Node(0, true);
+  final Node root;
   final List<Runnable> lateRequests = new ArrayList<>();
   private final List<HostileStorage> processes = new ArrayList<>();
   private long nodes;
   private long room = Long.MAX_VALUE;
 
   public Disk(long seed) {
-    random = new Random(seed);
+    this(seed, new Node(0, true));
+  }
+
+  private Disk(long seed, Node root) {
+    this.random = new Random(seed);
+    this.root = root;
+  }
+
+  /**
+   * Returns another disk with the same finished files, which saves a test from writing them again.
+   */
+  public synchronized Disk fork(long seed) {
+    Disk fork = new Disk(seed, root.frozen());
+    fork.nodes = nodes;
+    return fork;
   }
 
   /** Returns the view of a new process, which behaves well until it is told otherwise. */

@@ -59,13 +59,14 @@ final class Node {
     children.values().forEach(child -> child.losePower(random));
   }
 
-  /** Returns the names as they are now. The files are shared. */
+  /** Returns the names as they are now, all durable. The files are shared. */
   Node frozen() {
     if (!isFolder) {
       return this;
     }
     Node copy = new Node(id, true);
     children.forEach((name, child) -> copy.children.put(name, child.frozen()));
+    copy.sync();
     return copy;
   }
 

@@ -1,0 +1,174 @@
+package dev.deltaforge.store;
+
+import static dev.deltaforge.store.Fixtures.advance;
+import static dev.deltaforge.store.Fixtures.assertNoGarbage;
+import static dev.deltaforge.store.Fixtures.openLater;
+import static dev.deltaforge.store.Fixtures.run;
+import static dev.deltaforge.store.Fixtures.submit;
+import static dev.deltaforge.store.Fixtures.wordsOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.hostile.Crash;
+import dev.deltaforge.store.hostile.Disk;
+import dev.deltaforge.store.hostile.Faults;
+import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.model.Version;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each fault, at each step of each operation. Afterwards all that anybody was told must hold. */
+class EveryStepTest {
+  enum Operation {
+    ACCEPT,
+    COMMIT,
+    CLEAN,
+    READ
+  }
+
+  enum Fault {
+    FAILURE,
+    CRASH,
+    /** The process dies, another looks at the store, and then the power fails. */
+    POWER_LOSS_AFTER_A_LOOK,
+    /** Others publish one version, and clean up. */
+    NAP,
+    /** Others publish a whole epoch of versions and more, and clean up with a clock far ahead. */
+    LONG_SLEEP
+  }
+
+  private Disk disk;
+  private List<String> told;
+  private long versionSeen;
+
+  /** The sizes are such that the next entry is the last of its epoch, or the first of another. */
+  static Stream<Arguments> cases() {
+    List<Arguments> cases = new ArrayList<>();
+    for (Fault fault : Fault.values()) {
+      cases.add(Arguments.of(Operation.ACCEPT, fault, 29));
+      cases.add(Arguments.of(Operation.ACCEPT, fault, 30));
+      cases.add(Arguments.of(Operation.COMMIT, fault, 30));
+      cases.add(Arguments.of(Operation.COMMIT, fault, 31));
+      cases.add(Arguments.of(Operation.CLEAN, fault, 34));
+    }
+    cases.add(Arguments.of(Operation.READ, Fault.LONG_SLEEP, 34));
+    return cases.stream();
+  }
+
+  @ParameterizedTest(name = "{0} meets {1} after {2} versions")
+  @MethodSource("cases")
+  void promisesHold(Operation operation, Fault fault, int versions) {
+    Disk prepared = new Disk(0);
+    Store first = Store.create(prepared.connect(), 1);
+    List<String> ids = new ArrayList<>(advance(first, "old", versions - 4));
+    first.clean(2);
+    ids.addAll(advance(first, "new", 4));
+    submit(first, "pending");
+    ids.add("pending");
+
+    int step = 0;
+    for (boolean struck = true; struck; step++) {
+      disk = prepared.fork(step);
+      told = new ArrayList<>(ids);
+      versionSeen = versions;
+      HostileStorage storage = disk.connect();
+      Store victim = Store.open(storage);
+      victim.accepted();
+      plan(fault, storage.faults(), step);
+
+      attempt(operation, fault, victim);
+      struck = storage.faults().struck() > 0;
+      if (fault == Fault.POWER_LOSS_AFTER_A_LOOK) {
+        look();
+      }
+      if (fault != Fault.CRASH) {
+        disk.losePower();
+      }
+      recoverAndCheck();
+    }
+    assertThat(step).isGreaterThan(10);
+  }
+
+  private void plan(Fault fault, Faults faults, int step) {
+    switch (fault) {
+      case FAILURE -> faults.failAt(step);
+      case CRASH, POWER_LOSS_AFTER_A_LOOK -> faults.crashAt(step);
+      case NAP -> faults.pauseAt(step, () -> overtake(Store.open(disk.connect()), 1));
+      case LONG_SLEEP -> faults.pauseAt(step, () -> overtake(openLater(disk), 36));
+    }
+  }
+
+  private void overtake(Store other, int versions) {
+    told.addAll(advance(other, "meanwhile", versions));
+    other.clean(1);
+    versionSeen = other.head().number();
+  }
+
+  private void attempt(Operation operation, Fault fault, Store victim) {
+    try {
+      switch (operation) {
+        case ACCEPT -> {
+          assertThat(submit(victim, "mine").duplicate()).isFalse();
+          told.add("mine");
+        }
+        case COMMIT -> {
+          Version published = run(victim);
+          versionSeen = Math.max(versionSeen, published.number());
+          assertThat(victim.version(published.number())).isEqualTo(published);
+        }
+        case CLEAN -> victim.clean(2);
+        case READ -> assertThat(wordsOf(victim, 33)).isEqualTo(told.subList(0, 33));
+      }
+    } catch (Crash crash) {
+      assertThat(fault).isIn(Fault.CRASH, Fault.POWER_LOSS_AFTER_A_LOOK);
+    } catch (DeltaForgeException e) {
+      assertThat(e.code()).as(e.getMessage()).isIn(excusesFor(operation, fault));
+    }
+  }
+
+  private static List<ErrorCode> excusesFor(Operation operation, Fault fault) {
+    if (fault == Fault.FAILURE) {
+      return List.of(ErrorCode.UNAVAILABLE);
+    }
+    return switch (operation) {
+      case ACCEPT -> fault == Fault.LONG_SLEEP ? List.of(ErrorCode.UNAVAILABLE) : List.of();
+      case COMMIT -> List.of(ErrorCode.LOST_RACE, ErrorCode.EXPIRED);
+      case CLEAN -> List.of();
+      case READ -> List.of(ErrorCode.EXPIRED);
+    };
+  }
+
+  private void look() {
+    Store other = Store.open(disk.connect());
+    versionSeen = other.head().number();
+    if (other.accepted() > told.size() && !told.contains("mine")) {
+      told.add("mine");
+    }
+  }
+
+  private void recoverAndCheck() {
+    Store store = openLater(disk);
+    assertThat(store.head().number()).isGreaterThanOrEqualTo(versionSeen);
+    for (long kept = store.oldestKept(); kept <= store.head().number(); kept++) {
+      assertThat(wordsOf(store, kept)).hasSize((int) store.version(kept).inputVersion());
+    }
+    assertThat(submit(store, "old0")).isEqualTo(new Accepted(1, true));
+    boolean wasThere = submit(store, "mine").duplicate();
+    assertThat(wasThere || !told.contains("mine")).isTrue();
+    told.remove("mine");
+    told.add("mine");
+
+    long last = run(store).number();
+    store.clean(1);
+
+    assertThat(wordsOf(store, last).stream().sorted()).isEqualTo(told.stream().sorted().toList());
+    assertNoGarbage(store, disk);
+    assertThat(store.storage().list("logs/versions")).hasSize(1);
+    assertThat(store.storage().list("logs/batches")).hasSize(1);
+  }
+}

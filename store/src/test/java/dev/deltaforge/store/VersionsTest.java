@@ -1,0 +1,207 @@
+package dev.deltaforge.store;
+
+import static dev.deltaforge.store.Fixtures.advance;
+import static dev.deltaforge.store.Fixtures.after;
+import static dev.deltaforge.store.Fixtures.assertFails;
+import static dev.deltaforge.store.Fixtures.assertNoGarbage;
+import static dev.deltaforge.store.Fixtures.openLater;
+import static dev.deltaforge.store.Fixtures.run;
+import static dev.deltaforge.store.Fixtures.submit;
+import static dev.deltaforge.store.Fixtures.wordsOf;
+import static dev.deltaforge.store.Fixtures.write;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.hostile.Disk;
+import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Segment;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class VersionsTest {
+  private final Disk disk = new Disk(1);
+  private final HostileStorage storage = disk.connect();
+  private final Store store = Store.create(storage, 7);
+  private final Store other = Store.open(disk.connect());
+
+  record Row(String key, @Descending int rank, Optional<DayOfWeek> day, List<Double> scores) {}
+
+  @Test
+  void storeIsMadeOnceAndKeepsItsSettings() {
+    for (byte job = 0; job < 40; job++) {
+      store.deploy(new byte[] {job});
+      assertThat(other.deployment().orElseThrow()).containsExactly(job);
+    }
+
+    assertThat(other.partitions()).isEqualTo(7);
+    assertThat(other.secret()).hasSize(32).isEqualTo(store.secret());
+    assertFails(ErrorCode.BAD_USAGE, () -> Store.create(disk.connect(), 7));
+    assertFails(ErrorCode.NOT_FOUND, () -> Store.open(new Disk(2).connect()));
+    assertFails(ErrorCode.NOT_FOUND, () -> other.version(1));
+  }
+
+  @Test
+  void versionOfFortyThousandSegmentsComesBackWholeAndSmall() {
+    Draft draft = store.draft(store.head());
+    Random random = new Random(1);
+    List<Segment> segments = new ArrayList<>();
+    for (int i = 0; i < 40_000; i++) {
+      String file = draft.stateFolder() + "/" + i % 4000;
+      Digest digest = new Digest(random.nextInt(), random.nextLong());
+      segments.add(
+          new Segment(file, random.nextInt(), 1L << 33, 90, i, i + 8, 1 << 20, 1 << 24, digest));
+    }
+    State state = new State(Map.of("set", segments), Map.of("note", new byte[] {0, -1}));
+    Table table =
+        new Table("t", (Shape.Struct) Codec.of(Row.class).shape(), 1, state.digest("set"));
+    Version version =
+        new Version(
+            1,
+            0,
+            Instant.ofEpochSecond(1, 2),
+            List.of("a"),
+            "job",
+            List.of(table),
+            JsonNodeFactory.instance.objectNode().put("wall_s", 1.5));
+
+    draft.commit(version, state);
+
+    assertThat(other.head()).isEqualTo(version);
+    assertThat(other.state(1).sets().equals(state.sets())).isTrue();
+    assertThat(other.state(1).notes().get("note")).containsExactly(0, -1);
+    assertThat(disk.files().get("logs/versions/0/1")).isLessThan(40_000 * 50);
+  }
+
+  @Test
+  void loserOfARaceIsToldAndTidiesUp() {
+    try (Draft loser = store.draft(store.head())) {
+      State state = stateOf(loser);
+      run(other);
+
+      assertFails(ErrorCode.LOST_RACE, () -> loser.commit(after(loser.base(), List.of()), state));
+      assertThat(storage.list("state")).hasSize(2);
+    }
+    assertThat(storage.list("state")).hasSize(1);
+  }
+
+  @Test
+  void openDraftOutlastsAnyCleanUpButMayNotNameAnothersFiles() {
+    advance(store, "b", 3);
+    Draft draft = store.draft(store.head());
+    State state = stateOf(draft);
+    Version next = after(draft.base(), List.of());
+
+    openLater(disk).clean(1);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> store.draft(draft.base()).commit(next, state));
+    draft.commit(next, state);
+    assertThat(wordsOf(other, 4)).containsExactly("merged");
+  }
+
+  @Test
+  void deposedServerCannotHideTheLatest() {
+    advance(store, "b", 1);
+    storage.askDeposedServer();
+    advance(other, "c", 2);
+
+    assertThat(store.peekHead()).isOne();
+    assertThat(store.head().number()).isEqualTo(3);
+    assertThat(store.peekAccepted()).isEqualTo(3);
+  }
+
+  @Test
+  void pinHoldsBackCleanUpUntilItIsClosedOrRunsOut() {
+    advance(store, "b", 10);
+    Pin closed = other.pin(2, Duration.ofHours(1));
+    other.pin(4, Duration.ofHours(1));
+
+    assertThat(store.clean(3).oldestKept()).isEqualTo(2);
+    assertThat(wordsOf(other, 2)).hasSize(2);
+    closed.close();
+    assertThat(store.clean(3).oldestKept()).isEqualTo(4);
+    assertThat(openLater(disk).clean(3).versionsExpired()).isEqualTo(4);
+
+    assertFails(ErrorCode.EXPIRED, () -> wordsOf(other, 4));
+    assertFails(ErrorCode.EXPIRED, () -> other.pin(7, Duration.ofHours(1)));
+    assertThat(other.history(5)).extracting(Version::number).containsExactly(10L, 9L, 8L);
+    assertNoGarbage(store, disk);
+  }
+
+  @Test
+  void anyFlippedBitInAnEntryStopsLoudly() {
+    advance(store, "b", 1);
+    for (String entry : List.of("logs/versions/0/1", "logs/batches/0/1")) {
+      for (int position = 0; position < disk.files().get(entry); position++) {
+        Disk damaged = new Disk(position);
+        advance(Store.create(damaged.connect(), 1), "b", 1);
+        damaged.flipBit(entry, position % damaged.files().get(entry));
+        Store reader = Store.open(damaged.connect());
+
+        assertFails(
+            ErrorCode.DAMAGED_FILE,
+            () -> reader.batches(0, wordsOf(reader, reader.head().number()).size()));
+      }
+    }
+  }
+
+  @Test
+  void fullDiskFailsTheWriteAndLeavesTheStoreIntact() {
+    int failures = 0;
+    for (int room = 0; room < 3000; room += 50) {
+      disk.leaveRoomFor(room);
+      try {
+        submit(store, "b" + room);
+        run(store);
+      } catch (DeltaForgeException e) {
+        assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+        failures++;
+      }
+      assertThat(wordsOf(other, other.head().number())).hasSize((int) other.head().inputVersion());
+    }
+    assertThat(failures).isBetween(10, 59);
+  }
+
+  @Test
+  void openingAndCleaningCostNoMoreInOldAge() {
+    long young = stepsOfATickAfter(64);
+
+    assertThat(stepsOfATickAfter(2560)).isLessThanOrEqualTo(young + young / 4);
+  }
+
+  private long stepsOfATickAfter(int moreVersions) {
+    for (int i = 0; i < moreVersions; i++) {
+      store.upload().accept(Fixtures.batch("b" + store.accepted()));
+      run(store);
+      store.clean(8);
+    }
+    HostileStorage process = disk.connect();
+    Store fresh = Store.open(process);
+    advance(fresh, "after" + moreVersions, 1);
+    fresh.clean(8);
+    assertThat(disk.files()).hasSizeLessThan(130);
+    return process.faults().steps();
+  }
+
+  private State stateOf(Draft draft) {
+    Segment merged = write(storage, draft.stateFolder() + "/merged", "merged");
+    return new State(Map.of(Fixtures.WORDS, List.of(merged)), Map.of());
+  }
+}
