@@ -58,14 +58,17 @@ record Hdfs(DistributedFileSystem client, Path root) {
     return path.isEmpty() ? root : new Path(root + "/" + Folders.checkInside(path));
   }
 
+  String absolute(String path) {
+    return resolve(path).toUri().getPath();
+  }
+
   Duration duration(String setting) {
     return Duration.ofMillis(
         client.getConf().getTimeDuration("deltaforge.hdfs." + setting, 0, TimeUnit.MILLISECONDS));
   }
 
   List<LocatedBlock> blocks(String path, long from, long length) throws IOException {
-    String absolute = resolve(path).toUri().getPath();
-    return client.getClient().getLocatedBlocks(absolute, from, length).getLocatedBlocks();
+    return client.getClient().getLocatedBlocks(absolute(path), from, length).getLocatedBlocks();
   }
 
   /**

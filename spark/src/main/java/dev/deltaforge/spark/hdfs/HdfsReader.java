@@ -14,8 +14,8 @@ import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
 /**
- * A finished file, which tells damage from an outage. Only the active NameNode's word counts as
- * damage, never this machine's own trouble in reaching a replica:
+ * A finished file, which tells damage from an outage. This machine's own trouble in reaching a
+ * replica never counts as damage:
  *
  * <ul>
  *   <li>a file is damaged if it is missing or too short, or if all replicas of a block are corrupt;
@@ -81,7 +81,8 @@ final class HdfsReader implements OpenFile {
         return;
       } catch (IOException e) {
         List<LocatedBlock> now = confirmedBlocks(position, length);
-        if (now.stream().anyMatch(LocatedBlock::isCorrupt)) {
+        if (now.stream().anyMatch(LocatedBlock::isCorrupt)
+            || failsOnlyItsChecksum(position, length)) {
           throw new DamagedFileException(path, "all replicas of byte " + position + " are corrupt");
         }
         if (!Folders.isDerived(path)) {
@@ -99,8 +100,30 @@ final class HdfsReader implements OpenFile {
     }
   }
 
+  /** When all replicas fail their checksums, HDFS's client suspects itself and tells nobody. */
+  private boolean failsOnlyItsChecksum(long position, int length) {
+    String absolute = hdfs.absolute(path);
+    try (DFSInputStream unchecked = hdfs.client().getClient().open(absolute, length, false);
+        DFSInputStream checked = open()) {
+      return canRead(unchecked, position, length)
+          && !canRead(checked, position, length)
+          && canRead(unchecked, position, length);
+    } catch (IOException noVerdict) {
+      return false;
+    }
+  }
+
+  private static boolean canRead(DFSInputStream from, long position, int length) {
+    try {
+      from.readFully(position, new byte[length]);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private DFSInputStream open() throws IOException {
-    return hdfs.client().getClient().open(hdfs.resolve(path).toUri().getPath());
+    return hdfs.client().getClient().open(hdfs.absolute(path));
   }
 
   private void readFrom(DFSInputStream from, long position, byte[] into, int offset, int length)

@@ -2,11 +2,17 @@ package dev.deltaforge.spark.hdfs;
 
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.apache.hadoop.hdfs.MiniDFSNNTopology;
+import org.apache.hadoop.hdfs.server.datanode.DataNode;
+import org.apache.hadoop.metrics2.AbstractMetric;
+import org.apache.hadoop.metrics2.MetricsRecord;
+import org.apache.hadoop.metrics2.impl.MetricsCollectorImpl;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 
 /** Two NameNodes and some DataNodes in this process, with short deadlines. */
 final class MiniHdfs implements AutoCloseable {
@@ -40,10 +46,29 @@ final class MiniHdfs implements AutoCloseable {
     return new HdfsStorage("hdfs://mini/" + directory, client);
   }
 
-  void failOver() throws IOException {
+  void failOver() {
     int active = cluster.getNameNode(0).isActiveState() ? 0 : 1;
-    cluster.transitionToStandby(active);
-    cluster.transitionToActive(1 - active);
+    try {
+      cluster.transitionToStandby(active);
+      cluster.transitionToActive(1 - active);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns how often the DataNodes have synced a replica. */
+  long syncs() {
+    long syncs = 0;
+    for (DataNode node : cluster.getDataNodes()) {
+      MetricsCollectorImpl collector = new MetricsCollectorImpl();
+      DefaultMetricsSystem.instance()
+          .getSource(node.getMetrics().name())
+          .getMetrics(collector, true);
+      for (AbstractMetric metric : ((MetricsRecord) collector.getRecords().get(0)).metrics()) {
+        syncs += metric.name().equals("FsyncCount") ? metric.value().longValue() : 0;
+      }
+    }
+    return syncs;
   }
 
   @Override

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 
-class HdfsStorageTest extends StorageContract {
+class HdfsStorageIT extends StorageContract {
   private static MiniHdfs hdfs;
 
   private final String directory = "stores/" + UUID.randomUUID();

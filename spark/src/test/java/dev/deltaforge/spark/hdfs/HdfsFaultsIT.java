@@ -1,0 +1,201 @@
+package dev.deltaforge.spark.hdfs;
+
+import static dev.deltaforge.store.Fixtures.assertFails;
+import static dev.deltaforge.store.Fixtures.run;
+import static dev.deltaforge.store.Fixtures.submit;
+import static dev.deltaforge.store.Fixtures.wordsOf;
+import static dev.deltaforge.store.io.StorageContract.atOnce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.Accepted;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.hdfs.MiniDFSCluster.DataNodeProperties;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test has an HDFS of its own, with three DataNodes, and breaks it. */
+class HdfsFaultsIT {
+  private static final byte[] BYTES = {1, 2, 3};
+
+  private MiniHdfs hdfs;
+  private Storage storage;
+  private Store store;
+
+  @BeforeEach
+  void start(@TempDir Path folder) throws IOException {
+    hdfs = new MiniHdfs(folder, 3);
+    storage = hdfs.connect("store");
+    store = Store.create(storage, 1);
+  }
+
+  @AfterEach
+  void stop() {
+    DataNodeFaultInjector.set(new DataNodeFaultInjector());
+    store.close();
+    hdfs.close();
+  }
+
+  @Test
+  void twoReplicasAreEnoughForDerivedStateButNotForABatch() {
+    hdfs.cluster.stopDataNode(0);
+
+    write("state/file");
+    assertFails(ErrorCode.UNAVAILABLE, () -> submit(store, "b"));
+    assertThat(store.accepted()).isZero();
+  }
+
+  @Test
+  void everyReplicaIsSyncedBeforeAFileIsFinished() {
+    long before = hdfs.syncs();
+
+    write("input/file");
+
+    assertThat(hdfs.syncs() - before).isGreaterThanOrEqualTo(3);
+  }
+
+  @Test
+  void onlyDerivedStateIsGivenUpWhenAllItsHoldersStaySilent() {
+    write("state/file");
+    write("input/file");
+
+    stopDataNodes();
+
+    assertFails(ErrorCode.UNAVAILABLE, () -> read("input/file"));
+    assertFails(ErrorCode.DAMAGED_FILE, () -> read("state/file"));
+  }
+
+  @Test
+  void shortOutageOfAllHoldersIsNoDamage() throws IOException {
+    hdfs.client.set("deltaforge.hdfs.lost-after", "5m");
+    storage = hdfs.connect("store");
+    write("state/file");
+    List<DataNodeProperties> stopped = stopDataNodes();
+    CompletableFuture<byte[]> read = CompletableFuture.supplyAsync(() -> read("state/file"));
+    assertFails(ErrorCode.UNAVAILABLE, () -> read("logs/charter"));
+
+    hdfs.cluster.restartDataNode(stopped.get(0));
+
+    assertThat(read.join()).isEqualTo(BYTES);
+  }
+
+  @Test
+  void fileIsDamagedOnlyOnceAllItsReplicasAreCorrupt() throws IOException {
+    write("input/some");
+    write("input/all");
+
+    hdfs.cluster.corruptReplica(0, blockOf("input/some"));
+    hdfs.cluster.corruptReplica(1, blockOf("input/some"));
+    hdfs.cluster.corruptBlockOnDataNodes(blockOf("input/all"));
+
+    assertThat(read("input/some")).isEqualTo(BYTES);
+    assertFails(ErrorCode.DAMAGED_FILE, () -> read("input/all"));
+  }
+
+  @Test
+  void writeThatHangsInItsPipelineIsOvertakenByATwin() {
+    CompletableFuture<Void> thaw = new CompletableFuture<>();
+    AtomicBoolean frozen = new AtomicBoolean();
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void delayWriteToDisk() {
+            if (!frozen.getAndSet(true)) {
+              thaw.join();
+            }
+          }
+        });
+
+    write("input/file");
+    thaw.complete(null);
+
+    assertThat(frozen).isTrue();
+    assertThat(read("input/file")).isEqualTo(BYTES);
+  }
+
+  @Test
+  void lookIsRepeatedIfTheNameNodeChangesUnderIt() {
+    AtomicInteger looks = new AtomicInteger();
+
+    int believed =
+        storage.confirm(
+            () -> {
+              if (looks.get() == 0) {
+                hdfs.failOver();
+              }
+              return looks.incrementAndGet();
+            });
+
+    assertThat(believed).isEqualTo(2);
+  }
+
+  @Test
+  void writersOnTwoServersGetOnePlaceEachThroughFailovers() {
+    try (Store other = Store.open(hdfs.connect("store"))) {
+      List<List<Accepted>> answers =
+          atOnce(
+              8,
+              writer -> {
+                List<Accepted> own = new ArrayList<>();
+                for (int i = 0; i < 12; i++) {
+                  if (writer == 0 && i % 4 == 1) {
+                    hdfs.failOver();
+                  }
+                  own.add(submit(writer % 2 == 0 ? store : other, writer + "-" + i));
+                }
+                return own;
+              });
+
+      List<String> order = wordsOf(store, run(other).number());
+      assertThat(order).hasSize(96);
+      for (int i = 0; i < 96; i++) {
+        Accepted answer = answers.get(i / 12).get(i % 12);
+        assertThat(answer.duplicate()).isFalse();
+        assertThat(order.get((int) answer.inputVersion() - 1)).isEqualTo(i / 12 + "-" + i % 12);
+      }
+    }
+  }
+
+  private List<DataNodeProperties> stopDataNodes() {
+    return List.of(
+        hdfs.cluster.stopDataNode(0), hdfs.cluster.stopDataNode(0), hdfs.cluster.stopDataNode(0));
+  }
+
+  private ExtendedBlock blockOf(String path) throws IOException {
+    return hdfs.cluster
+        .getFileSystem(0)
+        .getClient()
+        .getLocatedBlocks("/store/" + path, 0)
+        .get(0)
+        .getBlock();
+  }
+
+  private void write(String path) {
+    try (NewFile file = storage.create(path)) {
+      file.write(BYTES, 0, BYTES.length);
+      file.finish();
+    }
+  }
+
+  private byte[] read(String path) {
+    byte[] bytes = new byte[BYTES.length];
+    try (OpenFile file = storage.open(path)) {
+      file.read(0, bytes, 0, bytes.length);
+    }
+    return bytes;
+  }
+}
