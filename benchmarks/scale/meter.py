@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""Prints a JSON line every few seconds: each role's core-seconds so far on this machine, and its memory."""
+
+import json
+import os
+import time
+from collections import Counter
+from pathlib import Path
+
+PERIOD_S = 2
+ROLES = {
+    "CoarseGrainedExecutorBackend": "executor", "deploy.worker.Worker": "worker", "deploy.master.Master": "master",
+    "datanode.DataNode": "datanode", "namenode.NameNode": "namenode", "JournalNode": "journal",
+    "DFSZKFailoverController": "failover", "QuorumPeerMain": "zookeeper", "Main\0serve": "server",
+    "Main\0node": "launcher", "Main\0submit": "submit", "benchmarks.Main": "baseline",
+}
+
+
+def processes():
+    """Yields the role, id, core-seconds and resident megabytes of each of the cluster's processes."""
+    for folder in Path("/proc").glob("[0-9]*"):
+        try:
+            command = (folder / "cmdline").read_text()
+            role = next((role for mark, role in ROLES.items() if mark in command), None)
+            if role and command.split("\0")[0].endswith("java"):
+                stat = (folder / "stat").read_text().rpartition(")")[2].split()
+                ticks = int(stat[11]) + int(stat[12])
+                megabytes = int(stat[21]) * os.sysconf("SC_PAGE_SIZE") >> 20
+                yield role, folder.name, ticks / os.sysconf("SC_CLK_TCK"), megabytes
+        except (OSError, UnicodeError):
+            pass  # The process has just ended.
+
+
+def main():
+    spent = {}
+    while True:
+        cpu, memory = Counter(), Counter()
+        for role, pid, seconds, megabytes in processes():
+            spent[role, pid] = seconds
+            memory[role] += megabytes
+        for (role, _), seconds in spent.items():
+            cpu[role] = round(cpu[role] + seconds, 2)
+        print(json.dumps(dict(time=round(time.time(), 1), cpu=cpu, memory=memory)), flush=True)
+        time.sleep(PERIOD_S - time.time() % PERIOD_S)
+
+
+if __name__ == "__main__":
+    main()

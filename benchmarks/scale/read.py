@@ -1,0 +1,55 @@
+#!/usr/bin/env python3
+"""Reads single keys at a steady rate. Prints a JSON line each period: latencies, and the longest silence."""
+
+import argparse
+import json
+import random
+import threading
+import time
+from urllib.parse import quote
+
+from servers import Servers
+
+
+def read(args, number, keys, answers):
+    servers = Servers(args.servers, number, timeout_s=2)
+    due = time.time() + random.random() * args.threads / args.rate
+    while True:
+        time.sleep(max(0, due - time.time()))
+        begun = time.time()
+        servers.ask("GET", f"/v1/tables/{args.table}/rows?key={quote(random.choice(keys), safe='')}")
+        answers.append((time.time(), time.time() - begun))
+        due = max(due + args.threads / args.rate, begun - 1)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("servers", help="URLs joined by commas")
+    parser.add_argument("--table", default="domains")
+    parser.add_argument("--field", default="domain", help="the table's first key field")
+    parser.add_argument("--keys", type=argparse.FileType(), required=True, help="JSON Lines with that field")
+    parser.add_argument("--rate", type=float, default=1000, help="reads a second")
+    parser.add_argument("--threads", type=int, default=32)
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--period", type=float, default=10)
+    args = parser.parse_args()
+    keys = [json.loads(line)[args.field] for line in args.keys]
+    answers = []
+    for number in range(args.threads):
+        threading.Thread(target=read, args=(args, number, keys, answers), daemon=True).start()
+    last_answer = time.time()
+    for _ in range(round(args.seconds / args.period)):
+        time.sleep(args.period)
+        taken = sorted(answers.pop(0) for _ in range(len(answers)))
+        ends = [last_answer] + [end for end, _ in taken]
+        last_answer = ends[-1]
+        waits = sorted(wait for _, wait in taken) or [float("nan")]
+        silence = max(b - a for a, b in zip(ends, ends[1:] + [time.time()]))
+        print(json.dumps(dict(time=round(time.time()), per_s=len(taken) / args.period,
+                              p50_ms=round(1000 * waits[len(waits) // 2], 1),
+                              p99_ms=round(1000 * waits[len(waits) * 99 // 100], 1),
+                              longest_silence_s=round(silence, 2))), flush=True)
+
+
+if __name__ == "__main__":
+    main()
