@@ -24,6 +24,7 @@
     <module>testkit</module>
     <module>dist</module>
     <module>benchmarks</module>
+    <module>fault-tests</module>
   </modules>
 
   <properties>
