@@ -1,0 +1,116 @@
+package dev.deltaforge.faults.check;
+
+import static dev.deltaforge.faults.check.Promise.CHANGES;
+import static dev.deltaforge.faults.check.Promise.EXACT;
+
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.deltaforge.faults.history.Event.Changed;
+import dev.deltaforge.faults.history.Event.Described;
+import dev.deltaforge.faults.history.Event.Description;
+import dev.deltaforge.faults.history.Event.Head;
+import dev.deltaforge.faults.history.Event.Read;
+import dev.deltaforge.faults.history.History;
+import dev.deltaforge.faults.history.Tally;
+import dev.deltaforge.faults.oracle.Crawl;
+import dev.deltaforge.faults.oracle.Tables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Holds every row that was read against the oracle's, for the batches that the answer names. */
+final class Contents {
+  private static final int CACHED_VERSIONS = 256;
+
+  private final Findings findings;
+  private final NavigableMap<Long, List<Runnable>> checksByInput = new TreeMap<>();
+  private final NavigableMap<Long, Crawl> crawls = new TreeMap<>();
+  private final LoadingCache<Long, Tables> truths =
+      CacheBuilder.newBuilder()
+          .maximumSize(CACHED_VERSIONS)
+          .build(CacheLoader.from(input -> crawls.get(input).index()));
+
+  private Contents(Findings findings) {
+    this.findings = findings;
+  }
+
+  static void check(History history, InputOrder order, Findings findings) {
+    Contents contents = new Contents(findings);
+    history
+        .all(Read.class)
+        .forEach(read -> contents.plan(read.heads().get(0), () -> contents.checkRows(read)));
+    for (Changed changed : history.all(Changed.class).toList()) {
+      contents.crawls.put(changed.from().inputVersion(), Crawl.EMPTY);
+      contents.plan(changed.to(), () -> contents.checkChanges(changed));
+    }
+    if (!history.beginning().shared()) {
+      history
+          .all(Described.class)
+          .map(Described::description)
+          .distinct()
+          .forEach(version -> contents.plan(version.head(), () -> contents.checkSizes(version)));
+    }
+    contents.replay(order.lines());
+    List.copyOf(contents.checksByInput.values()).parallelStream()
+        .forEach(checks -> checks.forEach(Runnable::run));
+  }
+
+  private void plan(Head head, Runnable check) {
+    crawls.put(head.inputVersion(), Crawl.EMPTY);
+    checksByInput.computeIfAbsent(head.inputVersion(), input -> new ArrayList<>()).add(check);
+  }
+
+  /** Fills in the crawl of each input version that some check needs. */
+  private void replay(NavigableMap<Long, String> lines) {
+    Crawl crawl = Crawl.EMPTY;
+    long reached = 0;
+    for (var wanted : crawls.entrySet()) {
+      crawl =
+          crawl.after(
+              String.join("\n", lines.subMap(reached, false, wanted.getKey(), true).values()));
+      reached = wanted.getKey();
+      wanted.setValue(crawl);
+    }
+  }
+
+  private void checkRows(Read read) {
+    Tables truth = truthOf(read.heads().get(0));
+    Tally right =
+        Tally.of(
+            read.key() == null ? truth.rows(read.table()) : truth.rows(read.table(), read.key()));
+    findings.expect(
+        EXACT, right.equals(read.rows()), "A read's rows are not the oracle's", read, right);
+  }
+
+  private void checkChanges(Changed changed) {
+    Tables from = truthOf(changed.from());
+    Tables to = truthOf(changed.to());
+    Tally went = Tally.of(from.rowsNotIn(to, changed.table()));
+    Tally came = Tally.of(to.rowsNotIn(from, changed.table()));
+    boolean held = went.equals(changed.went()) && came.equals(changed.came());
+    findings.expect(CHANGES, held, "The changes are not the oracle's", changed, went, came);
+  }
+
+  private void checkSizes(Description version) {
+    version
+        .tables()
+        .forEach(
+            (name, table) -> {
+              long right = truthOf(version.head()).rows(name).size();
+              findings.expect(
+                  EXACT,
+                  table.rows() == right,
+                  "A table has the wrong size",
+                  version.head(),
+                  name,
+                  table,
+                  right);
+            });
+  }
+
+  private Tables truthOf(Head head) {
+    return truths.getUnchecked(head.inputVersion());
+  }
+}

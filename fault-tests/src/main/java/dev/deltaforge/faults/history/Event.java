@@ -1,0 +1,77 @@
+package dev.deltaforge.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import java.util.Map;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** One request: whom it went to, when it left, and when its answer was whole. */
+  record Call(String server, long startUs, long endUs) {}
+
+  /** A version, and the input version that it names. */
+  record Head(long version, long inputVersion) {}
+
+  /** An answer that named the latest version. */
+  interface Sighting {
+    Call call();
+
+    Head head();
+  }
+
+  /**
+   * The load began. All its batches and domains have {@code tag} in their names.
+   *
+   * @param shared whether the store held other batches already, whose rows are then ignored
+   */
+  record Began(long atUs, String tag, boolean shared) implements Event {}
+
+  /** A batch, before it was first sent. */
+  record Sent(long atUs, String id, String lines) implements Event {}
+
+  record Acknowledged(Call call, String id, long inputVersion, boolean duplicate)
+      implements Event {}
+
+  /** The answer to a batch that must be refused with the status {@code expected}. */
+  record Misused(Call call, String id, int expected, int status) implements Event {}
+
+  /** A request had no answer (status 0), or an error. */
+  record Failed(Call call, String request, int status, String detail) implements Event {}
+
+  record Status(Call call, Head head, long accepted) implements Event, Sighting {}
+
+  record Ran(Call call, Head head) implements Event, Sighting {}
+
+  /** The first page of a read that named no version. */
+  record Latest(Call call, Head head) implements Event, Sighting {}
+
+  /**
+   * All pages of one read.
+   *
+   * @param key null for a whole table
+   * @param heads what was asked for and what each page said, without repeats
+   */
+  record Read(Call call, String table, String key, List<Head> heads, Tally rows) implements Event {}
+
+  record Changed(Call call, String table, Head from, Head to, Tally went, Tally came)
+      implements Event {}
+
+  record Described(Call call, Description description) implements Event {}
+
+  /** A fault struck, and was undone. */
+  record Struck(String kind, String victim, long startUs, long endUs) implements Event {}
+
+  /** The system did not come back to health after its faults were undone. */
+  record Stuck(String why) implements Event {}
+
+  /** The faults are over, and the load has given the system its time to finish. */
+  record Ended(long loadStoppedUs) implements Event {}
+
+  /** What a version says of itself. */
+  record Description(Head head, List<String> batchIds, Map<String, Table> tables, Run run) {}
+
+  record Table(long rows, String digest) {}
+
+  record Run(String mode, String reason, long retried, long speculated) {}
+}

@@ -1,0 +1,139 @@
+package dev.deltaforge.faults.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.faults.history.Event;
+import dev.deltaforge.faults.history.Event.Acknowledged;
+import dev.deltaforge.faults.history.Event.Began;
+import dev.deltaforge.faults.history.Event.Call;
+import dev.deltaforge.faults.history.Event.Changed;
+import dev.deltaforge.faults.history.Event.Ended;
+import dev.deltaforge.faults.history.Event.Failed;
+import dev.deltaforge.faults.history.Event.Head;
+import dev.deltaforge.faults.history.Event.Latest;
+import dev.deltaforge.faults.history.Event.Misused;
+import dev.deltaforge.faults.history.Event.Ran;
+import dev.deltaforge.faults.history.Event.Read;
+import dev.deltaforge.faults.history.Event.Sent;
+import dev.deltaforge.faults.history.Event.Status;
+import dev.deltaforge.faults.history.History;
+import dev.deltaforge.faults.history.Tally;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Two batches replace one page in turn. Each test adds what must, or must not, be a breach. */
+class CheckerTest {
+  private static final Head FIRST = new Head(1, 1);
+  private static final Head SECOND = new Head(2, 2);
+  private static final History SOUND =
+      new History(
+          List.of(
+              new Began(0, "t", false),
+              new Sent(0, "a", "{\"url\":\"http://a.com/\",\"html\":\"old\"}"),
+              new Acknowledged(during(1, 2), "a", 1, false),
+              new Latest(during(3, 4), FIRST),
+              new Sent(5_000_000, "b", "{\"url\":\"http://a.com/\",\"html\":\"new\"}"),
+              new Acknowledged(during(6, 7), "b", 2, false),
+              new Latest(during(8, 10), SECOND),
+              read(term("new"), SECOND),
+              new Changed(during(11, 12), "domain_terms", FIRST, SECOND, term("old"), term("new")),
+              new Ended(12_000_000)));
+
+  @Test
+  void aSoundHistoryPasses() {
+    assertThat(brokenBy(new Acknowledged(during(20, 21), "a", 1, true))).isEmpty();
+  }
+
+  @Test
+  void anOlderVersionIsABreachOnlyAfterTheNewerWasSeen() {
+    assertThat(brokenBy(new Latest(during(9, 20), FIRST))).isEmpty();
+    assertThat(brokenBy(new Latest(during(11, 20), FIRST))).containsExactly(Promise.MONOTONIC);
+  }
+
+  @Test
+  void forgottenBatchesAreABreach() {
+    assertThat(brokenBy(new Status(during(8, 9), FIRST, 1))).containsExactly(Promise.MONOTONIC);
+  }
+
+  @Test
+  void rowsOfAnotherInputAreABreach() {
+    assertThat(brokenBy(read(term("old"), SECOND))).containsExactly(Promise.EXACT);
+  }
+
+  @Test
+  void pagesOfTwoVersionsAreABreach() {
+    assertThat(brokenBy(read(term("old"), FIRST, SECOND))).containsExactly(Promise.WHOLE);
+  }
+
+  @Test
+  void changesThatLeaveOutARowAreABreach() {
+    assertThat(
+            brokenBy(
+                new Changed(
+                    during(20, 21),
+                    "domain_terms",
+                    FIRST,
+                    SECOND,
+                    Tally.of(List.of()),
+                    term("new"))))
+        .containsExactly(Promise.CHANGES);
+  }
+
+  @Test
+  void aRetryThatIsAcceptedAgainIsABreach() {
+    assertThat(brokenBy(new Acknowledged(during(20, 21), "a", 3, false))).contains(Promise.ONCE);
+  }
+
+  @Test
+  void aBatchThatNobodySentIsABreach() {
+    assertThat(brokenBy(new Status(during(20, 21), SECOND, 3))).containsExactly(Promise.ONCE);
+  }
+
+  @Test
+  void anAcceptedReuseOfAnIdIsABreach() {
+    assertThat(brokenBy(new Misused(during(20, 21), "a", 409, 200))).containsExactly(Promise.ONCE);
+  }
+
+  @Test
+  void aBatchThatStaysPendingIsABreach() {
+    assertThat(
+            brokenBy(
+                new Sent(20_000_000, "c", ""), new Acknowledged(during(21, 22), "c", 3, false)))
+        .containsExactly(Promise.PUBLISHED);
+  }
+
+  @Test
+  void aRunThatLeavesOutAnEarlierBatchIsABreach() {
+    assertThat(brokenBy(new Ran(during(8, 9), FIRST))).containsExactly(Promise.PUBLISHED);
+  }
+
+  @Test
+  void aRequestMayBePutOffButNotDenied() {
+    assertThat(brokenBy(new Failed(during(20, 21), "/v1/versions/2", 503, ""))).isEmpty();
+    assertThat(brokenBy(new Failed(during(20, 21), "/v1/versions/2", 404, "")))
+        .containsExactly(Promise.SERVED);
+  }
+
+  @Test
+  void anOutageCountsInItsWholeLength() {
+    assertThat(new Outages(SOUND).around(5_000_000, 6_000_000))
+        .isEqualTo(new Outages.Gaps(6, 5, 6));
+  }
+
+  private static Set<Promise> brokenBy(Event... events) {
+    return Checker.check(SOUND.with(List.of(events))).broken();
+  }
+
+  private static Call during(long startS, long endS) {
+    return new Call("server", startS * 1_000_000, endS * 1_000_000);
+  }
+
+  private static Read read(Tally rows, Head... heads) {
+    return new Read(during(10, 11), "domain_terms", "a.com", List.of(heads), rows);
+  }
+
+  private static Tally term(String term) {
+    return Tally.of(List.of("{\"count\":1,\"domain\":\"a.com\",\"term\":\"" + term + "\"}"));
+  }
+}
