@@ -1,0 +1,102 @@
+package dev.deltaforge.faults;
+
+import dev.deltaforge.faults.campaign.LongRun;
+import dev.deltaforge.faults.check.Report;
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.history.Event.Struck;
+import dev.deltaforge.faults.history.History;
+import dev.deltaforge.faults.load.Load;
+import dev.deltaforge.faults.product.Cli;
+import dev.deltaforge.faults.product.Http;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ScopeType;
+
+/** The commands of {@code fault-tests.jar}. Each exits with 0 only if every promise held. */
+@Command(
+    name = "fault-tests",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT)
+public final class Main {
+  enum Target {
+    CLUSTER,
+    LOCAL
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+  }
+
+  @Command(
+      description =
+          "Load running servers of webindex, record, and check. Uses DELTAFORGE_TOKEN, which must allow runs.")
+  int load(
+      @Parameters(paramLabel = "URLS", description = "Joined by commas.") String urls,
+      @Option(names = "--seconds", paramLabel = "N", defaultValue = "60") int seconds,
+      @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
+      @Option(names = "--history", paramLabel = "FILE", defaultValue = "history.jsonl") Path file)
+      throws IOException {
+    Http http = new Http(System.getenv("DELTAFORGE_TOKEN"));
+    try (Load load = new Load(List.of(urls.split(",")), http, seed, file)) {
+      load.awaitProgress();
+      System.err.printf("The load is running, for %d s.%n", seconds);
+      Clock.pause(seconds * 1000L);
+      load.finish();
+    }
+    return verdict(Report.of(History.read(file)));
+  }
+
+  @Command(description = "Check a recorded history again.")
+  int check(
+      @Parameters(paramLabel = "HISTORY") Path file,
+      @Option(
+              names = "--faults",
+              paramLabel = "FILE",
+              description =
+                  "Faults made from outside, one a line: START END KIND VICTIM, in Unix seconds.")
+          Path faults)
+      throws IOException {
+    List<String> lines = faults == null ? List.of() : Files.readAllLines(faults);
+    List<Struck> struck = lines.stream().filter(line -> !line.isBlank()).map(Main::fault).toList();
+    return verdict(Report.of(History.read(file).with(struck)));
+  }
+
+  @Command(description = "Start a deployment, and strike it under load. Run it through long-run.")
+  int strike(
+      @Parameters(paramLabel = "cluster|local") Target target,
+      @Parameters(paramLabel = "HOME", description = "The distribution.") Path home,
+      @Parameters(paramLabel = "DIR", description = "For data, logs and the history.") Path folder,
+      @Option(names = "--minutes", paramLabel = "N", defaultValue = "20") double minutes,
+      @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
+      @Option(names = "--overlap", paramLabel = "N", defaultValue = "1") int overlap,
+      @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only)
+      throws IOException {
+    Duration length = Duration.ofSeconds((long) (minutes * 60));
+    LongRun run = new LongRun(Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only);
+    return verdict(target == Target.CLUSTER ? run.onCluster() : run.onLocalStore());
+  }
+
+  private static Struck fault(String line) {
+    String[] words = line.strip().split("\\s+", 4);
+    return new Struck(words[2], words[3], microseconds(words[0]), microseconds(words[1]));
+  }
+
+  private static long microseconds(String seconds) {
+    return (long) (Double.parseDouble(seconds) * Clock.SECOND_US);
+  }
+
+  private static int verdict(Report report) {
+    System.out.print(report);
+    return report.passed() ? 0 : 1;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.deltaforge.faults.campaign;
+
+import static dev.deltaforge.faults.campaign.Aim.ACTIVE_NAMENODE;
+import static dev.deltaforge.faults.campaign.Aim.DATANODE;
+import static dev.deltaforge.faults.campaign.Aim.JOURNAL;
+import static dev.deltaforge.faults.campaign.Aim.LEADING_SERVER;
+import static dev.deltaforge.faults.campaign.Aim.LEADING_ZOOKEEPER;
+import static dev.deltaforge.faults.campaign.Aim.OTHER_SERVER;
+import static dev.deltaforge.faults.campaign.Aim.OTHER_ZOOKEEPER;
+import static dev.deltaforge.faults.campaign.Aim.STANDBY_NAMENODE;
+import static dev.deltaforge.faults.campaign.Aim.WORKER;
+
+import dev.deltaforge.faults.campaign.Fault.Company;
+import dev.deltaforge.faults.product.Cluster;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.Folders;
+import dev.deltaforge.faults.strike.Bits;
+import dev.deltaforge.faults.strike.Cure;
+import dev.deltaforge.faults.strike.Disks;
+import dev.deltaforge.faults.strike.Network;
+import dev.deltaforge.faults.strike.Network.Harm;
+import dev.deltaforge.faults.strike.Signals;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Every fault of a cluster, on every kind of daemon that it can befall. */
+record ClusterFaults(Cluster cluster, Faults common, Network network) {
+  private static final List<Aim> WITH_DISKS =
+      List.of(
+          LEADING_ZOOKEEPER,
+          OTHER_ZOOKEEPER,
+          JOURNAL,
+          ACTIVE_NAMENODE,
+          STANDBY_NAMENODE,
+          DATANODE,
+          WORKER,
+          LEADING_SERVER);
+
+  List<Fault> all() {
+    List<Fault> faults = new ArrayList<>(common.ofWhole());
+    for (Aim aim : Aim.values()) {
+      faults.addAll(common.ofAny(aim));
+      if (aim != Aim.EXECUTOR) {
+        List.of(Harm.values()).forEach(harm -> faults.add(onNetwork(harm, aim)));
+      }
+    }
+    faults.add(onNetwork(Harm.PARTITION, LEADING_SERVER, LEADING_ZOOKEEPER, WORKER));
+    faults.add(
+        onNetwork(
+            Harm.PARTITION,
+            LEADING_SERVER,
+            ACTIVE_NAMENODE,
+            JOURNAL,
+            DATANODE,
+            DATANODE,
+            DATANODE));
+    faults.add(onNetwork(Harm.PARTITION, OTHER_SERVER, ACTIVE_NAMENODE));
+    WITH_DISKS.forEach(aim -> faults.addAll(onDisk(aim)));
+    faults.addAll(onData());
+    faults.add(new Fault("kill between stages", Company.FIRST, List.of(WORKER), this::killMidRun));
+    faults.add(new Fault("1% of tasks failing", Company.FIRST, List.of(), none -> failTasks(0.01)));
+    faults.add(new Fault("20% of tasks failing", Company.FIRST, List.of(), none -> failTasks(0.2)));
+    return faults;
+  }
+
+  private Fault onNetwork(Harm harm, Aim... side) {
+    String kind = harm.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    return new Fault(kind, Company.ANY, List.of(side), hit -> network.harm(harm, hit));
+  }
+
+  private List<Fault> onDisk(Aim aim) {
+    Disks disks = common.disks();
+    return List.of(
+        common.fullDisk(aim),
+        Fault.of("power loss", aim, disks::cutPower),
+        Fault.of("empty disk", aim, disks::empty).with(Company.SPARING),
+        Fault.of("old disk", aim, hit -> disks.rollBack(hit.get(0))).with(Company.SPARING));
+  }
+
+  private List<Fault> onData() {
+    return List.of(
+        Fault.of("flipped cache", WORKER, this::flipCache),
+        Fault.of("flipped cache", OTHER_SERVER, this::flipCache),
+        Fault.of("flipped replicas", DATANODE, this::flipReplicas).with(Company.SPARING),
+        new Fault(
+            "two machines' disks lost",
+            Company.SPARING,
+            List.of(DATANODE, DATANODE, WORKER, WORKER),
+            common.disks()::empty),
+        new Fault(
+            "two disks lost after a write with a third frozen",
+            Company.NONE,
+            List.of(DATANODE, DATANODE, DATANODE),
+            this::loseTwoAfterWrite));
+  }
+
+  private Cure flipCache(List<Daemon> victims) {
+    Bits.flipOneInEach(Folders.files(victims.get(0).folder().resolve("cache")), common.random());
+    return Cure.NONE;
+  }
+
+  /** The cure mends them, or a later loss of two disks would be a loss of three replicas. */
+  private Cure flipReplicas(List<Daemon> victims) {
+    List<Path> blocks =
+        Folders.files(victims.get(0).folder()).stream()
+            .filter(file -> file.getFileName().toString().matches("blk_\\d+"))
+            .toList();
+    return Bits.flipOneInEach(blocks, common.random());
+  }
+
+  private Cure loseTwoAfterWrite(List<Daemon> victims) {
+    Cure wake = Signals.freeze(victims.subList(2, 3));
+    common.load().awaitProgress();
+    common.load().awaitAcknowledgement();
+    common.disks().empty(victims.subList(0, 2));
+    return wake;
+  }
+
+  private Cure killMidRun(List<Daemon> victims) {
+    new Runs(cluster).awaitMidRun();
+    return Signals.kill(victims);
+  }
+
+  private Cure failTasks(double share) {
+    killServersToFail(share);
+    cluster.start(Map.of());
+    new Runs(cluster).awaitRetry();
+    return () -> killServersToFail(0);
+  }
+
+  private void killServersToFail(double share) {
+    cluster.failTasks(share);
+    Signals.kill(
+        cluster.daemons().stream().filter(daemon -> daemon.role().equals("server")).toList());
+  }
+}

@@ -1,0 +1,74 @@
+package dev.deltaforge.faults.campaign;
+
+import dev.deltaforge.faults.campaign.Fault.Company;
+import dev.deltaforge.faults.load.Load;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.Deployment;
+import dev.deltaforge.faults.strike.Bits;
+import dev.deltaforge.faults.strike.Cure;
+import dev.deltaforge.faults.strike.Disks;
+import dev.deltaforge.faults.strike.Signals;
+import dev.deltaforge.faults.strike.Skew;
+import dev.deltaforge.faults.strike.Steps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/** The faults that any deployment can have, and those of a local store. */
+record Faults(Deployment deployment, Load load, Disks disks, Random random) {
+  private static final List<String> SKEWS = List.of("+10m", "-10m", "+2d", "-2d");
+  private static final List<String> STEPS = List.of("mkdir", "fsync", "link", "rename", "unlink");
+
+  List<Fault> ofLocalStore() {
+    Aim server = Aim.OTHER_SERVER;
+    List<Fault> faults = new ArrayList<>(ofAny(server));
+    faults.addAll(ofWhole());
+    faults.add(fullDisk(server));
+    for (String step : STEPS) {
+      faults.add(
+          Fault.of(
+              "crash at " + step,
+              server,
+              hit -> Steps.crashAt(hit.get(0), step, 1 + random.nextInt(8))));
+      faults.add(Fault.of("stall at " + step, server, hit -> Steps.stallAt(hit.get(0), step)));
+    }
+    return faults;
+  }
+
+  List<Fault> ofAny(Aim aim) {
+    List<Fault> faults =
+        new ArrayList<>(
+            List.of(
+                Fault.of("kill", aim, Signals::kill), Fault.of("freeze", aim, Signals::freeze)));
+    // An executor has the clock of its worker.
+    if (aim != Aim.EXECUTOR) {
+      faults.add(Fault.of("skewed clock", aim, this::skew).with(Company.FIRST));
+    }
+    return faults;
+  }
+
+  List<Fault> ofWhole() {
+    return List.of(
+        new Fault("power loss", Company.NONE, List.of(), none -> cutAllPower()),
+        new Fault("flipped state", Company.NONE, List.of(), none -> flipState()));
+  }
+
+  Fault fullDisk(Aim aim) {
+    return Fault.of("full disk", aim, hit -> disks.fill(hit.get(0)));
+  }
+
+  private Cure skew(List<Daemon> victims) {
+    return Skew.restart(deployment, victims.get(0), SKEWS.get(random.nextInt(SKEWS.size())));
+  }
+
+  private Cure cutAllPower() {
+    load.awaitAcknowledgement();
+    return disks.cutPower(deployment.daemons());
+  }
+
+  /** Nobody mends these bits: the system must rebuild by itself. */
+  private Cure flipState() {
+    Bits.flipOneInEach(deployment.stateFiles(), random);
+    return Cure.NONE;
+  }
+}

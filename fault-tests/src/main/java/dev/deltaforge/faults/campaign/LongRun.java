@@ -1,0 +1,129 @@
+package dev.deltaforge.faults.campaign;
+
+import dev.deltaforge.faults.check.Report;
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.history.Event.Stuck;
+import dev.deltaforge.faults.product.Cli;
+import dev.deltaforge.faults.product.Cluster;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.Deployment;
+import dev.deltaforge.faults.product.SharedFolder;
+import dev.deltaforge.faults.strike.Disks;
+import dev.deltaforge.faults.strike.Network;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.regex.Pattern;
+
+/**
+ * Rounds of faults on a new deployment, until the time is up.
+ *
+ * @param overlap the most faults in one round
+ * @param only picks faults by their kind and aims, as in {@code freeze [JOURNAL]}
+ */
+public record LongRun(Cli cli, Path folder, long seed, Duration length, int overlap, Pattern only) {
+  private static final Map<String, Integer> DAEMONS_WITH_DISKS =
+      Map.of(
+          "zookeeper",
+          3,
+          "journal",
+          3,
+          "namenode",
+          2,
+          "datanode",
+          5,
+          "scratch/worker",
+          Cluster.WORKERS,
+          "scratch/server",
+          3);
+
+  /** Longer than the longest timeout of any daemon. */
+  private static final int PAST_TIMEOUTS_MILLIS = 13_000;
+
+  /** A fault that is alone stays until the system has got round it, or plainly will not. */
+  private static final Duration TIME_TO_GET_ROUND = Duration.ofSeconds(70);
+
+  public Report onCluster() throws IOException {
+    Disks disks = new Disks(folder);
+    Path site = folder.resolve("cluster");
+    DAEMONS_WITH_DISKS.forEach(
+        (role, count) -> {
+          for (int number = 1; number <= count; number++) {
+            disks.add(site.resolve(role + "-" + number));
+          }
+        });
+    try (Cluster cluster = new Cluster(cli, site)) {
+      Campaign campaign = begin(cluster);
+      Random random = new Random(seed);
+      Faults common = new Faults(cluster, campaign.load(), disks, random);
+      List<Fault> faults =
+          new ClusterFaults(cluster, common, new Network(folder, cluster.servers())).all();
+      withDisks(cluster).forEach(disks::backUp);
+      Runnable beforeRound =
+          () -> {
+            // An old disk may be of any age.
+            List<Daemon> daemons = withDisks(cluster);
+            disks.backUp(daemons.get(random.nextInt(daemons.size())));
+            Clock.await("three replicas of each block", cluster::isFullyReplicated);
+          };
+      return play(campaign, faults, beforeRound, PAST_TIMEOUTS_MILLIS);
+    }
+  }
+
+  public Report onLocalStore() throws IOException {
+    Disks disks = new Disks(folder);
+    disks.add(folder.resolve(SharedFolder.DISK));
+    try (SharedFolder servers = new SharedFolder(cli, folder, 3)) {
+      Campaign campaign = begin(servers);
+      Faults faults = new Faults(servers, campaign.load(), disks, new Random(seed));
+      return play(campaign, faults.ofLocalStore(), () -> {}, 2000);
+    }
+  }
+
+  private Campaign begin(Deployment deployment) throws IOException {
+    deployment.start(Map.of());
+    return new Campaign(deployment, seed, folder.resolve("history.jsonl"));
+  }
+
+  /** A system that does not recover ends the run, and what was recorded is still checked. */
+  private Report play(Campaign campaign, List<Fault> faults, Runnable beforeRound, int holdMillis)
+      throws IOException {
+    Random random = new Random(seed);
+    Deck deck =
+        new Deck(
+            faults.stream()
+                .filter(fault -> only.matcher(fault.kind() + " " + fault.aims()).find())
+                .toList(),
+            random);
+    long endUs = Clock.nowUs() + length.toSeconds() * Clock.SECOND_US;
+    try {
+      while (Clock.nowUs() < endUs) {
+        beforeRound.run();
+        List<Fault> hand = deck.deal(overlap);
+        campaign.round(hand, () -> hold(campaign, hand, holdMillis));
+      }
+    } catch (IllegalStateException stuck) {
+      System.err.println(stuck.getMessage());
+      campaign.load().note(new Stuck(stuck.getMessage()));
+    }
+    return campaign.finish();
+  }
+
+  private static void hold(Campaign campaign, List<Fault> hand, int millis) {
+    Clock.pause(millis);
+    if (hand.size() == 1 && hand.get(0).aims().size() == 1 && millis == PAST_TIMEOUTS_MILLIS) {
+      campaign.load().allowProgress(TIME_TO_GET_ROUND);
+    }
+  }
+
+  private static List<Daemon> withDisks(Cluster cluster) {
+    return cluster.daemons().stream()
+        .filter(
+            daemon ->
+                DAEMONS_WITH_DISKS.keySet().stream().anyMatch(role -> role.endsWith(daemon.role())))
+        .toList();
+  }
+}

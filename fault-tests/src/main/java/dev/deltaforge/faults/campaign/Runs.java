@@ -1,0 +1,42 @@
+package dev.deltaforge.faults.campaign;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.product.Deployment;
+import dev.deltaforge.faults.product.Http;
+import java.time.Duration;
+
+/** Watches a deployment's runs, to time a fault or to see its effect. */
+public record Runs(Deployment deployment) {
+  private static final Duration PROBE = Duration.ofSeconds(5);
+
+  /** Returns at a moment when a run is past its first stage. */
+  public void awaitMidRun() {
+    Clock.await("a run in progress", () -> ask("/v1/activity").at("/running/stages").size() > 1);
+  }
+
+  /** Returns once a version newer than the present one reports a retried task. */
+  void awaitRetry() {
+    long before = ask("/v1/status").required("version").asLong();
+    Clock.await(
+        "a retried task",
+        () ->
+            ask("/v1/versions")
+                .path("versions")
+                .valueStream()
+                .anyMatch(
+                    version ->
+                        version.path("version").asLong() > before
+                            && version.at("/run/tasks/retried").asLong() > 0));
+  }
+
+  private JsonNode ask(String path) {
+    return deployment.servers().stream()
+        .map(server -> new Http(null).get(server, path, PROBE))
+        .filter(Http.Answer::isOk)
+        .map(Http.Answer::json)
+        .findFirst()
+        .orElse(MissingNode.getInstance());
+  }
+}

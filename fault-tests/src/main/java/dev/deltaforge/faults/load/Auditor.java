@@ -1,0 +1,77 @@
+package dev.deltaforge.faults.load;
+
+import dev.deltaforge.faults.history.Event.Description;
+import dev.deltaforge.faults.history.Event.Head;
+import dev.deltaforge.faults.load.Calls.Unanswered;
+import dev.deltaforge.faults.oracle.Tables;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * Reads every version: what it says of itself, its changes, and all its rows. If it has fallen
+ * behind it leaves out the rows, which the chain of changes implies. Thread-safe.
+ */
+final class Auditor {
+  private static final int BEHIND_VERSIONS = 8;
+  private static final long MOST_ROWS = 200_000;
+
+  private final Calls calls;
+  private final Reads reads;
+  private final NavigableSet<Long> waiting = new ConcurrentSkipListSet<>();
+  private long noticed;
+
+  Auditor(Calls calls, Reads reads, long baseVersion) {
+    this.calls = calls;
+    this.reads = reads;
+    this.noticed = baseVersion;
+  }
+
+  void step() {
+    notice();
+    Long version = waiting.pollFirst();
+    if (version == null) {
+      return;
+    }
+    try {
+      audit(version);
+    } catch (Unanswered failure) {
+      // A version that has expired, or that is damaged, stays so.
+      if (failure.status == 0 || failure.status == 429 || failure.status == 503) {
+        waiting.add(version);
+      }
+      throw failure;
+    }
+  }
+
+  boolean hasCaughtUp() {
+    notice();
+    return waiting.isEmpty();
+  }
+
+  void readWhole(Description version) {
+    for (String table : Tables.NAMES) {
+      if (version.tables().get(table).rows() <= MOST_ROWS) {
+        reads.whole(table, version.head());
+      }
+    }
+  }
+
+  private synchronized void notice() {
+    while (noticed < calls.newestVersion()) {
+      waiting.add(++noticed);
+    }
+  }
+
+  private void audit(long number) {
+    Description version = reads.describe(number);
+    Head before = reads.describe(number - 1).head();
+    Tables.NAMES.forEach(table -> reads.changes(table, before, version.head()));
+    if (calls.newestVersion() - number < BEHIND_VERSIONS) {
+      readWhole(version);
+      var random = ThreadLocalRandom.current();
+      Head older = reads.describe(Math.max(1, number - random.nextInt(4))).head();
+      reads.changes(Tables.NAMES.get(random.nextInt(Tables.NAMES.size())), older, version.head());
+    }
+  }
+}

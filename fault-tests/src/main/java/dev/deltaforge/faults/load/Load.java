@@ -1,0 +1,145 @@
+package dev.deltaforge.faults.load;
+
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.history.Event;
+import dev.deltaforge.faults.history.Event.Began;
+import dev.deltaforge.faults.history.Event.Ended;
+import dev.deltaforge.faults.history.Event.Sent;
+import dev.deltaforge.faults.history.Event.Status;
+import dev.deltaforge.faults.history.Recorder;
+import dev.deltaforge.faults.oracle.Tables;
+import dev.deltaforge.faults.product.Http;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+
+/**
+ * All the clients of one store, from its first crawl until {@link #finish}.
+ *
+ * <p>Each server has a writer and a reader of its own, so that one silent server cannot hold up
+ * all, and as many again pick a server anew for each request.
+ */
+public final class Load implements AutoCloseable {
+  private static final long WRITE_PAUSE_MILLIS = 250;
+  private static final long READ_PAUSE_MILLIS = 30;
+  private static final long RUN_PAUSE_MILLIS = 1000;
+  private static final int AUDITORS = 3;
+  private static final Duration TIME_TO_FINISH = Duration.ofMinutes(2);
+
+  private final Recorder recorder;
+  private final Calls calls;
+  private final Reads reads;
+  private final Web web;
+  private final Auditor auditor;
+  private final List<Writer> writers = new ArrayList<>();
+  private final Crew writing = new Crew();
+  private final Crew reading = new Crew();
+
+  /** Submits a first crawl, and returns once it is published and the clients are at work. */
+  public Load(List<String> servers, Http http, long seed, Path historyFile) throws IOException {
+    recorder = new Recorder(historyFile);
+    calls = new Calls(servers, http, recorder);
+    Status base = firstStatus();
+    String tag = "load" + seed + "at" + base.accepted() + "x";
+    reads = new Reads(calls, calls.record(new Began(Clock.nowUs(), tag, base.accepted() > 0)));
+    web = new Web(tag);
+    auditor = new Auditor(calls, reads, base.head().version());
+    Sent crawl = calls.record(new Sent(Clock.nowUs(), tag + "-first", web.firstCrawl()));
+    Clock.await(
+        "an acknowledgement", () -> Crew.succeeds(() -> calls.submit(calls.anyServer(), crawl)));
+    Clock.await("a first version", () -> Crew.succeeds(() -> calls.run(calls.anyServer(), "auto")));
+
+    Random seeds = new Random(seed);
+    for (String server : servers) {
+      hire(() -> server, seeds);
+      hire(calls::anyServer, seeds);
+    }
+    // Asking for the delta path keeps a fallback to full runs from hiding a broken one.
+    Random modes = new Random(seeds.nextLong());
+    writing.hire(
+        RUN_PAUSE_MILLIS,
+        () -> calls.run(calls.anyServer(), modes.nextInt(40) == 0 ? "full" : "incremental"));
+    for (int i = 0; i < AUDITORS; i++) {
+      reading.hire(READ_PAUSE_MILLIS, auditor::step);
+    }
+  }
+
+  /** Adds to the history what happened outside the clients. */
+  public void note(Event event) {
+    calls.record(event);
+  }
+
+  public void awaitAcknowledgement() {
+    long before = calls.newestAcknowledged();
+    Clock.await("a batch to be acknowledged", () -> calls.newestAcknowledged() > before);
+  }
+
+  /** Waits until a batch is acknowledged, and then until it is published. */
+  public void awaitProgress() {
+    awaitAcknowledgement();
+    long acknowledged = calls.newestAcknowledged();
+    Clock.await("a new version", () -> calls.newestPublished() >= acknowledged);
+  }
+
+  /** As {@link #awaitProgress}, under a fault that may well forbid it. */
+  public void allowProgress(Duration patience) {
+    long next = calls.newestAcknowledged() + 1;
+    Clock.within(patience, () -> calls.newestPublished() >= next);
+  }
+
+  /** Stops writing, and lets the system finish. If it does not, the history shows that. */
+  public void finish() {
+    long stoppedUs = Clock.nowUs();
+    writing.stop();
+    if (eventually(() -> writers.forEach(Writer::finish))
+        && eventually(() -> calls.run(calls.anyServer(), "auto"))) {
+      Clock.within(TIME_TO_FINISH, auditor::hasCaughtUp);
+      eventually(
+          () ->
+              auditor.readWhole(reads.describe(calls.status(calls.anyServer()).head().version())));
+    }
+    reading.stop();
+    calls.record(new Ended(stoppedUs));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (recorder) {
+      writing.stop();
+      reading.stop();
+    }
+  }
+
+  private void hire(Supplier<String> server, Random seeds) {
+    Writer writer =
+        new Writer(
+            calls, web, reads.began().tag() + "-" + writers.size(), server, seeds.nextLong());
+    writers.add(writer);
+    writing.hire(WRITE_PAUSE_MILLIS, writer::step);
+    Random random = new Random(seeds.nextLong());
+    reading.hire(READ_PAUSE_MILLIS, () -> read(server, random));
+  }
+
+  private void read(Supplier<String> server, Random random) {
+    if (random.nextInt(4) == 0) {
+      calls.status(server.get());
+    } else {
+      String table = Tables.NAMES.get(random.nextInt(Tables.NAMES.size()));
+      reads.latest(server, table, web.anyKey(table, random), random.nextBoolean() ? 1000 : 40);
+    }
+  }
+
+  private Status firstStatus() {
+    List<Status> seen = new ArrayList<>();
+    Clock.await("a status", () -> Crew.succeeds(() -> seen.add(calls.status(calls.anyServer()))));
+    return seen.get(0);
+  }
+
+  private static boolean eventually(Runnable step) {
+    return Clock.within(TIME_TO_FINISH, () -> Crew.succeeds(step));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.deltaforge.faults.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.faults.history.Event.Began;
+import dev.deltaforge.faults.history.Event.Changed;
+import dev.deltaforge.faults.history.Event.Described;
+import dev.deltaforge.faults.history.Event.Description;
+import dev.deltaforge.faults.history.Event.Head;
+import dev.deltaforge.faults.history.Event.Latest;
+import dev.deltaforge.faults.history.Event.Read;
+import dev.deltaforge.faults.history.Event.Run;
+import dev.deltaforge.faults.history.Event.Table;
+import dev.deltaforge.faults.history.Tally;
+import dev.deltaforge.faults.oracle.Json;
+import dev.deltaforge.faults.product.Http.Answer;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** Reads, whose pages may each come from another server. */
+record Reads(Calls calls, Began began) {
+  void latest(Supplier<String> server, String table, String key, int pageRows) {
+    String path = "/v1/tables/%s/rows?key=%s&limit=%d".formatted(table, encoded(key), pageRows);
+    Answer first = calls.get(server.get(), path);
+    Head head = calls.record(new Latest(first.call(), Calls.headOf(first.json()))).head();
+    finish(server, path, first, table, key, head);
+  }
+
+  void whole(String table, Head head) {
+    String path = "/v1/tables/%s/rows?version=%d&limit=1000".formatted(table, head.version());
+    finish(calls::anyServer, path, calls.get(calls.anyServer(), path), table, null, head);
+  }
+
+  void changes(String table, Head from, Head to) {
+    String path =
+        "/v1/tables/%s/changes?from=%d&to=%d".formatted(table, from.version(), to.version());
+    Answer answer = calls.get(calls.anyServer(), path);
+    List<String> went = new ArrayList<>();
+    List<String> came = new ArrayList<>();
+    for (JsonNode change : answer.body().lines().map(Json::parse).toList()) {
+      keepIfOurs(change.required("row"), change.required("op").asText().equals("+") ? came : went);
+    }
+    calls.record(new Changed(answer.call(), table, from, to, Tally.of(went), Tally.of(came)));
+  }
+
+  Description describe(long version) {
+    Answer answer = calls.get(calls.anyServer(), "/v1/versions/" + version);
+    return calls.record(new Described(answer.call(), descriptionOf(answer.json()))).description();
+  }
+
+  private static Description descriptionOf(JsonNode version) {
+    Map<String, Table> tables = new TreeMap<>();
+    for (JsonNode table : version.required("tables")) {
+      tables.put(
+          table.required("name").asText(),
+          new Table(table.required("rows").asLong(), table.required("digest").asText()));
+    }
+    JsonNode run = version.path("run");
+    return new Description(
+        Calls.headOf(version),
+        version.required("batches").valueStream().map(JsonNode::asText).toList(),
+        tables,
+        new Run(
+            run.path("mode").asText(),
+            run.path("reason").asText(),
+            run.at("/tasks/retried").asLong(),
+            run.at("/tasks/speculated").asLong()));
+  }
+
+  private void finish(
+      Supplier<String> server, String path, Answer first, String table, String key, Head expected) {
+    Set<Head> heads = new LinkedHashSet<>(List.of(expected));
+    List<String> rows = new ArrayList<>();
+    JsonNode page = first.json();
+    while (true) {
+      heads.add(Calls.headOf(page));
+      page.required("rows").forEach(row -> keepIfOurs(row, rows));
+      if (!page.hasNonNull("next")) {
+        calls.record(new Read(first.call(), table, key, List.copyOf(heads), Tally.of(rows)));
+        return;
+      }
+      page = calls.get(server.get(), path + "&after=" + encoded(page.get("next").asText())).json();
+    }
+  }
+
+  private void keepIfOurs(JsonNode row, List<String> rows) {
+    String text = Json.canonical(row);
+    if (!began.shared() || text.contains(began.tag())) {
+      rows.add(text);
+    }
+  }
+
+  private static String encoded(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+}

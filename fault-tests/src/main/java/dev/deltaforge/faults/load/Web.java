@@ -1,0 +1,86 @@
+package dev.deltaforge.faults.load;
+
+import dev.deltaforge.faults.oracle.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+
+/**
+ * A small web to crawl. Half of all changes go to a few pages, each of which has few contents, so
+ * writers collide, order matters, and a page often returns to what it was.
+ */
+final class Web {
+  private static final int PAGES = 800;
+  private static final int HOT_PAGES = 12;
+  private static final int DOMAINS = 24;
+  private static final int WORDS = 120;
+  private static final int CONTENTS = 4;
+
+  /** The last two sort one way in UTF-8, and the other way in Java. */
+  private static final List<String> STEMS = List.of("w", "W", "É", "ｗ", "𝒘");
+
+  private final String tag;
+
+  Web(String tag) {
+    this.tag = tag;
+  }
+
+  String firstCrawl() {
+    StringBuilder lines = new StringBuilder();
+    for (int page = 0; page < PAGES; page++) {
+      lines.append(upsert(page, 0));
+    }
+    return lines.toString();
+  }
+
+  String changes(Random random) {
+    StringBuilder lines = new StringBuilder();
+    for (int left = random.nextInt(5); left > 0; left--) {
+      int page = anyPage(random);
+      lines.append(
+          random.nextInt(8) == 0
+              ? Json.write(Map.of("url", url(page), "deleted", true)) + "\n"
+              : upsert(page, random.nextInt(CONTENTS)));
+    }
+    return lines.toString();
+  }
+
+  /** Returns a line that no accepted batch has, and that would show in the tables. */
+  String forbiddenLine() {
+    return upsert(PAGES, 0);
+  }
+
+  String anyKey(String table, Random random) {
+    int page = anyPage(random);
+    return table.startsWith("domain") ? domain(page) : url(page);
+  }
+
+  private String upsert(int page, int content) {
+    Random random = new Random(new Random(page).nextLong() + content * 0x9E3779B97F4A7C15L);
+    StringBuilder html = new StringBuilder("<p>");
+    for (int left = random.nextInt(10); left > 0; left--) {
+      html.append(word(random)).append(' ');
+    }
+    for (int left = random.nextInt(7); left > 0; left--) {
+      html.append("<a href='%s'>%s</a> ".formatted(url(anyPage(random)), word(random)));
+    }
+    return Json.write(Map.of("url", url(page), "html", html.toString())) + "\n";
+  }
+
+  private static String word(Random random) {
+    int word = random.nextInt(1 + random.nextInt(WORDS));
+    return STEMS.get(word % STEMS.size()) + word / STEMS.size();
+  }
+
+  private static int anyPage(Random random) {
+    return random.nextInt(random.nextBoolean() ? HOT_PAGES : PAGES);
+  }
+
+  private String url(int page) {
+    return "https://www.%s/%d".formatted(domain(page), page);
+  }
+
+  private String domain(int page) {
+    return "%s-%d.com".formatted(tag, page % DOMAINS);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.deltaforge.faults.product;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** What {@code cluster up} starts: each daemon a process of this machine. */
+public final class Cluster implements Deployment {
+  public static final int WORKERS = 3;
+
+  private static final Pattern BLOCK = Pattern.compile("blk_\\d+");
+  private static final Duration PROBE = Duration.ofSeconds(5);
+
+  private final Cli cli;
+  private final Path folder;
+  private final Http http = new Http(null);
+  private double failingShare;
+  private JsonNode status;
+
+  public Cluster(Cli cli, Path folder) {
+    this.cli = cli;
+    this.folder = folder;
+  }
+
+  /** Has this share of task attempts fail, under each server that starts from now on. */
+  public void failTasks(double share) {
+    failingShare = share;
+  }
+
+  @Override
+  public void start(Map<String, String> environment) {
+    List<Object> up = new ArrayList<>(List.of("cluster", "up", folder, "--wait", 240));
+    up.addAll(List.of("--workers", WORKERS, "--partitions", PARTITIONS, "--every", "now"));
+    up.add("--serve-option=--keep=" + KEPT_VERSIONS);
+    up.add("--set=spark.deltaforge.faults.fail=" + failingShare);
+    status = cli.with(environment).json(up.toArray());
+  }
+
+  @Override
+  public List<String> servers() {
+    return status.required("servers").valueStream().map(JsonNode::asText).toList();
+  }
+
+  @Override
+  public List<Daemon> daemons() {
+    return status.required("processes").valueStream().map(Cluster::daemon).toList();
+  }
+
+  @Override
+  public List<Path> stateFiles() {
+    Set<String> blocks =
+        Stream.of(askActiveNameNode("/fsck?ugi=test&path=/store&files=1&blocks=1").split("\n(?=/)"))
+            .filter(file -> file.lines().findFirst().orElse("").contains("/state/"))
+            .flatMap(file -> BLOCK.matcher(file).results().map(MatchResult::group))
+            .collect(Collectors.toSet());
+    return daemons().stream()
+        .filter(daemon -> daemon.role().equals("datanode"))
+        .flatMap(daemon -> Folders.files(daemon.folder()).stream())
+        .filter(file -> blocks.contains(file.getFileName().toString()))
+        .toList();
+  }
+
+  /** Returns whether HDFS has made good every lost replica, and so can afford to lose two more. */
+  public boolean isFullyReplicated() {
+    String metrics = askActiveNameNode("/jmx?qry=Hadoop:service=NameNode,name=FSNamesystem");
+    return Stream.of("LowRedundancyBlocks", "PendingReconstructionBlocks")
+        .allMatch(name -> metrics.contains("\"" + name + "\" : 0,"));
+  }
+
+  @Override
+  public void close() {
+    cli.attempt("cluster", "down", folder).output();
+  }
+
+  private String askActiveNameNode(String path) {
+    return daemons().stream()
+        .filter(daemon -> daemon.role().equals("namenode"))
+        .filter(daemon -> http.get(daemon.url(), "/isActive", PROBE).isOk())
+        .map(daemon -> http.get(daemon.url(), path, PROBE).body())
+        .findFirst()
+        .orElse("");
+  }
+
+  private static Daemon daemon(JsonNode process) {
+    return new Daemon(
+        process.required("name").asText(),
+        process.required("role").asText(),
+        process.path("state").asText(),
+        process.required("pid").asLong(),
+        Path.of(process.path("folder").asText("/nowhere")),
+        "http://" + process.path("host").asText() + ":" + process.at("/ports/http").asInt());
+  }
+}

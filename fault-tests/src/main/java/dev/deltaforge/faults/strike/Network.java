@@ -1,0 +1,118 @@
+package dev.deltaforge.faults.strike;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.deltaforge.faults.oracle.Json;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.Shell;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Comes between some daemons and all others, on the loopback device of a private namespace.
+ *
+ * <p>A packet is from the victims if its socket is in their cgroup, and to them if it goes to an
+ * address that they listen on or have sent from. Clients still reach every server, so one that is
+ * cut off has the chance to tell them something stale.
+ */
+public final class Network {
+  private static final Pattern SOCKET =
+      Pattern.compile(
+          "^\\S+ +\\d+ +\\d+ +\\S*?(127[.\\d]+)?]?:(\\d+) .*pid=(\\d+),", Pattern.MULTILINE);
+  private static final String RULES =
+      """
+      table ip %1$s {
+        set theirs { type ipv4_addr . inet_service; flags dynamic; elements = { %2$s } }
+        chain sent {
+          type filter hook output priority 0
+          tcp sport { %3$s } accept
+          tcp dport { %3$s } accept
+          meta cgroup %4$d add @theirs { ip saddr . tcp sport }
+          meta cgroup %4$d ip daddr . tcp dport @theirs accept
+          meta cgroup %4$d %5$s
+          ip daddr . tcp dport @theirs %6$s
+        }
+      }""";
+  private static final String DROP = "counter drop";
+  private static final String LOSE = "numgen random mod 100 < 15 counter drop";
+  private static final String QUEUE = "counter meta priority set 1:2 accept";
+
+  private final Path cgroups;
+  private final String clientPorts;
+  private int lastClass;
+
+  /** What becomes of the packets that the victims send, and of those sent to them. */
+  public enum Harm {
+    PARTITION(DROP, DROP),
+    CANNOT_SEND(DROP, "accept"),
+    CANNOT_RECEIVE("accept", DROP),
+    LOSS(LOSE, LOSE),
+    /** Packets wait in the queue of a link of 1 Mbit/s. */
+    DELAY(QUEUE, QUEUE);
+
+    private final String outward;
+    private final String inward;
+
+    Harm(String outward, String inward) {
+      this.outward = outward;
+      this.inward = inward;
+    }
+  }
+
+  public Network(Path folder, List<String> servers) {
+    if (Shell.run("ip", "-o", "link", "show", "up").lines().count() != 1) {
+      throw new IllegalStateException(
+          "Network faults need a namespace of their own: use long-run.");
+    }
+    clientPorts =
+        servers.stream().map(url -> "" + URI.create(url).getPort()).collect(joining(", "));
+    cgroups = folder.resolve("cgroups");
+    Shell.run("mount", "--mkdir", "-t", "cgroup", "-o", "net_cls", "none", cgroups);
+    Shell.run(
+        "sh",
+        "-c",
+        "tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:2 htb rate 1mbit");
+  }
+
+  public Cure harm(Harm harm, List<Daemon> victims) {
+    List<Long> pids = Signals.processesOf(victims).stream().map(ProcessHandle::pid).toList();
+    String name = "fault_" + UUID.randomUUID().toString().substring(0, 8);
+    Path cgroup = cgroups.resolve(name);
+    Shell.run("sh", "-c", "mkdir $0 && echo $1 > $0/net_cls.classid", cgroup, ++lastClass);
+    pids.forEach(
+        pid -> Shell.attempt(Map.of(), "sh", "-c", "echo $1 > $0/cgroup.procs", cgroup, pid));
+    String rules =
+        RULES.formatted(name, addressesOf(pids), clientPorts, lastClass, harm.outward, harm.inward);
+    Shell.run("sh", "-c", "echo \"$0\" | nft -f -", rules);
+    return () -> {
+      var counters =
+          Json.parse(Shell.run("nft", "-j", "list", "table", "ip", name)).findValues("packets");
+      Shell.run("nft", "delete", "table", "ip", name);
+      Shell.run(
+          "sh",
+          "-c",
+          "until rmdir $0; do for p in $(cat $0/cgroup.procs); do echo $p > $0/../cgroup.procs; done; done",
+          cgroup);
+      Missed.unless(
+          counters.stream().anyMatch(packets -> packets.asLong() > 0), "no packet came by");
+    };
+  }
+
+  private static String addressesOf(List<Long> pids) {
+    StringBuilder addresses = new StringBuilder("127.0.0.1 . 1");
+    for (Matcher socket = SOCKET.matcher(Shell.run("ss", "-Htanp")); socket.find(); ) {
+      if (pids.contains(Long.valueOf(socket.group(3)))) {
+        addresses.append(
+            ", %s . %s"
+                .formatted(
+                    socket.group(1) == null ? "127.0.0.1" : socket.group(1), socket.group(2)));
+      }
+    }
+    return addresses.toString();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.deltaforge.faults.strike;
+
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.Shell;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Kills and freezes daemons, each with its children, as the loss of its machine would. */
+public final class Signals {
+  private Signals() {}
+
+  public static Cure kill(List<Daemon> victims) {
+    List<ProcessHandle> processes = processesOf(victims);
+    processes.forEach(ProcessHandle::destroyForcibly);
+    Clock.await(
+        "the end of " + victims, () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    return Cure.NONE;
+  }
+
+  public static Cure freeze(List<Daemon> victims) {
+    List<ProcessHandle> processes = processesOf(victims);
+    signal("STOP", processes);
+    Clock.await(
+        victims + " to stop",
+        () -> processes.stream().allMatch(process -> !Daemon.runs(process) || isStopped(process)));
+    return () -> signal("CONT", processes);
+  }
+
+  static List<ProcessHandle> processesOf(List<Daemon> victims) {
+    List<ProcessHandle> processes =
+        victims.stream().flatMap(victim -> victim.processes().stream()).distinct().toList();
+    Missed.unless(!processes.isEmpty(), "it had ended already");
+    return processes;
+  }
+
+  private static void signal(String name, List<ProcessHandle> processes) {
+    String pids =
+        processes.stream().map(process -> "" + process.pid()).collect(Collectors.joining(" "));
+    Shell.attempt(Map.of(), "sh", "-c", "kill -" + name + " " + pids);
+  }
+
+  private static boolean isStopped(ProcessHandle process) {
+    return Shell.attempt(Map.of(), "ps", "-o", "state=", "-p", process.pid()).out().startsWith("T");
+  }
+}

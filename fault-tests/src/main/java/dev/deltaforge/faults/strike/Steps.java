@@ -1,0 +1,45 @@
+package dev.deltaforge.faults.strike;
+
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.product.Daemon;
+import dev.deltaforge.faults.product.Shell;
+import java.util.Map;
+
+/**
+ * Strikes a server of a local store at one system call, with strace. Every step of accept, commit,
+ * merge and clean-up begins with one.
+ */
+public final class Steps {
+  private static final int WATCH_SECONDS = 15;
+
+  private Steps() {}
+
+  /** Kills the server just before any of its threads makes the call for the {@code nth} time. */
+  public static Cure crashAt(Daemon server, String call, int nth) {
+    String trace = inject(server, call, "signal=KILL:when=" + nth);
+    Missed.unless(trace.contains("killed by SIGKILL"), "it made no such call");
+    Clock.await("the end of " + server, () -> server.processes().isEmpty());
+    return Cure.NONE;
+  }
+
+  /** Holds every thread that is about to make the call, while all else goes on, and lets go. */
+  public static Cure stallAt(Daemon server, String call) {
+    String trace = inject(server, call, "delay_enter=600s");
+    Missed.unless(trace.contains(call + "("), "it made no such call");
+    return Cure.NONE;
+  }
+
+  private static String inject(Daemon server, String call, String action) {
+    return Shell.attempt(
+            Map.of(),
+            "timeout",
+            WATCH_SECONDS,
+            "strace",
+            "-f",
+            "-p",
+            server.pid(),
+            "--trace=" + call,
+            "--inject=" + call + ":" + action)
+        .err();
+  }
+}
