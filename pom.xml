@@ -17,11 +17,11 @@
     <module>client</module>
     <module>server</module>
     <module>spark</module>
+    <module>testkit</module>
     <module>corpus</module>
     <module>examples</module>
     <module>cluster</module>
     <module>cli</module>
-    <module>testkit</module>
     <module>dist</module>
     <module>benchmarks</module>
     <module>fault-tests</module>
@@ -76,6 +76,11 @@
       <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-corpus</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.deltaforge</groupId>
+        <artifactId>deltaforge-testkit</artifactId>
         <version>${project.version}</version>
       </dependency>
 

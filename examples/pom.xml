@@ -27,5 +27,11 @@
       <artifactId>guava</artifactId>
       <version>33.8.0-jre</version>
     </dependency>
+
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
