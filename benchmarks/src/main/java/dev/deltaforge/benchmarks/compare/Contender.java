@@ -17,7 +17,7 @@ final class Contender {
   private final String mode;
   private JsonNode lastRun;
 
-  /** Waits for the servers, whose store must be new. */
+  /** The servers' store must be new. */
   Contender(String urls, Meter meter, String mode) {
     this.client = Client.connect(urls);
     this.meter = meter;

@@ -5,10 +5,12 @@ import dev.deltaforge.benchmarks.baseline.Rerun;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -19,7 +21,7 @@ final class Machine {
   private final String heap;
   private final Path log;
 
-  /** A running {@code serve}, which may not be listening yet. */
+  /** A running {@code serve}. */
   record Server(Process process, String url) implements AutoCloseable {
     @Override
     public void close() {
@@ -54,6 +56,11 @@ final class Machine {
             "deltaforge",
             List.of("serve", store, "--port", port, "--every", "off"),
             Redirect.DISCARD);
+    while (!isListening(port)) {
+      if (server.waitFor(100, TimeUnit.MILLISECONDS)) {
+        throw new IOException("The server did not start. See %s.".formatted(log));
+      }
+    }
     return new Server(server, "http://127.0.0.1:" + port);
   }
 
@@ -86,6 +93,14 @@ final class Machine {
           "A step ended with exit code %d. See %s.".formatted(process.exitValue(), log));
     }
     return output;
+  }
+
+  private static boolean isListening(int port) {
+    try (Socket probe = new Socket("127.0.0.1", port)) {
+      return probe.isConnected();
+    } catch (IOException notYet) {
+      return false;
+    }
   }
 
   /** Reads a list such as {@code 0-3,8}. */

@@ -1,0 +1,29 @@
+package dev.deltaforge.benchmarks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BenchmarkIT {
+  /** The benchmark fails unless the four tables have the digests of those that Spark SQL made. */
+  @Test
+  void serverAgreesWithSparkAfterEveryKindOfLoad(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String options =
+        "--pages 3000 --seed 1 --loads tick:50x3,day,recrawl,cosmetic,storm --mode incremental --warmups 1 --rounds 1 --cores 2 --heap 1g";
+    ProcessBuilder command = new ProcessBuilder("./run", "--work", folder.toString());
+    command.command().addAll(List.of(options.split(" ")));
+
+    Process benchmark = command.redirectErrorStream(true).start();
+    String output = new String(benchmark.getInputStream().readAllBytes(), UTF_8);
+
+    assertThat(benchmark.waitFor()).as(output).isZero();
+    assertThat(output)
+        .containsPattern("\nRESULT build_wall_s=.* storm_core_s=.* spark_core_s=[0-9.]+\n$");
+  }
+}
