@@ -59,6 +59,9 @@ public final class WorkerPlugin implements SparkPlugin {
       @Override
       public void init(PluginContext context, Map<String, String> fromDriver) {
         SparkConf conf = context.conf();
+        if (!context.executorID().equals("driver")) {
+          OptimizingCompiler.skip(conf.get("spark.deltaforge.unoptimized"));
+        }
         CacheSettings cache = CacheSettings.of(conf);
         site = Site.open(conf.get(STORE), conf.get(STORE_ID), cache);
         // A storage's client takes seconds to load. If this fails, the first task says why.

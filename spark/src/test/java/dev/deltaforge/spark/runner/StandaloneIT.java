@@ -92,6 +92,17 @@ class StandaloneIT {
   }
 
   @Test
+  void aTaskMaySendAndGetMoreThanFitsItsShareOfTheHeap() {
+    connect();
+    try (Couriers couriers = new Couriers(runner, 2, new Load(2000, 50_000))) {
+      couriers.run(0, 1);
+
+      assertThat(couriers.run(1)).allMatch(receipt -> receipt.fetchedBytes() > 100 << 20);
+      assertThat(couriers.counts().retried()).isZero();
+    }
+  }
+
+  @Test
   void aNewLeaderTakesTheCoresOfAFrozenOne() throws Exception {
     Path leading = folder.resolve("leading");
     Process old =
