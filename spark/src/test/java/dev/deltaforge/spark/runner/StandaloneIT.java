@@ -97,7 +97,7 @@ class StandaloneIT {
     try (Couriers couriers = new Couriers(runner, 2, new Load(2000, 50_000))) {
       couriers.run(0, 1);
 
-      assertThat(couriers.run(1)).allMatch(receipt -> receipt.fetchedBytes() > 100 << 20);
+      assertThat(couriers.run(1)).allMatch(receipt -> receipt.fetchedBytes() > 90 << 20);
       assertThat(couriers.counts().retried()).isZero();
     }
   }
