@@ -7,9 +7,10 @@ import java.time.Instant;
  * What the leader tells everyone. Each part is null where there is none.
  *
  * @param lastFailure kept across leaders, until a run succeeds
+ * @param lastFreshnessS the longest that a batch waited for this leader's last version
  */
-public record Activity(Running running, Failure lastFailure) {
-  public static final Activity NONE = new Activity(null, null);
+public record Activity(Running running, Failure lastFailure, Double lastFreshnessS) {
+  public static final Activity NONE = new Activity(null, null, null);
 
   /** A run in progress, and which of its stages, counted from 0, has begun last. */
   public record Running(Instant started, int stage, int stages, String name) {}

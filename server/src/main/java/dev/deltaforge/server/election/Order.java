@@ -14,6 +14,7 @@ import java.util.List;
   @Type(Order.Run.class),
   @Type(Order.TakeOver.class),
   @Type(Order.Explain.class),
+  @Type(Order.ListWorkers.class),
   @Type(Order.Verify.class),
   @Type(Order.Export.class)
 })
@@ -23,6 +24,8 @@ public sealed interface Order {
   record TakeOver(String id, String input, Kind kind, List<String> locations) implements Order {}
 
   record Explain() implements Order {}
+
+  record ListWorkers() implements Order {}
 
   record Verify(long version) implements Order {}
 

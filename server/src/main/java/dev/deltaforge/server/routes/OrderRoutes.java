@@ -38,25 +38,25 @@ public final class OrderRoutes {
   }
 
   public List<Route> routes(Gates gates) {
-    Gate waits = gates.waits();
+    Gate errands = gates.errands();
     String version = "/v1/versions/{version}";
     return List.of(
         new Route(
             POST,
             "/v1/inputs/{input}/batches/{id}/takeover",
             Role.WRITE,
-            gates.errands(),
+            errands,
             ask(this::takeOver)),
-        new Route(POST, "/v1/runs", Role.WRITE, waits, ask(OrderRoutes::run)),
-        new Route(
-            GET, "/v1/explanation", Role.READ, gates.errands(), ask(any -> new Order.Explain())),
+        new Route(POST, "/v1/runs", Role.WRITE, gates.waits(), ask(OrderRoutes::run)),
+        new Route(GET, "/v1/workers", Role.READ, errands, ask(any -> new Order.ListWorkers())),
+        new Route(GET, "/v1/explanation", Role.READ, errands, ask(any -> new Order.Explain())),
         new Route(
             POST,
             version + "/verifications",
             Role.ADMIN,
             gates.errands(),
             ask(OrderRoutes::verify)),
-        new Route(POST, version + "/exports", Role.ADMIN, gates.errands(), ask(this::export)));
+        new Route(POST, version + "/exports", Role.ADMIN, errands, ask(this::export)));
   }
 
   private Handler ask(Function<Context, Order> order) {

@@ -36,6 +36,8 @@ public final class StatusRoutes {
   private record Overview(
       Instant now,
       Schedule every,
+      long freshnessTargetS,
+      Double lastFreshnessS,
       Instant pendingSince,
       Activity.Running running,
       List<Member> servers) {}
@@ -92,9 +94,17 @@ public final class StatusRoutes {
 
   private void activity(Context request) throws IOException, InterruptedException {
     Instant pendingSince = head.ends().pendingSince();
-    Activity.Running running = council.activity().running();
+    Activity activity = council.activity();
     Answers.json(
-        request, new Overview(Instant.now(), schedule, pendingSince, running, council.members()));
+        request,
+        new Overview(
+            Instant.now(),
+            schedule,
+            schedule.freshnessTarget().toSeconds(),
+            activity.lastFreshnessS(),
+            pendingSince,
+            activity.running(),
+            council.members()));
   }
 
   private void scrape(Context request) throws IOException, InterruptedException {

@@ -16,11 +16,11 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.log.Json;
-import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -43,6 +43,8 @@ public final class EngineWork implements Work {
 
   /** An input version that is known to be published. */
   private volatile long published;
+
+  private volatile Duration freshness;
 
   public EngineWork(
       Store store,
@@ -78,6 +80,11 @@ public final class EngineWork implements Work {
   }
 
   @Override
+  public Optional<Duration> lastFreshness() {
+    return Optional.ofNullable(freshness);
+  }
+
+  @Override
   public void merge() {
     connected().engine().prepare(job.get());
   }
@@ -103,6 +110,8 @@ public final class EngineWork implements Work {
             new Submission(batch.id(), Optional.of(batch.input()), batch.kind());
         return ingest.submit(submission, batch.locations(), Optional.of(connected().runner()));
       }
+    } else if (order instanceof Order.ListWorkers) {
+      return Map.of("workers", connected().runner().workers());
     } else if (order instanceof Order.Verify verify) {
       return connected().engine().verify(job.get(), verify.version());
     } else if (order instanceof Order.Export export) {
@@ -159,9 +168,12 @@ public final class EngineWork implements Work {
     metrics.count("tasks.speculated", report.tasks().speculated());
     try {
       List<String> added = store.version(report.version()).batchIds();
-      for (Batch batch : store.batches(published - added.size(), published)) {
-        metrics.published(Duration.between(batch.received(), now));
-      }
+      List<Duration> waits =
+          store.batches(published - added.size(), published).stream()
+              .map(batch -> Duration.between(batch.received(), now))
+              .toList();
+      waits.forEach(metrics::published);
+      waits.stream().max(Duration::compareTo).ifPresent(longest -> freshness = longest);
     } catch (DeltaForgeException e) {
       LOG.warn("The freshness of version {} is not recorded: {}", report.version(), e.getMessage());
     }

@@ -24,6 +24,13 @@ public record Schedule(@JsonValue String text, Optional<Duration> period) {
           "h", ChronoUnit.HOURS,
           "d", ChronoUnit.DAYS);
 
+  private static final Duration TIME_FOR_A_RUN = Duration.ofMinutes(2);
+
+  /** Returns how long a batch should wait at most: for the next run, and then for its end. */
+  public Duration freshnessTarget() {
+    return period.orElse(Duration.ZERO).plus(TIME_FOR_A_RUN);
+  }
+
   public static Schedule parse(String text) {
     Matcher period = PERIOD.matcher(text);
     if (period.matches()) {

@@ -165,7 +165,8 @@ public final class Scheduler implements Leader {
 
   private void announce(Running running) {
     if (!threads.isShutdown()) {
-      council.announce(new Activity(running, lastFailure));
+      Double freshnessS = work.lastFreshness().map(wait -> wait.toMillis() / 1e3).orElse(null);
+      council.announce(new Activity(running, lastFailure, freshnessS));
     }
   }
 

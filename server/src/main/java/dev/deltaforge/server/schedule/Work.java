@@ -3,6 +3,7 @@ package dev.deltaforge.server.schedule;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.server.election.Order;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
@@ -16,6 +17,9 @@ public interface Work extends AutoCloseable {
 
   /** Carries out an order, and tells {@code progress} how a run gets on. */
   JsonNode carryOut(Order order, Progress progress);
+
+  /** Returns the longest that a batch waited for the last version published here. */
+  Optional<Duration> lastFreshness();
 
   /** Merges saved state, for the next run to commit. */
   void merge();

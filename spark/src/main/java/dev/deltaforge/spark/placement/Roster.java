@@ -91,6 +91,11 @@ public final class Roster extends SparkListener {
         .sum();
   }
 
+  /** Returns the names of the workers that are here. */
+  public synchronized List<String> present() {
+    return names.values().stream().distinct().sorted().toList();
+  }
+
   /** Returns the most tasks that share one executor's heap. */
   public synchronized int tasksPerHeap() {
     return executors.values().stream().mapToInt(ExecutorInfo::totalCores).max().orElse(1);

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.util.List;
 import org.apache.spark.SparkConf;
 
 /** Runs a store's tasks in one Spark application, and starts another if that one dies. */
@@ -35,6 +36,11 @@ final class SparkRunner implements Runner {
   @Override
   public Workflow open(JobCode job, int lanes) {
     return new SparkWorkflow(application(), job, lanes, partitions);
+  }
+
+  @Override
+  public List<String> workers() {
+    return application().roster().present();
   }
 
   @Override

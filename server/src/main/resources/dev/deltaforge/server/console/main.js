@@ -1,0 +1,96 @@
+// Keeps a model of the server up to date, and has each part of the page draw it.
+import { get, useToken } from "./api.js";
+import { byId } from "./dom.js";
+import { drawGraph } from "./graph.js";
+import { drawHotKeys, drawMembers, drawRuns, drawTiles } from "./overview.js";
+import { drawTables } from "./tables.js";
+
+const POLL_MS = 1000;
+const WORKERS_POLL_MS = 10_000;
+const VERSIONS = 48;
+
+const model = { status: null, activity: null, versions: [], explanation: null, workers: [], chosen: null };
+const view = () => (location.hash === "#tables" ? "tables" : "overview");
+
+function choose(version) {
+  model.chosen = version === model.chosen ? null : version;
+  drawRuns(model, choose);
+  drawGraph(model);
+}
+
+function showView() {
+  for (const part of document.querySelectorAll("[data-view]")) {
+    part.hidden = part.dataset.view !== view() || !model.status;
+  }
+  for (const link of document.querySelectorAll("nav a")) {
+    link.ariaCurrent = link.hash === `#${view()}` ? "page" : null;
+  }
+  if (model.status && view() === "tables") drawTables(model.versions);
+  else drawGraph(model);
+}
+
+function showState(tone, text, problem = "") {
+  Object.assign(byId("state"), { className: `pill ${tone}`, textContent: text });
+  Object.assign(byId("problem"), { textContent: problem, hidden: !problem });
+}
+
+/** These come from the leader, and the rest of the page does not wait for one. */
+async function askLeader(path, use) {
+  const answer = await get(path).catch(() => null);
+  if (answer) use(answer);
+}
+
+function refreshExplanation() {
+  askLeader("explanation", (explanation) => {
+    model.explanation = explanation;
+    drawGraph(model);
+    drawHotKeys(model);
+  });
+}
+
+async function refreshWorkers() {
+  await askLeader("workers", ({ workers }) => (model.workers = workers));
+  setTimeout(refreshWorkers, WORKERS_POLL_MS);
+}
+
+async function refresh() {
+  const [status, activity] = await Promise.all([get("status"), get("activity")]);
+  const isNew = status.version !== model.status?.version;
+  if (isNew) model.versions = (await get("versions", { limit: VERSIONS })).versions;
+  if (isNew || !model.explanation) refreshExplanation();
+  const stageMoved = activity.running?.stage !== model.activity?.running?.stage;
+  if (!model.status) refreshWorkers();
+  Object.assign(model, { status, activity });
+
+  const failure = status.last_failure;
+  if (failure) showState("bad", "Failing", `The last run failed: ${failure.message}`);
+  else if (activity.running) showState("live", "Running");
+  else showState("good", "Healthy");
+  byId("job").textContent = model.versions[0]?.job.split(" ")[0].split(".").pop() ?? "";
+  drawTiles(model);
+  drawMembers(model);
+  if (isNew) drawRuns(model, choose);
+  if (isNew) showView();
+  else if (stageMoved) drawGraph(model);
+}
+
+async function poll() {
+  try {
+    if (!document.hidden || !model.status) await refresh();
+  } catch (error) {
+    byId("login").hidden = error.status !== 401;
+    if (error.status === 401) return showState("", "Locked");
+    showState("bad", "Unreachable", `What you see may be old: ${error.message}`);
+  }
+  setTimeout(poll, POLL_MS);
+}
+
+byId("login").onsubmit = (event) => {
+  event.preventDefault();
+  useToken(byId("token").value.trim());
+  byId("login").hidden = true;
+  poll();
+};
+addEventListener("hashchange", showView);
+addEventListener("resize", () => drawGraph(model));
+poll();

@@ -1,0 +1,107 @@
+package dev.deltaforge.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.store.log.Json;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import java.util.Map;
+
+/** Headless Chromium, driven by the few WebDriver calls that the console's test needs. */
+final class Browser implements AutoCloseable {
+  private static final String STARTED = "ChromeDriver was started successfully on port ";
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final Process driver = startDriver();
+  private final String session;
+
+  Browser() throws Exception {
+    String started =
+        driver
+            .inputReader()
+            .lines()
+            .filter(line -> line.startsWith(STARTED))
+            .findFirst()
+            .orElseThrow();
+    String sessions = "http://127.0.0.1:%s/session".formatted(started.replaceAll("\\D", ""));
+    var wishes =
+        Map.of(
+            "goog:chromeOptions",
+            Map.of("args", List.of("--headless", "--no-sandbox", "--window-size=1440,1200")),
+            "goog:loggingPrefs",
+            Map.of("browser", "SEVERE"),
+            "timeouts",
+            Map.of("implicit", 60_000));
+    JsonNode made = post(sessions, Map.of("capabilities", Map.of("alwaysMatch", wishes)));
+    session = sessions + "/" + made.get("sessionId").asText();
+  }
+
+  void open(String url) throws Exception {
+    post(session + "/url", Map.of("url", url));
+  }
+
+  void click(String selector) throws Exception {
+    post(element(selector) + "/click", Map.of());
+  }
+
+  void type(String selector, String text) throws Exception {
+    post(element(selector) + "/value", Map.of("text", text));
+  }
+
+  /** Returns the text of each visible element that matches. */
+  List<String> texts(String selector) throws Exception {
+    String script =
+        "return [...document.querySelectorAll(arguments[0])]"
+            + ".filter(e => e.checkVisibility()).map(e => ({text: e.innerText ?? ''}))";
+    return post(session + "/execute/sync", Map.of("script", script, "args", List.of(selector)))
+        .findValuesAsText("text");
+  }
+
+  /** Returns the errors since the last call: of scripts, of requests, and of the content policy. */
+  List<String> errors() throws Exception {
+    return post(session + "/se/log", Map.of("type", "browser")).findValuesAsText("message");
+  }
+
+  @Override
+  public void close() throws IOException, InterruptedException {
+    try {
+      http.send(
+          HttpRequest.newBuilder(URI.create(session)).DELETE().build(), BodyHandlers.discarding());
+    } finally {
+      driver.destroy();
+    }
+  }
+
+  private String element(String selector) throws Exception {
+    JsonNode found = post(session + "/element", Map.of("using", "css selector", "value", selector));
+    return session + "/element/" + found.elements().next().asText();
+  }
+
+  private JsonNode post(String url, Object body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(url)).POST(BodyPublishers.ofByteArray(Json.write(body)));
+    var answer = http.send(request.build(), BodyHandlers.ofByteArray());
+    JsonNode value = Json.read(answer.body(), JsonNode.class).get("value");
+    assertThat(answer.statusCode()).as(value.path("message").asText()).isEqualTo(200);
+    return value;
+  }
+
+  private static Process startDriver() {
+    try {
+      return new ProcessBuilder("chromedriver", "--port=0").redirectErrorStream(true).start();
+    } catch (IOException missing) {
+      String advice =
+          "The console is NOT tested: install the packages chromium and chromium-driver.";
+      System.err.println(advice);
+      return abort(advice);
+    }
+  }
+}
