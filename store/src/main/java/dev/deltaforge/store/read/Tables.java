@@ -16,9 +16,11 @@ import java.util.Optional;
 public final class Tables implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 16_384;
   private static final int MOST_SNAPSHOTS = 8;
+  private static final int HEAP_SHARE = 32;
 
   private final Store store;
   private final SharedFiles files;
+  private final RecentReads recent;
   private final Cache<Long, Snapshot> snapshots =
       Caffeine.newBuilder().maximumSize(MOST_SNAPSHOTS).executor(Runnable::run).build();
 
@@ -34,6 +36,7 @@ public final class Tables implements AutoCloseable {
   Tables(Store store, FileSystem files, long maxOpenFiles) {
     this.store = store;
     this.files = new SharedFiles(files, maxOpenFiles);
+    this.recent = new RecentReads(this.files, Runtime.getRuntime().maxMemory() / HEAP_SHARE);
   }
 
   /** Returns a page of rows. A row that occurs n times is shown n times. */
@@ -44,7 +47,7 @@ public final class Tables implements AutoCloseable {
     Optional<Bookmark> after = query.after().map(token -> Bookmark.decode(token, query));
     Snapshot snapshot = at(versionOf(query, after));
     Pager pager = new Pager(snapshot.version(), snapshot.table(query.table()), query);
-    try (SegmentReader reader = reader()) {
+    try (SegmentReader reader = new SegmentReader(recent)) {
       return pager.read(reader, after);
     } catch (DeltaForgeException failure) {
       snapshot.requireKept();
