@@ -130,12 +130,14 @@ class BatchesTest extends ServerCase {
   }
 
   @Test
-  void snapshotDeletesWhatItDoesNotMention() {
+  void snapshotThatDeletesMostMustBeConfirmed() {
     Client client = Rig.client(rig.start());
     IntStream.range(0, 5).forEach(i -> Rig.submit(client, "old" + i, "old"));
     client.run("auto");
     byte[] lines = document("1", "new");
 
+    assertRefused(
+        ErrorCode.BAD_USAGE, () -> client.submit(BATCH.withKind(NewBatch.Kind.SNAPSHOT), lines));
     client.submit(BATCH.withKind(NewBatch.Kind.CONFIRMED_SNAPSHOT), lines);
     client.run("auto");
 

@@ -36,9 +36,9 @@ class ConsoleIT extends ServerCase {
 
       rig.onMap =
           text -> {
-            throw new IllegalStateException(text);
+            throw new IllegalStateException(HOSTILE);
           };
-      submit(client, "2", HOSTILE);
+      submit(client, "2", "c");
       assertRefused(ErrorCode.USER_CODE, () -> client.run("auto"));
       awaitText(browser, "#problem", HOSTILE);
       assertThat(browser.errors()).isEmpty();
@@ -86,6 +86,9 @@ class ConsoleIT extends ServerCase {
   }
 
   private static void awaitText(Browser browser, String selector, String text) throws Exception {
-    await(() -> browser.texts(selector).stream().anyMatch(shown -> shown.contains(text)));
+    for (int look = 0; look < 300 && !browser.texts(selector).toString().contains(text); look++) {
+      Thread.sleep(100);
+    }
+    assertThat(browser.texts(selector)).as(selector).anyMatch(shown -> shown.contains(text));
   }
 }

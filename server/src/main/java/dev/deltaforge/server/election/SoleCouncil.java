@@ -4,30 +4,29 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** A server that knows of no others, and so leads until it stops. */
 public final class SoleCouncil implements Council {
   private volatile String url;
-  private volatile Leader leader;
+  private final CompletableFuture<Leader> leader = new CompletableFuture<>();
   private volatile Activity activity = Activity.NONE;
 
   @Override
   public void stand(String ownUrl, Supplier<Leader> term) {
     url = ownUrl;
-    leader = term.get();
+    leader.complete(term.get());
   }
 
   @Override
   public JsonNode ask(Order order) {
-    return Optional.ofNullable(leader)
-        .flatMap(current -> Results.await(current, order))
+    return Results.await(leader.join(), order)
         .orElseThrow(
             () ->
                 new DeltaForgeException(
                     ErrorCode.UNAVAILABLE,
-                    "The server is starting or stopping. Accepted batches are safe. Ask again."));
+                    "The server is stopping. Accepted batches are safe. Ask again."));
   }
 
   @Override
@@ -47,13 +46,11 @@ public final class SoleCouncil implements Council {
 
   @Override
   public boolean leads() {
-    return leader != null;
+    return leader.isDone();
   }
 
   @Override
   public void close() {
-    if (leads()) {
-      leader.close();
-    }
+    leader.thenAccept(Leader::close);
   }
 }

@@ -10,6 +10,7 @@ import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpHeader;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class Problems {
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
   private static final String TYPE = "application/problem+json";
+
+  /** Bounded, or strangers who send slowly could hold every thread. */
+  private static final Semaphore DISCARDING = new Semaphore(64);
 
   private record Problem(String type, String title, int status, String detail, ErrorCode code) {
     Problem(int status, String detail, ErrorCode code) {
@@ -55,7 +59,7 @@ final class Problems {
     if (problem.status() == 500) {
       LOG.error("{} {} failed.", request.method(), request.path(), failure);
     }
-    if (problem.status() != 401) {
+    if (DISCARDING.tryAcquire()) {
       discardBody(request);
     }
     request.res().resetBuffer();
@@ -108,6 +112,8 @@ final class Problems {
       request.bodyInputStream().transferTo(OutputStream.nullOutputStream());
     } catch (IOException | RuntimeException gone) {
       LOG.debug("The client stopped sending.", gone);
+    } finally {
+      DISCARDING.release();
     }
   }
 }

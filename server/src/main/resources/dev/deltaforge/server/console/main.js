@@ -10,6 +10,7 @@ const WORKERS_POLL_MS = 10_000;
 const VERSIONS = 48;
 
 const model = { status: null, activity: null, versions: [], explanation: null, workers: [], chosen: null };
+const awaited = new Set();
 const view = () => (location.hash === "#tables" ? "tables" : "overview");
 
 function choose(version) {
@@ -36,7 +37,10 @@ function showState(tone, text, problem = "") {
 
 /** These come from the leader, and the rest of the page does not wait for one. */
 async function askLeader(path, use) {
+  if (awaited.has(path)) return;
+  awaited.add(path);
   const answer = await get(path).catch(() => null);
+  awaited.delete(path);
   if (answer) use(answer);
 }
 
@@ -57,7 +61,7 @@ async function refresh() {
   const [status, activity] = await Promise.all([get("status"), get("activity")]);
   const isNew = status.version !== model.status?.version;
   if (isNew) model.versions = (await get("versions", { limit: VERSIONS })).versions;
-  if (isNew || !model.explanation) refreshExplanation();
+  if (status.version !== model.explanation?.version) refreshExplanation();
   const stageMoved = activity.running?.stage !== model.activity?.running?.stage;
   if (!model.status) refreshWorkers();
   Object.assign(model, { status, activity });
