@@ -55,6 +55,8 @@ public final class HadoopSettings {
             // HDFS does not sync a closed file unless told to. Clients trust the inbox by this.
             .set("dfs.datanode.synconclose", true)
             .set("dfs.client.use.datanode.hostname", true)
+            // A DataNode reserves a whole block for each file that is being written.
+            .set("dfs.blocksize", "32m")
             .set(
                 "dfs.client.failover.proxy.provider." + NAME_SERVICE,
                 "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
