@@ -27,11 +27,24 @@
       <artifactId>guava</artifactId>
       <version>33.8.0-jre</version>
     </dependency>
-
-    <dependency>
-      <groupId>dev.deltaforge</groupId>
-      <artifactId>deltaforge-testkit</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
+
+  <profiles>
+    <profile>
+      <!-- A build without tests neither makes nor fetches these. -->
+      <id>tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.deltaforge</groupId>
+          <artifactId>deltaforge-testkit</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>
