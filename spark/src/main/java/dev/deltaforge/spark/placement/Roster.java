@@ -93,7 +93,7 @@ public final class Roster extends SparkListener {
 
   /** Returns the names of the workers that are here. */
   public synchronized List<String> present() {
-    return names.values().stream().distinct().sorted().toList();
+    return workers().stream().filter(worker -> !worker.isAway()).map(Worker::name).toList();
   }
 
   /** Returns the most tasks that share one executor's heap. */
