@@ -27,7 +27,11 @@ import java.util.function.Supplier;
  * they use one bounded share of the heap, and wait for their turn or fail as {@code OVERLOADED}.
  */
 public final class Ingest implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(60);
+
+  /** Long, since by then the work has begun, and giant lines go one at a time. */
+  private static final Duration WAIT_FOR_MEMORY = Duration.ofMinutes(10);
+
   private static final long BYTES_FOR_EACH_THREAD = 48 << 20;
 
   private final Store store;
@@ -35,6 +39,7 @@ public final class Ingest implements AutoCloseable {
   private final Workers workers;
   private final Buffers buffers;
   private final Reception reception;
+  private volatile boolean hasBatches;
 
   /** Checks each batch against the job that the store has at that time. */
   public Ingest(Store store, int threads) {
@@ -50,8 +55,8 @@ public final class Ingest implements AutoCloseable {
     this.store = store;
     this.job = job;
     workers = new Workers(threads);
-    buffers = new Buffers(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), PATIENCE);
-    reception = new Reception(heap / 5, PATIENCE);
+    buffers = new Buffers(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
+    reception = new Reception(heap / 5, WAIT_FOR_TURN);
   }
 
   /** Accepts local files, and the files under folders, as one batch. */
@@ -66,7 +71,7 @@ public final class Ingest implements AutoCloseable {
    * @param runner parses the files in place of this process, and so must be able to reach them
    */
   public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
-    try (Intake intake = new Intake(store, job.get(), submission)) {
+    try (Intake intake = begin(submission)) {
       Inbox inbox = new Inbox(store.storage(), intake.upload());
       List<FileSource> files = BatchFiles.at(locations, inbox);
       Recipe recipe = intake.recipe(files);
@@ -74,21 +79,21 @@ public final class Ingest implements AutoCloseable {
           runner.isPresent() && !files.isEmpty()
               ? ParseTask.runAll(runner.get(), intake.job(), intake.input().name(), recipe, files)
               : parser(intake, recipe).parse(files);
-      Batch batch = intake.batch(parsed.stream().map(intake::staged).toList(), job.get());
+      Batch batch = intake.batch(parsed.stream().map(intake::staged).toList());
       return Submitted.of(inbox.takeOver(() -> intake.upload().accept(batch)), parsed);
     }
   }
 
   /** Accepts what a client sends as one batch. The name tells its format, as a file's does. */
   public Submitted submit(Submission submission, String name, Packing packing, InputStream sent) {
-    try (Intake intake = new Intake(store, job.get(), submission)) {
+    try (Intake intake = begin(submission)) {
       return accept(intake, List.of(receive(intake, name, packing, sent)));
     }
   }
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
   public Staged stage(String input, String name, Packing packing, InputStream sent) {
-    try (Intake intake = new Intake(store, job.get(), Submission.fresh().withInput(input))) {
+    try (Intake intake = begin(Submission.fresh().withInput(input))) {
       Staged staged = receive(intake, name, packing, sent);
       intake.upload().keep();
       return staged;
@@ -97,7 +102,7 @@ public final class Ingest implements AutoCloseable {
 
   /** Accepts staged files, in this order, as one batch. */
   public Submitted accept(Submission submission, List<Staged> files) {
-    try (Intake intake = new Intake(store, job.get(), submission)) {
+    try (Intake intake = begin(submission)) {
       return accept(intake, files);
     }
   }
@@ -105,6 +110,15 @@ public final class Ingest implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+  }
+
+  /**
+   * An input's fields are fixed once the store has a batch. Until then, ask twice what they are.
+   */
+  private Intake begin(Submission submission) {
+    boolean fixed = hasBatches;
+    JobCode now = job.get();
+    return new Intake(store, now, fixed ? () -> now : job, submission);
   }
 
   private Staged receive(Intake intake, String name, Packing stated, InputStream sent) {
@@ -119,7 +133,8 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Submitted accept(Intake intake, List<Staged> files) {
-    Accepted accepted = intake.upload().accept(intake.batch(files, job.get()));
+    Accepted accepted = intake.upload().accept(intake.batch(files));
+    hasBatches = true;
     return Submitted.of(accepted, files.stream().map(Staged::lines).toList());
   }
 

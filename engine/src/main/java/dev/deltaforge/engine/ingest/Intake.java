@@ -19,13 +19,24 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
-/** One batch on its way in. Closing it deletes its files, unless they were accepted or kept. */
-record Intake(Store store, JobCode job, Submission submission, Input<?> input, Upload upload)
+/**
+ * One batch on its way in. Closing it deletes its files, unless they were accepted or kept.
+ *
+ * @param later the job that the store has when the batch is offered
+ */
+record Intake(
+    Store store,
+    JobCode job,
+    Supplier<JobCode> later,
+    Submission submission,
+    Input<?> input,
+    Upload upload)
     implements AutoCloseable {
 
-  Intake(Store store, JobCode job, Submission submission) {
-    this(store, job, submission, inputOf(job, submission.input()), store.upload());
+  Intake(Store store, JobCode job, Supplier<JobCode> later, Submission submission) {
+    this(store, job, later, submission, inputOf(job, submission.input()), store.upload());
   }
 
   /** Says how to parse the batch, of which these files are known beforehand. */
@@ -47,8 +58,8 @@ record Intake(Store store, JobCode job, Submission submission, Input<?> input, U
   }
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
-  Batch batch(List<Staged> files, JobCode current) {
-    Input<?> now = inputOf(current, Optional.of(input.name()));
+  Batch batch(List<Staged> files) {
+    Input<?> now = inputOf(later.get(), Optional.of(input.name()));
     files.forEach(file -> file.checkFits(now));
     Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
     if (submission.kind() == Kind.SNAPSHOT) {

@@ -12,7 +12,7 @@ public final class Chunk implements AutoCloseable {
     this.length = length;
   }
 
-  /** Returns the array, which has at least {@link Chunker#PADDING} bytes after the lines. */
+  /** Returns the array, which is padded after the lines as their reader requires. */
   public byte[] bytes() {
     return loan.bytes;
   }

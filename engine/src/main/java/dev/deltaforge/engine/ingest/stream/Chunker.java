@@ -1,13 +1,12 @@
 package dev.deltaforge.engine.ingest.stream;
 
+import dev.deltaforge.engine.ingest.json.LineReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 
 /** Cuts a stream into chunks of whole lines. Between chunks it holds only a few kilobytes. */
 public final class Chunker implements AutoCloseable {
-  /** How many spare bytes follow a chunk. */
-  public static final int PADDING = 8;
 
   /** Room for 65 MiB of text in which every byte is escaped as six. */
   private static final int LONGEST_LINE = 400 << 20;
@@ -98,7 +97,7 @@ public final class Chunker implements AutoCloseable {
   }
 
   private void read(Buffers.Loan loan, int most) throws IOException {
-    if (length + most + 1 + PADDING > loan.bytes.length) {
+    if (length + most + 1 + LineReader.PADDING > loan.bytes.length) {
       if (loan.bytes.length == LONGEST_LINE) {
         throw new IOException("it is longer than " + (LONGEST_LINE >> 20) + " MiB");
       }
