@@ -20,7 +20,6 @@ import dev.deltaforge.engine.operator.reduce.Contraction;
 import dev.deltaforge.engine.operator.reduce.Count;
 import dev.deltaforge.engine.operator.reduce.HeadAndTail;
 import dev.deltaforge.engine.operator.reduce.MergeTree;
-import dev.deltaforge.engine.operator.reduce.OrderedCopy;
 import dev.deltaforge.engine.operator.reduce.Spread;
 import dev.deltaforge.engine.operator.reduce.Sum;
 import dev.deltaforge.engine.operator.reduce.WholeGroup;
@@ -127,10 +126,7 @@ final class Planner {
 
   private <K, S, V, R> Flow<Pair<K, R>> ordered(
       String name, Node.Grouped<K, S> groups, Reducer.Ordered<S, V, R> reducer) {
-    Contraction<V, R> first =
-        Boolean.getBoolean("deltaforge.orderedCopy")
-            ? new OrderedCopy<>(reducer)
-            : new HeadAndTail<>(reducer);
+    Contraction<V, R> first = new HeadAndTail<>(reducer);
     return contract(name, groups, first, (out, row) -> first.writeValue(out, reducer.valueOf(row)));
   }
 
