@@ -13,7 +13,7 @@ import org.apache.spark.SparkConf;
 final class SparkRunner implements Runner {
   private final SparkConf conf;
   private final int partitions;
-  private Application application;
+  private volatile Application application;
   private boolean closed;
 
   SparkRunner(String masterUrl, Store store, SparkConf settings) {
@@ -38,9 +38,11 @@ final class SparkRunner implements Runner {
     return new SparkWorkflow(application(), job, lanes, partitions);
   }
 
+  /** Only work may start an application, which would end that of whoever leads by now. */
   @Override
   public List<String> workers() {
-    return application().roster().present();
+    Application current = application;
+    return current.spark().isStopped() ? List.of() : current.roster().present();
   }
 
   @Override

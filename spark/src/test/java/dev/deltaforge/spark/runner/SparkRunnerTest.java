@@ -171,8 +171,10 @@ class SparkRunnerTest {
 
       assertThatThrownBy(() -> couriers.run(1))
           .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+      assertThat(runner.workers()).isEmpty();
     }
     try (Couriers couriers = new Couriers(runner, runner.lanes(0, 64), TINY)) {
+      assertThat(runner.workers()).hasSize(1);
       assertThat(couriers.run(0, 1)).hasSize(4);
       couriers.run(1);
     }
