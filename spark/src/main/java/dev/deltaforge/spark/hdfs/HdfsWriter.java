@@ -46,7 +46,7 @@ final class HdfsWriter implements NewFile {
         large.finish();
         return;
       }
-      String written = hedged.write(path, held.bytes(), held.length());
+      String written = hedged.writeInTurn(path, held.bytes(), held.length());
       if (!written.equals(path)) {
         // The slow first attempt loses its file, or finds the name taken: it cannot harm this one.
         hdfs.client().rename(hdfs.resolve(written), hdfs.resolve(path), Options.Rename.OVERWRITE);
