@@ -34,7 +34,8 @@ class EveryStepTest {
   enum Fault {
     FAILURE,
     CRASH,
-    /** The process dies, another looks at the store, and then the power fails. */
+    POWER_LOSS,
+    /** The process dies, another looks at the store, and then all that is unsynced is lost. */
     POWER_LOSS_AFTER_A_LOOK,
     /** Others publish one version, and clean up. */
     NAP,
@@ -85,8 +86,8 @@ class EveryStepTest {
       struck = storage.faults().struck() > 0;
       if (fault == Fault.POWER_LOSS_AFTER_A_LOOK) {
         look();
-      }
-      if (fault != Fault.CRASH) {
+        disk.losePower(1);
+      } else if (fault != Fault.CRASH) {
         disk.losePower();
       }
       recoverAndCheck();
@@ -97,7 +98,7 @@ class EveryStepTest {
   private void plan(Fault fault, Faults faults, int step) {
     switch (fault) {
       case FAILURE -> faults.failAt(step);
-      case CRASH, POWER_LOSS_AFTER_A_LOOK -> faults.crashAt(step);
+      case CRASH, POWER_LOSS, POWER_LOSS_AFTER_A_LOOK -> faults.crashAt(step);
       case NAP -> faults.pauseAt(step, () -> overtake(Store.open(disk.connect()), 1));
       case LONG_SLEEP -> faults.pauseAt(step, () -> overtake(openLater(disk), 36));
     }
@@ -125,7 +126,7 @@ class EveryStepTest {
         case READ -> assertThat(wordsOf(victim, 33)).isEqualTo(told.subList(0, 33));
       }
     } catch (Crash crash) {
-      assertThat(fault).isIn(Fault.CRASH, Fault.POWER_LOSS_AFTER_A_LOOK);
+      assertThat(fault).isIn(Fault.CRASH, Fault.POWER_LOSS, Fault.POWER_LOSS_AFTER_A_LOOK);
     } catch (DeltaForgeException e) {
       assertThat(e.code()).as(e.getMessage()).isIn(excusesFor(operation, fault));
     }

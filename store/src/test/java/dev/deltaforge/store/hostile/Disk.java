@@ -41,11 +41,16 @@ public final class Disk {
   }
 
   /** Kills every process, and takes back a random part of all that was not synced. */
-  public synchronized void losePower() {
+  public void losePower() {
+    losePower(0.5);
+  }
+
+  /** Kills every process, and takes back this share of the names that were not synced. */
+  public synchronized void losePower(double share) {
     processes.forEach(HostileStorage::kill);
     processes.clear();
     lateRequests.clear();
-    root.losePower(random);
+    root.losePower(random, share);
   }
 
   /** Carries out the commits whose senders were told long ago that they had timed out. */

@@ -46,17 +46,17 @@ final class Node {
   }
 
   /** Each change that was not synced stays or goes, regardless of the others. */
-  void losePower(Random random) {
+  void losePower(Random random, double share) {
     size = durableSize + random.nextInt(size - durableSize + 1);
     Set<String> names = new TreeSet<>(children.keySet());
     names.addAll(durableChildren.keySet());
     for (String name : names) {
-      if (children.get(name) != durableChildren.get(name) && random.nextBoolean()) {
+      if (children.get(name) != durableChildren.get(name) && random.nextDouble() < share) {
         children.compute(name, (same, seen) -> durableChildren.get(name));
       }
     }
     sync();
-    children.values().forEach(child -> child.losePower(random));
+    children.values().forEach(child -> child.losePower(random, share));
   }
 
   /** Returns the names as they are now, all durable. The files are shared. */

@@ -1,0 +1,46 @@
+# A frozen DataNode, and a cure that was worse
+
+## The problem
+
+HDFS adds 5 s for each DataNode of a pipeline to the client's deadline, and no setting takes that away. A write through a frozen
+DataNode therefore hangs for about 20 s. With five DataNodes, three of five pipelines meet the frozen one.
+
+## Twins at a fixed time: a retry storm
+
+Files of up to 4 MiB are held in memory, and a slow write is raced against a twin under another name. At first a twin started
+every 1.5 s, up to five attempts. The guess was that a slow write means a bad pipeline. It can also mean a busy cluster.
+
+1,200 writers at once, on three clients and five DataNodes, all on one very busy machine (load 75 to 140); one run each:
+
+| | median | all answered after | failed |
+| --- | --- | --- | --- |
+| a twin every 1.5 s, any number of writes at once (09ea39e) | 40 s | 51 s | 28 |
+| 32 writes at once for each client, and a twin only after five times the usual | 4.2 s | 7.8 s | 0 |
+
+In the first run pipelines timed out until clients had excluded all five DataNodes. Both remedies were applied together, so their
+shares are not known. Log entries skip the queue, since each has many writers waiting for it.
+
+With the second design, three writers and three readers ran for 22 s while one daemon was frozen. No request failed.
+
+| frozen | longest accept | longest confirmed read |
+| --- | --- | --- |
+| one DataNode | 11.5 s | 1.9 s |
+| the active NameNode | 6.3 s | 4.9 s |
+
+An accept is two writes, and each may keep meeting the frozen DataNode until the NameNode calls it stale, after 6 s.
+Hadoop's dead-node detector was not tried: hedged reads and the NameNode's list of stale nodes were enough for reads.
+
+## Damage or outage
+
+Derived state that is lost must end in a rebuild, and a short outage must not. A client's own failure to read proves nothing, as it
+may be the one that is cut off. So it asks the NameNode for the last heartbeat of each holder, twice, 30 s apart, and gives the
+file up only if none has moved.
+
+A wrong guess: that the NameNode would mark a block corrupt once we had failed on all its replicas. A test that corrupted all three
+got `UNAVAILABLE`, and would have for ever: the client reports nothing in that case. We now try the same range without HDFS's
+checksums, and if only that works, the file is damaged.
+
+## The barrier
+
+A journalled write proves that a NameNode is active, but only the one that took it. The client may fail over between a look and
+that write, so it counts its failovers, and looks again if the count has moved.
