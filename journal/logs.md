@@ -45,4 +45,8 @@ DataNodes, three JournalNodes and two NameNodes on that same machine and disk.
   and the model now does too.
 - One model of accept, commit and clean-up together had not been searched after 8 million states. Cut into uploads and drafts
   it has 0.4 and 1.3 million, and the log has 1.4 million.
+- Reading the inbox's code beside clean-up found a loss of data: once a snapshot had reused a part whose bodies lie in a
+  producer's original file, clean-up took that file for unused. A test showed it, and such files now count as named.
+- The Java tests fail when the barrier's sync, the check against a deposed server, the epochs, the upload fence or the rule
+  to delete nothing after an unknown outcome is taken out.
 - Property tests of the sorted files against a `TreeMap` found nothing.

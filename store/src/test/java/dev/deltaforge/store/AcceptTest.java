@@ -161,6 +161,23 @@ class AcceptTest {
   }
 
   @Test
+  void reusedPartKeepsTheOriginalFileThatHoldsItsBodies() {
+    Upload first = store.upload();
+    storage.makeFolder(first.folder() + "/crawl");
+    Part.Original original = new Part.Original(first.folder() + "/crawl/pages.jsonl", 1);
+    storage.putIfAbsent(original.file(), new byte[1]);
+    Part plain = part(store, first, "same");
+    Part same = new Part(plain.index(), plain.bodies(), 1, original);
+    first.accept(snapshot("first", same));
+    store.upload().accept(snapshot("second", same));
+
+    run(store);
+    store.clean(1);
+
+    assertThat(disk.files()).containsKey(original.file());
+  }
+
+  @Test
   void batchOfFiftyThousandPartsComesBackWhole() {
     Upload upload = store.upload();
     Batch batch =

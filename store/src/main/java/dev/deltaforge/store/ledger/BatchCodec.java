@@ -21,13 +21,21 @@ final class BatchCodec {
     return List.of(Json.read(json, Batch[].class));
   }
 
-  /** Returns every file that a batch names. */
+  /** Returns all that a batch needs directly within uploads: files, and folders of originals. */
   static Set<String> filesOf(Batch batch) {
     Set<String> files = new HashSet<>();
     for (Part part : batch.parts()) {
       files.add(part.index().file());
       files.add(part.bodies().file());
+      if (part.original() != null) {
+        files.add(withinUpload(part.original().file()));
+      }
     }
     return files;
+  }
+
+  /** Returns the first three names of a path: those of the uploads, of one upload, and one more. */
+  private static String withinUpload(String path) {
+    return String.join("/", List.of(path.split("/")).subList(0, 3));
   }
 }
