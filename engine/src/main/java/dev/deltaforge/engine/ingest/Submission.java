@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -10,6 +12,8 @@ import java.util.UUID;
  * @param input may be left out if the job has only one
  */
 public record Submission(String id, Optional<String> input, Kind kind) {
+  private static final int LONGEST_ID = 1024;
+
   /** What becomes of the records that a batch does not mention. */
   public enum Kind {
     /** They stay. */
@@ -18,6 +22,14 @@ public record Submission(String id, Optional<String> input, Kind kind) {
     SNAPSHOT,
     /** They are deleted, however many they are. */
     CONFIRMED_SNAPSHOT
+  }
+
+  public Submission {
+    if (id.isEmpty() || id.length() > LONGEST_ID) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "A batch's id has from 1 to %,d characters. Nothing was accepted.".formatted(LONGEST_ID));
+    }
   }
 
   /** Returns changes to the job's only input, under an id that no other batch has. */

@@ -161,7 +161,8 @@ class JsonLinesTest extends SiteTest {
   }
 
   @Test
-  void missingFileOrInputIsNamed() {
+  void missingFileInputOrIdIsNamed() {
+    assertRefused(() -> Submission.fresh().withId(""), BAD_USAGE, "id has from 1");
     assertRefused(() -> site.submit("absent"), BAD_USAGE, "absent", "not there");
     assertRefused(() -> site.submit(Submission.fresh().withInput("page")), NOT_FOUND, "'pages'?");
   }
