@@ -1,0 +1,72 @@
+# The fixed cost of a stage on Spark
+
+A tick on 250 workers is nine stages in sequence, each with a task of 20 to 300 ms on every worker that sends a
+few tiny blocks to every lane. So what a stage costs with nothing in it decides both freshness and core-seconds.
+The starting design had measured that cost for three exchanges: 0.9 s all-to-all against 0.65 s in two hops on 64
+machines, and 2.8 s against 1.4 s on 255.
+
+## Three ways, all kept
+
+`ExchangeBenchmark` (in the spark module's tests) runs a master and workers of one core as processes on one machine.
+Every lane sends one block of about 100 bytes to every lane, the ways take turns, and the figures are medians. **The
+machine had 32 cores and a load of 80 to 150 from other work,** so wall times are several times too long. Read the
+processor times, which include the JIT compiler's.
+
+| workers | way | ms a stage | core-ms a lane, workers | core-ms a lane, driver |
+| --- | --- | --- | --- | --- |
+| 4 | through the driver | 57 to 69 | 12 to 13 | 6 |
+| 4 | one hop | 85 to 94 | 21 | 8 |
+| 4 | two hops | 147 to 149 | 31 to 36 | 11 |
+| 25 | through the driver | 294 | 18 | 3.7 |
+| 25 | one hop | 630 | 42 | 4.8 |
+| 25 | two hops | 754 | 55 | 7.0 |
+
+With blocks of 20 KB on 25 workers, later and so warmer: one hop 456 ms and 36 core-ms, two hops 706 ms and 50.
+
+- **Two hops lost wherever we could measure here.** A second task costs about what 20 to 30 peers do, at about 1 core-ms
+  a peer. Those costs put the crossing near 40 senders; that is an extrapolation, but it agrees with the two hops'
+  win on 64 real machines. So two hops start above 48 senders a lane. Tries with 32 and 36 workers did not finish: the
+  machine was too busy.
+- **Through the driver** was not in the design. It won every time, needs no peer, and a worker that dies takes nothing
+  with it. It cannot carry much. The limits (16 MiB a stage, and 64 KiB a piece for two hops) are reasoned, not measured.
+- The way is chosen after a stage has ended, from what it sent. For that the sender always writes the one-hop layout,
+  and a first hop reads a range of it.
+- A task writes its shuffle file even when the driver gets a copy. Otherwise two attempts of one task could take
+  different ways, and its blocks would arrive twice or never.
+
+## Spark's broadcast of a stage's code
+
+Each executor fetches it from a random peer, with three more calls to and from the driver. We put it inside the task
+instead, which takes reflection on one field. Through the driver, taking turns in one application:
+
+| workers | | ms a stage | core-ms a lane, workers | driver |
+| --- | --- | --- | --- | --- |
+| 4 | Spark's broadcast | 95 to 96 | 19 to 22 | 9.5 |
+| 4 | inside the task | 57 to 69 | 12 to 13 | 6 |
+| 25 | Spark's broadcast | 496 | 30 | 7.5 |
+| 25 | inside the task | 294 | 18 | 3.7 |
+
+It also removes a connection to a stranger from every stage. We guess that those were among the stalls seen on 1,000
+machines, but have not tested it.
+
+## The compiler was the biggest cost
+
+We expected serialization. But after 200 empty tasks an executor had used 26 core-seconds, of which the optimizing
+compiler had 12 and the tasks 3.6. An executor sees nine tasks a tick, so it stays that young for hours.
+
+Executors now keep that compiler off Spark, Scala, Netty and Hadoop. In the benchmark, 40 s after the start, it had used
+2.9 s against 7.5 s. On a real cluster (`webindex`, 100,000 pages, 4 workers, two of which had the directive removed
+before the build) the gain was smaller, and did not last:
+
+| core-ms a tick in one executor | ticks 1 to 10 | 11 to 20 | 21 to 30 |
+| --- | --- | --- | --- |
+| without the directive | 661, 767 | 346, 431 | 349, 377 |
+| with it | 530, 517 | 428, 361 | 345, 339 |
+
+We kept it for the early ticks after each new leader, where the tail of freshness lies.
+
+## Where that leaves a tick
+
+On that cluster, with 2,000 partitions and a load of about 100, a tick took 1.0 to 1.7 s. A stage took 40 to 60 ms longer than
+its slowest task. With an executor frozen just before it, a tick took 8.8 s and the next 4.0 s; with one killed, 4.5 s. With the
+leading server frozen, the next version came after 16 s.
