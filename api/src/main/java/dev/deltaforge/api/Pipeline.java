@@ -1,8 +1,10 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.input.Input;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +44,7 @@ public final class Pipeline {
   public <T extends Record> void output(String name, Rows<T> rows, String... key) {
     claim("table", name);
     Codec<T> codec = rows.codec();
-    Input.checkKey("table", name, codec, key);
+    ((Shape.Struct) codec.shape()).checkStartsWith("table " + name, List.of(key));
     tables.add(new Graph.Table<>(name, rows.node(), codec, key.length));
   }
 

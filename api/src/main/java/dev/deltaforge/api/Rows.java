@@ -2,6 +2,7 @@ package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.reduce.Reducers;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

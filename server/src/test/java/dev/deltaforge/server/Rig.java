@@ -3,9 +3,9 @@ package dev.deltaforge.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Reducers;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.engine.ingest.Ingest;

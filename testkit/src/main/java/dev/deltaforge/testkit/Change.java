@@ -1,11 +1,11 @@
 package dev.deltaforge.testkit;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.read.RowJson;
 import dev.deltaforge.store.sorted.Partitions;

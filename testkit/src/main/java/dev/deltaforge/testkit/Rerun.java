@@ -1,12 +1,12 @@
 package dev.deltaforge.testkit;
 
-import dev.deltaforge.api.Reducer;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.api.reduce.Reducer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -74,6 +74,15 @@ public sealed interface Shape extends Serializable {
       return fields.stream().map(Field::name).toList();
     }
 
+    /** Throws unless {@code key} names the first fields, in order. */
+    public void checkStartsWith(String owner, List<String> key) {
+      if (key.isEmpty() || key.size() > fields.size() || !first(key.size()).names().equals(key)) {
+        throw new IllegalArgumentException(
+            "The key %s of the %s must be the first of its fields, which are %s."
+                .formatted(key, owner, names()));
+      }
+    }
+
     /** Returns the shape of the first {@code count} fields. */
     public Struct first(int count) {
       return new Struct(List.copyOf(fields.subList(0, count)));

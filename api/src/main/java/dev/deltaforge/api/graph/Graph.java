@@ -1,7 +1,7 @@
 package dev.deltaforge.api.graph;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.input.Input;
 import java.util.List;
 
 /** What a job declared. Steps are found by walking back from the tables. */

@@ -1,9 +1,9 @@
 package dev.deltaforge.api.graph;
 
-import dev.deltaforge.api.GroupReducer;
-import dev.deltaforge.api.Input;
-import dev.deltaforge.api.Reducer;
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.GroupReducer;
+import dev.deltaforge.api.reduce.Reducer;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;

@@ -1,7 +1,7 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;

@@ -1,10 +1,10 @@
 package dev.deltaforge.engine.ingest;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.Store;

@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.ingest;
 
-import dev.deltaforge.api.Input;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.store.error.DeltaForgeException;

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.job;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.deltaforge.api.Input;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;

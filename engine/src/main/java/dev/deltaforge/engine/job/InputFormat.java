@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.job;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import java.util.Locale;
 import java.util.stream.Collectors;
 

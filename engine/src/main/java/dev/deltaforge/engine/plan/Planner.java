@@ -1,13 +1,13 @@
 package dev.deltaforge.engine.plan;
 
-import dev.deltaforge.api.Input;
-import dev.deltaforge.api.Reducer;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.TableWriter;
 import dev.deltaforge.engine.operator.input.Fetch;
 import dev.deltaforge.engine.operator.input.Mapper;

@@ -3,9 +3,9 @@ package dev.deltaforge.engine.export;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;

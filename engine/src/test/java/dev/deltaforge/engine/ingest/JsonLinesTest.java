@@ -12,7 +12,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
-import dev.deltaforge.api.Input;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.Submission.Kind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

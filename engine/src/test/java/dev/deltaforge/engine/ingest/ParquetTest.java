@@ -3,7 +3,7 @@ package dev.deltaforge.engine.ingest;
 import static dev.deltaforge.store.error.ErrorCode.BAD_INPUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.api.Input;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import java.io.ByteArrayInputStream;
 import java.math.BigDecimal;

@@ -10,7 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.deltaforge.api.Input;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.ingest.stream.Reception;
 import dev.deltaforge.engine.job.JobCode;

@@ -25,6 +25,8 @@ class JobsTest {
   private static final String SOURCE =
       """
       import dev.deltaforge.api.*;
+      import dev.deltaforge.api.input.Input;
+      import dev.deltaforge.api.reduce.*;
 
       public class Mine implements Job {
         public record Row(%s) {}

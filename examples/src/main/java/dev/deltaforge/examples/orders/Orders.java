@@ -1,13 +1,13 @@
 package dev.deltaforge.examples.orders;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Reducers;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.codec.Named;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;

@@ -1,15 +1,15 @@
 package dev.deltaforge.examples.webindex;
 
-import static dev.deltaforge.api.Reducers.count;
-import static dev.deltaforge.api.Reducers.tally;
-import static dev.deltaforge.api.Reducers.top;
+import static dev.deltaforge.api.reduce.Reducers.count;
+import static dev.deltaforge.api.reduce.Reducers.tally;
+import static dev.deltaforge.api.reduce.Reducers.top;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Reducers.Tally;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers.Tally;
 import dev.deltaforge.examples.webindex.Tables.Domain;
 import dev.deltaforge.examples.webindex.Tables.DomainTerm;
 import dev.deltaforge.examples.webindex.Tables.Inlink;

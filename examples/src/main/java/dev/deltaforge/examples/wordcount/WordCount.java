@@ -1,10 +1,10 @@
 package dev.deltaforge.examples.wordcount;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Reducers;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import java.util.Locale;
 import java.util.regex.Pattern;
 

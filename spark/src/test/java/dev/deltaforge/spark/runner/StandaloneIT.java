@@ -2,11 +2,11 @@ package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Reducers;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;

@@ -2,11 +2,11 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Reducers;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;

@@ -1,12 +1,12 @@
 package dev.deltaforge.testkit.engine;
 
 import dev.deltaforge.api.Groups;
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Reducers;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.testkit.Change;
 import java.math.BigDecimal;
 import java.util.ArrayList;

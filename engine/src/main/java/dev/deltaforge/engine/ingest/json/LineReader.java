@@ -1,9 +1,9 @@
 package dev.deltaforge.engine.ingest.json;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 
 /** Reads JSON Lines from an array, as upserts and deletes of one input. For one thread. */
 public final class LineReader {

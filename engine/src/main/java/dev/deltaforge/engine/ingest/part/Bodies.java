@@ -3,11 +3,11 @@ package dev.deltaforge.engine.ingest.part;
 import static dev.deltaforge.engine.ingest.part.Parts.FINGERPRINT;
 import static dev.deltaforge.engine.ingest.part.Parts.HEADER;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.json.LineReader;
 import dev.deltaforge.engine.ingest.stream.FileStream;
 import dev.deltaforge.engine.ingest.stream.Packing;

@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.ingest.part;
 
-import dev.deltaforge.api.Input;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.ingest.source.Source;
 import dev.deltaforge.engine.ingest.stream.Buffers;

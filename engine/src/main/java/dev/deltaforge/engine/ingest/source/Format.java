@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.ingest.source;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.convert.ParquetLines;
 import dev.deltaforge.engine.ingest.convert.WarcLines;
 import java.io.IOException;

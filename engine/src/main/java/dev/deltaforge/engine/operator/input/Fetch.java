@@ -1,9 +1,9 @@
 package dev.deltaforge.engine.operator.input;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.operator.Operator;

@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.operator.reduce;
 
-import dev.deltaforge.api.Reducer;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.store.sorted.Cursor;
 import java.util.ArrayList;
 import java.util.Arrays;

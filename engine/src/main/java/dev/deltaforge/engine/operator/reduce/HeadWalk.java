@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator.reduce;
 
-import dev.deltaforge.api.Reducer;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;

@@ -2,8 +2,8 @@ package dev.deltaforge.engine.operator.reduce;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.deltaforge.api.Reducer;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;

@@ -4,9 +4,9 @@ import static dev.deltaforge.engine.operator.reduce.MergeTree.DEPTH;
 import static dev.deltaforge.engine.operator.reduce.MergeTree.FAN_OUT;
 import static dev.deltaforge.engine.operator.reduce.MergeTree.LEAF;
 
-import dev.deltaforge.api.Reducer;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.BeforeAfter;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator.reduce;
 
-import dev.deltaforge.api.GroupReducer;
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.reduce.GroupReducer;
 import dev.deltaforge.engine.exchange.SpooledRows;
 import dev.deltaforge.engine.operator.BeforeAfter;
 import dev.deltaforge.engine.operator.Group;

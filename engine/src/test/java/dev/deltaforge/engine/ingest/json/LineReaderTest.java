@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.api.Input;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.codec.Named;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.input.Input;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

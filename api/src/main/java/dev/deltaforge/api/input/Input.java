@@ -1,4 +1,4 @@
-package dev.deltaforge.api;
+package dev.deltaforge.api.input;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
@@ -30,7 +30,7 @@ public record Input<T extends Record>(
 
   /** Declares an input whose key is the record's first fields, named in order. */
   public static <T extends Record> Input<T> of(String name, Class<T> type, String... key) {
-    checkKey("input", name, Codec.of(type), key);
+    ((Shape.Struct) Codec.of(type).shape()).checkStartsWith("input " + name, List.of(key));
     return new Input<>(name, type, key.length, "deleted", Optional.empty(), Optional.empty());
   }
 
@@ -47,16 +47,5 @@ public record Input<T extends Record>(
   /** Refuses upserts for which {@code check} reports a problem. */
   public Input<T> checkingRecords(Check<T> check) {
     return new Input<>(name, type, keyFields, deleteMarker, keyCheck, Optional.of(check));
-  }
-
-  static void checkKey(String kind, String name, Codec<? extends Record> codec, String... key) {
-    List<String> fields = ((Shape.Struct) codec.shape()).names();
-    if (key.length == 0
-        || key.length > fields.size()
-        || !fields.subList(0, key.length).equals(List.of(key))) {
-      throw new IllegalArgumentException(
-          "The key %s of %s '%s' must be the first of its fields, which are %s."
-              .formatted(List.of(key), kind, name, fields));
-    }
   }
 }

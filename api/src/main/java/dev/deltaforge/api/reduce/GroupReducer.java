@@ -1,4 +1,4 @@
-package dev.deltaforge.api;
+package dev.deltaforge.api.reduce;
 
 import java.util.function.Consumer;
 

@@ -1,4 +1,4 @@
-package dev.deltaforge.api;
+package dev.deltaforge.api.reduce;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Unit;
@@ -108,7 +108,7 @@ public final class Reducers {
   }
 
   /** Gives the same result for every group, so that only a key's coming or going is a change. */
-  static <T> Reducer.Invertible<T, ?, Boolean> presence() {
+  public static <T> Reducer.Invertible<T, ?, Boolean> presence() {
     return ofCount(Codec.of(Boolean.class), rows -> true);
   }
 

@@ -1,4 +1,4 @@
-package dev.deltaforge.api;
+package dev.deltaforge.api.reduce;
 
 import dev.deltaforge.api.codec.Codec;
 import java.util.List;

@@ -1,0 +1,110 @@
+package dev.deltaforge;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Holds the modules to the layers of docs/architecture.md. */
+class ArchitectureTest {
+  private static final Map<String, List<String>> MAY_IMPORT =
+      Map.of(
+          "api", List.of(),
+          "store", List.of("api"),
+          "engine", List.of("api", "store"),
+          "spark", List.of("api", "store", "engine"),
+          "testkit", List.of("api", "store", "engine"),
+          "client", List.of("store"),
+          "server", List.of("api", "store", "engine"),
+          "cluster", List.of("store"),
+          "examples", List.of("api"),
+          "corpus", List.of());
+
+  private static final JavaClasses PRODUCT =
+      new ClassFileImporter()
+          .importPaths(modules().map(m -> Path.of("..", m, "target/classes")).toList());
+
+  @Test
+  void eachModuleImportsOnlyThoseAboveIt() {
+    MAY_IMPORT.forEach(
+        (module, allowed) ->
+            noClasses()
+                .that()
+                .resideInAPackage(packageOf(module))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                    modules()
+                        .filter(other -> !other.equals(module) && !allowed.contains(other))
+                        .map(ArchitectureTest::packageOf)
+                        .toArray(String[]::new))
+                .check(PRODUCT));
+  }
+
+  @Test
+  void theApiNeedsOnlyTheJdk() {
+    classes()
+        .that()
+        .resideInAPackage(packageOf("api"))
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(packageOf("api"), "java..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void onlyTheSparkModuleKnowsSparkAndNothingKnowsIt() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage(packageOf("spark"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("org.apache.spark..", packageOf("spark"))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void theEngineKnowsNothingOfHttp() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packageOf("store"), packageOf("engine"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.javalin..", "java.net.http..", "org.eclipse.jetty..")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    slices().matching("dev.deltaforge.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void eachPackageSaysWhatItIsFor() {
+    assertThat(PRODUCT.stream().map(JavaClass::getPackageName).distinct())
+        .allSatisfy(name -> assertThat(Files.exists(descriptionOf(name))).as(name).isTrue());
+  }
+
+  private static Path descriptionOf(String name) {
+    String module = name.split("\\.")[2];
+    return Path.of("..", module, "src/main/java", name.replace('.', '/'), "package-info.java");
+  }
+
+  private static Stream<String> modules() {
+    return Stream.concat(MAY_IMPORT.keySet().stream(), Stream.of("cli"));
+  }
+
+  private static String packageOf(String module) {
+    return "dev.deltaforge." + module + "..";
+  }
+}
