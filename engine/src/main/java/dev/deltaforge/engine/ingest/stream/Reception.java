@@ -4,6 +4,7 @@ import dev.deltaforge.engine.task.Spool;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -22,6 +23,8 @@ public final class Reception {
 
   private final Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
   private final AtomicLong spoolBudget;
+  private final Semaphore copyingTurns =
+      new Semaphore(Runtime.getRuntime().availableProcessors(), true);
   private final Quota shortTurns;
   private final Quota longTurns;
 
@@ -35,8 +38,13 @@ public final class Reception {
 
   /** Does the work on what a client sends, when its turn comes. */
   public <T> T receive(InputStream client, Function<ReadAhead, T> work) {
-    try (ReadAhead bytes = new ReadAhead(client, () -> new Spool(scratch, spoolBudget))) {
-      bytes.gather(SHORT_UPLOAD_BYTES);
+    Arrival arrival = new Arrival(client, copyingTurns);
+    try (ReadAhead bytes = new ReadAhead(arrival, () -> new Spool(scratch, spoolBudget))) {
+      try {
+        bytes.gather(SHORT_UPLOAD_BYTES);
+      } finally {
+        arrival.stopTakingTurns();
+      }
       Quota turns = bytes.isComplete() ? shortTurns : longTurns;
       turns.take(1);
       try {
