@@ -53,14 +53,14 @@ public final class Server implements AutoCloseable {
     this.council = council;
     Store store = backend.store();
     var metrics = new Metrics();
-    var arrivals = new Bell();
-    var publications = new Bell();
+    var news = new Bell();
+    council.listen(news::ring);
     Gates gates = Gates.forCores(Runtime.getRuntime().availableProcessors());
-    head = new Head(store, publications);
+    head = new Head(store, news, council.pollInterval());
     tables = new TableRoutes(store, backend.files(), head);
     routes =
         Stream.of(
-                new BatchRoutes(backend.ingest(), backend.job(), store.secret(), arrivals)
+                new BatchRoutes(backend.ingest(), backend.job(), store.secret(), council::arrived)
                     .routes(gates),
                 new OrderRoutes(council, store.storage().location(), settings.exportRoot())
                     .routes(gates),
@@ -81,10 +81,10 @@ public final class Server implements AutoCloseable {
                     backend.runners(),
                     settings.keepVersions(),
                     metrics,
-                    publications),
+                    news),
                 settings.schedule(),
                 council,
-                arrivals));
+                news));
   }
 
   public String url() {

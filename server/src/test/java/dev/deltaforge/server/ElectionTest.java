@@ -1,15 +1,19 @@
 package dev.deltaforge.server;
 
 import static dev.deltaforge.server.Rig.submit;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Instant.EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Client;
+import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
 import dev.deltaforge.server.election.ZooKeeperCouncil;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.log.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -18,6 +22,7 @@ import java.net.Socket;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryOneTime;
 import org.apache.curator.test.InstanceSpec;
@@ -73,10 +78,21 @@ class ElectionTest extends ServerCase {
   }
 
   @Test
+  void everyArrivalAtOneServerIsHeardAtAnother() throws InterruptedException {
+    var heard = new Semaphore(0);
+    firstCouncil.listen(heard::release);
+
+    for (int batch = 2; batch < 10; batch++) {
+      submit(viaSecond, "document " + batch, "a");
+      heard.acquire();
+    }
+  }
+
+  @Test
   void failureReachesEveryServerAndOutlivesItsLeader() throws Exception {
     rig.onMap =
         text -> {
-          throw new IllegalStateException("poisoned");
+          throw new IllegalStateException("poisoned".repeat(200_000));
         };
 
     assertRefused(ErrorCode.USER_CODE, () -> viaSecond.run("auto"))
@@ -112,6 +128,26 @@ class ElectionTest extends ServerCase {
     submit(viaFirst, "2", "a");
     assertThat(viaFirst.run("auto").get("version").asLong()).isEqualTo(2);
     assertThat(words(viaFirst)).isEqualTo(Map.of("a", 2L));
+  }
+
+  @Test
+  void leaderCorrectsWhatADeposedOneAnnouncesLate() throws Exception {
+    viaSecond.run("auto");
+    String board = "/deltaforge-test/news/activity";
+    byte[] stale = Json.write(new Activity(new Activity.Running(EPOCH, 0, 1, "old"), null, null));
+    try (var deposed =
+        CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
+      deposed.start();
+      deposed
+          .getZookeeperClient()
+          .getZooKeeper()
+          .addAuthInfo("digest", "deltaforge:secret".getBytes(UTF_8));
+      await(() -> secondCouncil.activity().lastFreshnessS() != null);
+
+      deposed.setData().forPath(board, stale);
+
+      await(() -> Json.read(deposed.getData().forPath(board), Activity.class).running() == null);
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.deltaforge.server.election;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -17,6 +18,15 @@ public interface Council extends AutoCloseable {
 
   /** Returns the last announcement that has arrived here. Never blocks. */
   Activity activity();
+
+  /** Tells all the servers that a batch was accepted, without waiting. */
+  void arrived();
+
+  /** Has {@code listener} called, briefly, after each arrival and announcement at any server. */
+  void listen(Runnable listener);
+
+  /** Returns how often to look at the store for what this council does not hear of. */
+  Duration pollInterval();
 
   List<Member> members();
 

@@ -27,6 +27,7 @@ final class Mailbox {
   private static final Logger LOG = LoggerFactory.getLogger(Mailbox.class);
   private static final String FOLDER = "/orders";
   private static final int UNANSWERED = 0;
+  private static final int LONGEST_ORDER_BYTES = 512 << 10;
 
   /** Either a result, or a code and a message. */
   private record Reply(JsonNode result, ErrorCode code, String message) {}
@@ -38,9 +39,14 @@ final class Mailbox {
   }
 
   JsonNode ask(Order order) throws Exception {
+    byte[] written = Json.write(order);
+    if (written.length > LONGEST_ORDER_BYTES) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "The request is too long to pass on. Name a folder, not its files.");
+    }
     String path = FOLDER + "/" + UUID.randomUUID();
     try {
-      Reply reply = Json.read(awaitReply(path, Json.write(order)), Reply.class);
+      Reply reply = Json.read(awaitReply(path, written), Reply.class);
       if (reply.code() != null) {
         throw new DeltaForgeException(reply.code(), reply.message());
       }

@@ -3,6 +3,7 @@ package dev.deltaforge.server.election;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -10,6 +11,7 @@ import java.util.function.Supplier;
 /** A server that knows of no others, and so leads until it stops. */
 public final class SoleCouncil implements Council {
   private volatile String url;
+  private volatile Runnable listener = () -> {};
   private final CompletableFuture<Leader> leader = new CompletableFuture<>();
   private volatile Activity activity = Activity.NONE;
 
@@ -32,6 +34,22 @@ public final class SoleCouncil implements Council {
   @Override
   public void announce(Activity news) {
     activity = news;
+    listener.run();
+  }
+
+  @Override
+  public void arrived() {
+    listener.run();
+  }
+
+  @Override
+  public void listen(Runnable newListener) {
+    listener = newListener;
+  }
+
+  @Override
+  public Duration pollInterval() {
+    return Duration.ofMillis(20);
   }
 
   @Override

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.log.Json;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -27,18 +27,17 @@ import org.slf4j.LoggerFactory;
 /** Servers that elect their leader through ZooKeeper. */
 public final class ZooKeeperCouncil implements Council {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCouncil.class);
-  private static final String ACTIVITY = "/activity";
 
   /** How long a dead or frozen leader keeps its office. */
   private static final int SESSION_MILLIS = 4000;
 
   private final CuratorFramework zookeeper;
   private final Mailbox mailbox;
-  private final CuratorCache announcements;
+  private final Noticeboard news;
   private final LeaderSelector election;
   private volatile Supplier<Leader> term;
+  private volatile Runnable listener = () -> {};
   private volatile Leader leader;
-  private volatile Activity ownActivity;
 
   /**
    * @param storeId keeps the elections of different stores apart
@@ -64,14 +63,13 @@ public final class ZooKeeperCouncil implements Council {
     zookeeper = builder.build();
     zookeeper.start();
     mailbox = new Mailbox(zookeeper);
-    announcements = CuratorCache.build(zookeeper, ACTIVITY, CuratorCache.Options.SINGLE_NODE_CACHE);
+    news = new Noticeboard(zookeeper, () -> listener.run());
     election = new LeaderSelector(zookeeper, "/election", new Office());
   }
 
   @Override
   public void stand(String url, Supplier<Leader> newTerm) {
     term = newTerm;
-    announcements.start();
     election.setId(url);
     election.autoRequeue();
     election.start();
@@ -86,23 +84,28 @@ public final class ZooKeeperCouncil implements Council {
 
   @Override
   public void announce(Activity activity) {
-    ownActivity = activity;
-    try {
-      zookeeper.create().orSetData().inBackground().forPath(ACTIVITY, Json.write(activity));
-    } catch (Exception e) {
-      LOG.debug("The other servers miss an announcement.", e);
-    }
+    news.announce(activity);
   }
 
   @Override
   public Activity activity() {
-    Activity own = ownActivity;
-    return own != null && leads()
-        ? own
-        : announcements
-            .get(ACTIVITY)
-            .map(node -> Json.read(node.getData(), Activity.class))
-            .orElse(Activity.NONE);
+    return news.activity();
+  }
+
+  @Override
+  public void arrived() {
+    news.arrived();
+  }
+
+  @Override
+  public void listen(Runnable newListener) {
+    listener = newListener;
+  }
+
+  /** Only a command that writes to the store itself goes unheard. */
+  @Override
+  public Duration pollInterval() {
+    return Duration.ofMillis(500);
   }
 
   @Override
@@ -126,7 +129,7 @@ public final class ZooKeeperCouncil implements Council {
       election.close();
     }
     Optional.ofNullable(leader).ifPresent(Leader::close);
-    announcements.close();
+    news.close();
     zookeeper.close();
   }
 
@@ -148,7 +151,6 @@ public final class ZooKeeperCouncil implements Council {
   private final class Office extends LeaderSelectorListenerAdapter {
     @Override
     public void takeLeadership(CuratorFramework client) throws ExecutionException {
-      ownActivity = null;
       try (Leader elected = term.get();
           CuratorCache deliveries = mailbox.deliverTo(elected)) {
         LOG.info("This server now leads.");
@@ -161,6 +163,8 @@ public final class ZooKeeperCouncil implements Council {
           leader = null;
           LOG.info("This server no longer leads.");
         }
+      } finally {
+        news.withdraw();
       }
     }
   }

@@ -14,7 +14,6 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
-import dev.deltaforge.server.schedule.Bell;
 import dev.deltaforge.store.log.Json;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
@@ -32,9 +31,9 @@ public final class BatchRoutes {
   private final Ingest ingest;
   private final Supplier<JobCode> job;
   private final Receipts receipts;
-  private final Bell arrivals;
+  private final Runnable arrivals;
 
-  public BatchRoutes(Ingest ingest, Supplier<JobCode> job, byte[] secret, Bell arrivals) {
+  public BatchRoutes(Ingest ingest, Supplier<JobCode> job, byte[] secret, Runnable arrivals) {
     this.ingest = ingest;
     this.job = job;
     this.receipts = new Receipts(secret);
@@ -77,7 +76,7 @@ public final class BatchRoutes {
   }
 
   private void answer(Context request, Submitted accepted) throws IOException {
-    arrivals.ring();
+    arrivals.run();
     Answers.json(request, accepted);
   }
 

@@ -10,9 +10,6 @@ import java.time.Instant;
 public final class Head implements AutoCloseable {
   private static final Duration DEADLINE = Duration.ofSeconds(3);
 
-  /** How long a version that another server published may go unnoticed by those who wait. */
-  private static final Duration POLL = Duration.ofMillis(20);
-
   /**
    * The latest version, and the batches after it.
    *
@@ -21,15 +18,17 @@ public final class Head implements AutoCloseable {
   record Ends(Version version, long accepted, Instant pendingSince) {}
 
   private final Store store;
-  private final Bell publications;
+  private final Bell news;
+  private final Duration poll;
   private final Latest<Version> version;
   private final Latest<Ends> ends;
   private final Latest<Long> glimpse;
 
-  /** {@code publications} rings when this server has published. */
-  public Head(Store store, Bell publications) {
+  /** {@code news} rings when a version may be new; if not, waiters look every {@code poll}. */
+  public Head(Store store, Bell news, Duration poll) {
+    this.poll = poll;
     this.store = store;
-    this.publications = publications;
+    this.news = news;
     version = new Latest<>(store::head, DEADLINE);
     ends = new Latest<>(this::readEnds, DEADLINE);
     glimpse = new Latest<>(store::peekHead, DEADLINE);
@@ -46,11 +45,11 @@ public final class Head implements AutoCloseable {
   /** Waits until there seems to be a version after {@code number}, or for {@code most}. */
   void awaitAfter(long number, Duration most) throws InterruptedException {
     long deadline = System.nanoTime() + most.toNanos();
-    long heard = publications.rings();
+    long heard = news.rings();
     while (glimpse.get() <= number && deadline - System.nanoTime() > 0) {
       // All who wait wake on the same beat, and so share one look.
-      publications.await(heard, POLL.minusNanos(Math.floorMod(System.nanoTime(), POLL.toNanos())));
-      heard = publications.rings();
+      news.await(heard, poll.minusNanos(Math.floorMod(System.nanoTime(), poll.toNanos())));
+      heard = news.rings();
     }
   }
 

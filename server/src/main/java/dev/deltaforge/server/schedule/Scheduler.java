@@ -11,7 +11,6 @@ import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.Order;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -29,16 +28,16 @@ import org.slf4j.LoggerFactory;
 public final class Scheduler implements Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
 
-  /** How long a batch that another process accepted may go unnoticed. */
-  private static final Duration POLL = Duration.ofMillis(20);
-
   /** After so many failures of the storage or the cluster, the fault may be this server's. */
   private static final int FAILURES_TO_RESIGN = 3;
+
+  /** A job may throw a whole page, and ZooKeeper hangs up on whoever sends it a megabyte. */
+  private static final int LONGEST_MESSAGE = 16_000;
 
   private final Work work;
   private final Schedule schedule;
   private final Council council;
-  private final Bell arrivals;
+  private final Bell news;
   private final Upkeep upkeep;
   private final Orders runs = new Orders();
   private final Orders errands = new Orders();
@@ -47,12 +46,12 @@ public final class Scheduler implements Leader {
   private Timetable timetable;
   private volatile Failure lastFailure;
 
-  /** Starts at once. {@code arrivals} rings when this server has accepted a batch. */
-  public Scheduler(Work work, Schedule schedule, Council council, Bell arrivals) {
+  /** Starts at once. {@code news} rings when a batch may have been accepted. */
+  public Scheduler(Work work, Schedule schedule, Council council, Bell news) {
     this.work = work;
     this.schedule = schedule;
     this.council = council;
-    this.arrivals = arrivals;
+    this.news = news;
     upkeep = new Upkeep(work);
     lastFailure = council.activity().lastFailure();
     threads.execute(this::lead);
@@ -62,7 +61,7 @@ public final class Scheduler implements Leader {
   public CompletableFuture<JsonNode> obey(Order order) {
     if (order instanceof Order.Run) {
       CompletableFuture<JsonNode> result = runs.add(order);
-      arrivals.ring();
+      news.ring();
       return result;
     }
     CompletableFuture<JsonNode> result = errands.add(order);
@@ -82,7 +81,10 @@ public final class Scheduler implements Leader {
 
   @Override
   public void close() {
-    threads.shutdown();
+    synchronized (this) {
+      // No announcement may come after this.
+      threads.shutdown();
+    }
     runs.cancelAll();
     errands.cancelAll();
     upkeep.close();
@@ -99,9 +101,9 @@ public final class Scheduler implements Leader {
     }
     try {
       while (!threads.isShutdown()) {
-        long heard = arrivals.rings();
+        long heard = news.rings();
         if (!runNext()) {
-          arrivals.await(heard, schedule.equals(Schedule.NOW) ? POLL : POLL.multipliedBy(10));
+          news.await(heard, council.pollInterval());
         }
       }
     } catch (InterruptedException e) {
@@ -163,7 +165,7 @@ public final class Scheduler implements Leader {
     }
   }
 
-  private void announce(Running running) {
+  private synchronized void announce(Running running) {
     if (!threads.isShutdown()) {
       Double freshnessS = work.lastFreshness().map(wait -> wait.toMillis() / 1e3).orElse(null);
       council.announce(new Activity(running, lastFailure, freshnessS));
@@ -172,7 +174,11 @@ public final class Scheduler implements Leader {
 
   private DeltaForgeException explain(Throwable failure) {
     if (failure instanceof DeltaForgeException known) {
-      return known;
+      String message = known.getMessage();
+      return message.length() <= LONGEST_MESSAGE
+          ? known
+          : new DeltaForgeException(
+              known.code(), message.substring(0, LONGEST_MESSAGE) + "…", known);
     }
     if (!threads.isShutdown()) {
       LOG.error("The leader met an unexpected failure.", failure);

@@ -1,0 +1,54 @@
+# The server
+
+All figures are from one 32-core machine that other builds and tests kept at a load of 80 to 180. They show which way
+a change went, and little more.
+
+## How servers reach the leader
+
+A run may be asked of any server, and must outlive a leader that dies or freezes in it. To forward the request over HTTP
+would need an advertised address, trust between servers' certificates, and a way to notice a frozen peer. That was not
+built. Instead the order is a ZooKeeper node, which whichever leader finishes first overwrites with the reply. A new
+leader finds the old one's orders with no further code.
+
+On a cluster of real processes the leader was frozen 1.5 s into a full run. Another was elected 3.2 s later, and the
+waiting request was answered after 38.6 s in all, of which the new leader's run took 22.6 s. The other 11 s or so lie
+between its election and its run, when it starts Spark for the first time. That is the next thing to shorten.
+
+That trial also showed a run in progress long after its end, with the old leader's figures. A deposed leader can
+announce as it wakes, so now the leader corrects the board whenever it differs from its own last word.
+
+## Noticing a batch at another server
+
+At first the leader looked at the log every 20 ms. On local disk that idles at 1.5% of a core. The guess that HDFS would
+be as cheap was wrong: 11% of a core in the leader, and 7% in the NameNode. Now servers post arrivals to ZooKeeper, and the
+poll is every 500 ms, for commands that write to the store itself. The idle leader took 2.6%. Without ZooKeeper the fast poll stays.
+
+A one-page change on a warm local server with 50,000 pages, from the first byte until a waiting reader saw the
+version: median 82 ms, worst of 60 158 ms.
+
+## Reads
+
+One key, 128 connections. The suspect was the hand-off to the thread that confirms the head, which exists to give that
+call a deadline. But naming the version, which skips it, gave the same 6,700 reads a second. Thread dumps showed readers
+queueing at one file's lock. With small ranges kept in memory: 11,300 a second on 8 cores, p99 91 ms. The goal of 50,000
+was not shown.
+
+## Reads during uploads
+
+1,200 uploads of 7 MB at once were all accepted in 42 s, on 8 cores and a heap of 4 GiB. But readers stalled, although they
+have their own threads, and so did `/healthz`. With 600 uploads, and 4 readers of one key:
+
+| | readers' p99 |
+| --- | --- |
+| every upload copies its bytes at once | 4.2 s, 4.8 s |
+| as many copy as there are cores, and a slow client gives up its turn | 2.1 s, 2.1 s |
+| the same, after an earlier burst had started the threads and warmed the code | 0.8 s |
+| the same, with G1 in place of the parallel collector | 1.4 s |
+
+The turns stayed. The collector's pauses were up to 0.5 s each. This is still far from 100 ms, and needs a quiet machine.
+
+## Small things that tests found
+
+- Javalin drops a query value that is badly encoded. `?key=%zz` lost its key, and read the whole table. The query is now parsed strictly.
+- Refusing a large upload at once gave a client that writes before it reads only a broken pipe. The rest of the body is
+  read and dropped first, for at most 64 requests at a time.

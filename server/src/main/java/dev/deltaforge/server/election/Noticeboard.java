@@ -1,0 +1,89 @@
+package dev.deltaforge.server.election;
+
+import dev.deltaforge.store.log.Json;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * News that every server hears and none waits for: the leader's activity, and that a batch came.
+ * Nothing but promptness and display depends on it, so news may be lost.
+ */
+final class Noticeboard implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Noticeboard.class);
+  private static final String FOLDER = "/news";
+  private static final String ACTIVITY = FOLDER + "/activity";
+  private static final String ARRIVAL = FOLDER + "/arrival";
+
+  private final CuratorFramework zookeeper;
+  private final CuratorCache news;
+  private final Runnable listener;
+
+  /** What this server last announced; null unless it leads. */
+  private volatile Activity own;
+
+  Noticeboard(CuratorFramework zookeeper, Runnable listener) {
+    this.zookeeper = zookeeper;
+    this.listener = listener;
+    news = CuratorCache.build(zookeeper, FOLDER);
+    news.listenable()
+        .addListener(
+            (type, before, after) -> {
+              listener.run();
+              if (after != null && after.getPath().equals(ACTIVITY)) {
+                correct();
+              }
+            });
+    zookeeper.getConnectionStateListenable().addListener((client, state) -> correct());
+    news.start();
+  }
+
+  synchronized void announce(Activity activity) {
+    own = activity;
+    post(ACTIVITY, Json.write(activity));
+  }
+
+  /** Leaves the board to the next leader. */
+  synchronized void withdraw() {
+    own = null;
+  }
+
+  void arrived() {
+    post(ARRIVAL, new byte[0]);
+  }
+
+  Activity activity() {
+    Activity here = own;
+    return here != null ? here : posted();
+  }
+
+  @Override
+  public void close() {
+    news.close();
+  }
+
+  /** The last word may have been lost, or overwritten by a deposed leader as it woke. */
+  private synchronized void correct() {
+    if (own != null && !own.equals(posted())) {
+      announce(own);
+    }
+  }
+
+  private Activity posted() {
+    return news.get(ACTIVITY)
+        .map(node -> Json.read(node.getData(), Activity.class))
+        .orElse(Activity.NONE);
+  }
+
+  private void post(String path, byte[] data) {
+    listener.run();
+    try {
+      if (zookeeper.getZookeeperClient().isConnected()) {
+        zookeeper.create().orSetData().creatingParentsIfNeeded().inBackground().forPath(path, data);
+      }
+    } catch (Exception e) {
+      LOG.debug("The other servers miss some news.", e);
+    }
+  }
+}
