@@ -51,7 +51,7 @@ public final class Main {
       load.awaitProgress();
       System.err.printf("The load is running, for %d s.%n", seconds);
       Clock.pause(seconds * 1000L);
-      load.finish();
+      load.finish(Load.TIME_TO_FINISH);
     }
     return verdict(Report.of(History.read(file)));
   }

@@ -25,6 +25,10 @@ public enum Aim {
     this.inCharge = inCharge;
   }
 
+  boolean isSingle() {
+    return Boolean.TRUE.equals(inCharge) || this == STANDBY_NAMENODE;
+  }
+
   boolean hasRoleOf(Aim other) {
     return role.equals(other.role);
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.faults.campaign;
 import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.history.Event.Struck;
+import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.load.Load;
 import dev.deltaforge.faults.product.Daemon;
@@ -12,6 +13,7 @@ import dev.deltaforge.faults.strike.Cure;
 import dev.deltaforge.faults.strike.Missed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -70,7 +72,15 @@ public final class Campaign implements AutoCloseable {
   }
 
   public Report finish() throws IOException {
-    load.finish();
+    load.finish(Load.TIME_TO_FINISH);
+    return Report.of(History.read(historyFile));
+  }
+
+  /** Ends a campaign whose system has had its time to recover, and has not. */
+  Report giveUp(String why) throws IOException {
+    say(why);
+    load.note(new Stuck(why));
+    load.finish(Duration.ofSeconds(10));
     return Report.of(History.read(historyFile));
   }
 

@@ -98,7 +98,7 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
   }
 
   private Cure flipCache(List<Daemon> victims) {
-    Bits.flipOneInEach(Folders.files(victims.get(0).folder().resolve("cache")), common.random());
+    Bits.flipOneInEach(Folders.files(victims.get(0).cache()), common.random());
     return Cure.NONE;
   }
 

@@ -37,6 +37,7 @@ final class Deck {
     boolean sameRole =
         held.aims().stream().anyMatch(aim -> next.aims().stream().anyMatch(aim::hasRoleOf));
     return held.company() != Company.NONE
+        && next.aims().stream().noneMatch(aim -> aim.isSingle() && held.aims().contains(aim))
         && switch (next.company()) {
           case ANY -> true;
           case SPARING -> held.company() != Company.SPARING || !sameRole;

@@ -4,12 +4,15 @@ import dev.deltaforge.faults.campaign.Fault.Company;
 import dev.deltaforge.faults.load.Load;
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.product.Deployment;
+import dev.deltaforge.faults.product.Folders;
 import dev.deltaforge.faults.strike.Bits;
 import dev.deltaforge.faults.strike.Cure;
 import dev.deltaforge.faults.strike.Disks;
+import dev.deltaforge.faults.strike.Missed;
 import dev.deltaforge.faults.strike.Signals;
 import dev.deltaforge.faults.strike.Skew;
 import dev.deltaforge.faults.strike.Steps;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -68,7 +71,14 @@ record Faults(Deployment deployment, Load load, Disks disks, Random random) {
 
   /** Nobody mends these bits: the system must rebuild by itself. */
   private Cure flipState() {
-    Bits.flipOneInEach(deployment.stateFiles(), random);
+    List<Path> files = new ArrayList<>(deployment.stateFiles());
+    Missed.unless(!files.isEmpty(), "no file of the state was found");
+    // Or else a run would read its sound copies, and never meet the damage.
+    deployment.daemons().stream()
+        .map(Daemon::cache)
+        .distinct()
+        .forEach(cache -> files.addAll(Folders.files(cache)));
+    Bits.flipOneInEach(files, random);
     return Cure.NONE;
   }
 }

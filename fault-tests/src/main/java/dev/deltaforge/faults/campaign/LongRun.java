@@ -2,7 +2,6 @@ package dev.deltaforge.faults.campaign;
 
 import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
-import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
@@ -43,6 +43,9 @@ public record LongRun(Cli cli, Path folder, long seed, Duration length, int over
   /** Longer than the longest timeout of any daemon. */
   private static final int PAST_TIMEOUTS_MILLIS = 13_000;
 
+  /** A local store has no timeouts to outlast, only versions to miss. */
+  private static final int MANY_VERSIONS_MILLIS = 2000;
+
   /** A fault that is alone stays until the system has got round it, or plainly will not. */
   private static final Duration TIME_TO_GET_ROUND = Duration.ofSeconds(70);
 
@@ -55,8 +58,8 @@ public record LongRun(Cli cli, Path folder, long seed, Duration length, int over
             disks.add(site.resolve(role + "-" + number));
           }
         });
-    try (Cluster cluster = new Cluster(cli, site)) {
-      Campaign campaign = begin(cluster);
+    try (Cluster cluster = new Cluster(cli, site);
+        Campaign campaign = begin(cluster)) {
       Random random = new Random(seed);
       Faults common = new Faults(cluster, campaign.load(), disks, random);
       List<Fault> faults =
@@ -69,17 +72,18 @@ public record LongRun(Cli cli, Path folder, long seed, Duration length, int over
             disks.backUp(daemons.get(random.nextInt(daemons.size())));
             Clock.await("three replicas of each block", cluster::isFullyReplicated);
           };
-      return play(campaign, faults, beforeRound, PAST_TIMEOUTS_MILLIS);
+      return play(campaign, faults, beforeRound, hand -> hold(campaign, hand));
     }
   }
 
   public Report onLocalStore() throws IOException {
     Disks disks = new Disks(folder);
     disks.add(folder.resolve(SharedFolder.DISK));
-    try (SharedFolder servers = new SharedFolder(cli, folder, 3)) {
-      Campaign campaign = begin(servers);
+    try (SharedFolder servers = new SharedFolder(cli, folder, 3);
+        Campaign campaign = begin(servers)) {
       Faults faults = new Faults(servers, campaign.load(), disks, new Random(seed));
-      return play(campaign, faults.ofLocalStore(), () -> {}, 2000);
+      return play(
+          campaign, faults.ofLocalStore(), () -> {}, hand -> Clock.pause(MANY_VERSIONS_MILLIS));
     }
   }
 
@@ -89,7 +93,8 @@ public record LongRun(Cli cli, Path folder, long seed, Duration length, int over
   }
 
   /** A system that does not recover ends the run, and what was recorded is still checked. */
-  private Report play(Campaign campaign, List<Fault> faults, Runnable beforeRound, int holdMillis)
+  private Report play(
+      Campaign campaign, List<Fault> faults, Runnable beforeRound, Consumer<List<Fault>> hold)
       throws IOException {
     Random random = new Random(seed);
     Deck deck =
@@ -103,18 +108,17 @@ public record LongRun(Cli cli, Path folder, long seed, Duration length, int over
       while (Clock.nowUs() < endUs) {
         beforeRound.run();
         List<Fault> hand = deck.deal(overlap);
-        campaign.round(hand, () -> hold(campaign, hand, holdMillis));
+        campaign.round(hand, () -> hold.accept(hand));
       }
     } catch (IllegalStateException stuck) {
-      System.err.println(stuck.getMessage());
-      campaign.load().note(new Stuck(stuck.getMessage()));
+      return campaign.giveUp(stuck.getMessage());
     }
     return campaign.finish();
   }
 
-  private static void hold(Campaign campaign, List<Fault> hand, int millis) {
-    Clock.pause(millis);
-    if (hand.size() == 1 && hand.get(0).aims().size() == 1 && millis == PAST_TIMEOUTS_MILLIS) {
+  private static void hold(Campaign campaign, List<Fault> hand) {
+    Clock.pause(PAST_TIMEOUTS_MILLIS);
+    if (hand.size() == 1 && hand.get(0).aims().size() == 1) {
       campaign.load().allowProgress(TIME_TO_GET_ROUND);
     }
   }

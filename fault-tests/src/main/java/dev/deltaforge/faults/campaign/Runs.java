@@ -11,9 +11,15 @@ import java.time.Duration;
 public record Runs(Deployment deployment) {
   private static final Duration PROBE = Duration.ofSeconds(5);
 
-  /** Returns at a moment when a run is past its first stage. */
+  /** Returns at a moment when a run is past its first stage, and has several to go. */
   public void awaitMidRun() {
-    Clock.await("a run in progress", () -> ask("/v1/activity").at("/running/stages").size() > 1);
+    Clock.await(
+        "a run in progress",
+        () -> {
+          JsonNode run = ask("/v1/activity").path("running");
+          return run.path("stage").asInt() > 0
+              && run.path("stage").asInt() < run.path("stages").asInt() - 2;
+        });
   }
 
   /** Returns once a version newer than the present one reports a retried task. */

@@ -14,6 +14,7 @@ import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Failed;
 import dev.deltaforge.faults.history.Event.Read;
 import dev.deltaforge.faults.history.Event.Sent;
+import dev.deltaforge.faults.history.Event.Sighting;
 import dev.deltaforge.faults.history.Event.Struck;
 import dev.deltaforge.faults.history.History;
 import java.util.Comparator;
@@ -112,10 +113,11 @@ public record Report(History history, Findings findings) {
         failures.stream().filter(failure -> failure.request().startsWith("PUT")).count(),
         history.all(Acknowledged.class).filter(Acknowledged::duplicate).count());
     out.format(
-        "Versions: %s, with %,d tasks retried and %,d speculated. %,d had their changes read, %,d all their rows.%n",
-        count(versions.stream(), version -> version.run().mode()),
+        "Versions: %s, with %,d tasks retried and %,d speculated.%nOf %,d versions seen, %,d had their changes read, and %,d all their rows.%n",
+        count(versions.stream(), Report::pathOf),
         versions.stream().mapToLong(version -> version.run().retried()).sum(),
         versions.stream().mapToLong(version -> version.run().speculated()).sum(),
+        history.all(Sighting.class).map(Sighting::head).distinct().count(),
         history.all(Changed.class).map(Changed::to).distinct().count(),
         history
             .all(Read.class)
@@ -126,6 +128,11 @@ public record Report(History history, Findings findings) {
     out.format(
         "Reads: %,d. Failed requests by status, where 0 is no answer: %s.%n",
         history.all(Read.class).count(), count(failures.stream(), Failed::status));
+  }
+
+  private static String pathOf(Description version) {
+    String reason = version.run().reason().replaceAll("[:\\d].*", "");
+    return version.run().mode().equals("full") ? "full, as " + reason : version.run().mode();
   }
 
   private static <T, K extends Comparable<K>> Map<K, Long> count(

@@ -14,27 +14,27 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class Auditor {
   private static final int BEHIND_VERSIONS = 8;
-  private static final long MOST_ROWS = 200_000;
 
   private final Calls calls;
-  private final Reads reads;
+
   private final NavigableSet<Long> waiting = new ConcurrentSkipListSet<>();
   private long noticed;
 
-  Auditor(Calls calls, Reads reads, long baseVersion) {
+  Auditor(Calls calls, long baseVersion) {
     this.calls = calls;
-    this.reads = reads;
+
     this.noticed = baseVersion;
   }
 
-  void step() {
+  /** Takes the newest version that is waiting, which is the least likely to expire meanwhile. */
+  void step(Reads reads) {
     notice();
-    Long version = waiting.pollFirst();
+    Long version = waiting.pollLast();
     if (version == null) {
       return;
     }
     try {
-      audit(version);
+      audit(reads, version);
     } catch (Unanswered failure) {
       // A version that has expired, or that is damaged, stays so.
       if (failure.status == 0 || failure.status == 429 || failure.status == 503) {
@@ -49,26 +49,18 @@ final class Auditor {
     return waiting.isEmpty();
   }
 
-  void readWhole(Description version) {
-    for (String table : Tables.NAMES) {
-      if (version.tables().get(table).rows() <= MOST_ROWS) {
-        reads.whole(table, version.head());
-      }
-    }
-  }
-
   private synchronized void notice() {
     while (noticed < calls.newestVersion()) {
       waiting.add(++noticed);
     }
   }
 
-  private void audit(long number) {
+  private void audit(Reads reads, long number) {
     Description version = reads.describe(number);
     Head before = reads.describe(number - 1).head();
     Tables.NAMES.forEach(table -> reads.changes(table, before, version.head()));
     if (calls.newestVersion() - number < BEHIND_VERSIONS) {
-      readWhole(version);
+      reads.whole(version);
       var random = ThreadLocalRandom.current();
       Head older = reads.describe(Math.max(1, number - random.nextInt(4))).head();
       reads.changes(Tables.NAMES.get(random.nextInt(Tables.NAMES.size())), older, version.head());

@@ -20,19 +20,19 @@ import java.util.function.Supplier;
 /**
  * All the clients of one store, from its first crawl until {@link #finish}.
  *
- * <p>Each server has a writer and a reader of its own, so that one silent server cannot hold up
- * all, and as many again pick a server anew for each request.
+ * <p>Each server has a writer, a reader and an auditor of its own, so that one silent server cannot
+ * hold up all, and as many again pick a server anew for each request.
  */
 public final class Load implements AutoCloseable {
+  public static final Duration TIME_TO_FINISH = Duration.ofMinutes(2);
+
   private static final long WRITE_PAUSE_MILLIS = 250;
   private static final long READ_PAUSE_MILLIS = 30;
   private static final long RUN_PAUSE_MILLIS = 1000;
-  private static final int AUDITORS = 3;
-  private static final Duration TIME_TO_FINISH = Duration.ofMinutes(2);
 
   private final Recorder recorder;
   private final Calls calls;
-  private final Reads reads;
+  private final Began began;
   private final Web web;
   private final Auditor auditor;
   private final List<Writer> writers = new ArrayList<>();
@@ -45,9 +45,9 @@ public final class Load implements AutoCloseable {
     calls = new Calls(servers, http, recorder);
     Status base = firstStatus();
     String tag = "load" + seed + "at" + base.accepted() + "x";
-    reads = new Reads(calls, calls.record(new Began(Clock.nowUs(), tag, base.accepted() > 0)));
+    began = calls.record(new Began(Clock.nowUs(), tag, base.accepted() > 0));
     web = new Web(tag);
-    auditor = new Auditor(calls, reads, base.head().version());
+    auditor = new Auditor(calls, base.head().version());
     Sent crawl = calls.record(new Sent(Clock.nowUs(), tag + "-first", web.firstCrawl()));
     Clock.await(
         "an acknowledgement", () -> Crew.succeeds(() -> calls.submit(calls.anyServer(), crawl)));
@@ -63,9 +63,6 @@ public final class Load implements AutoCloseable {
     writing.hire(
         RUN_PAUSE_MILLIS,
         () -> calls.run(calls.anyServer(), modes.nextInt(40) == 0 ? "full" : "incremental"));
-    for (int i = 0; i < AUDITORS; i++) {
-      reading.hire(READ_PAUSE_MILLIS, auditor::step);
-    }
   }
 
   /** Adds to the history what happened outside the clients. */
@@ -92,15 +89,16 @@ public final class Load implements AutoCloseable {
   }
 
   /** Stops writing, and lets the system finish. If it does not, the history shows that. */
-  public void finish() {
+  public void finish(Duration patience) {
     long stoppedUs = Clock.nowUs();
     writing.stop();
-    if (eventually(() -> writers.forEach(Writer::finish))
-        && eventually(() -> calls.run(calls.anyServer(), "auto"))) {
-      Clock.within(TIME_TO_FINISH, auditor::hasCaughtUp);
+    if (eventually(patience, () -> writers.forEach(Writer::finish))
+        && eventually(patience, () -> calls.run(calls.anyServer(), "auto"))) {
+      Clock.within(patience, auditor::hasCaughtUp);
+      Reads reads = new Reads(calls, began, calls::anyServer);
       eventually(
-          () ->
-              auditor.readWhole(reads.describe(calls.status(calls.anyServer()).head().version())));
+          patience,
+          () -> reads.whole(reads.describe(calls.status(calls.anyServer()).head().version())));
     }
     reading.stop();
     calls.record(new Ended(stoppedUs));
@@ -116,20 +114,21 @@ public final class Load implements AutoCloseable {
 
   private void hire(Supplier<String> server, Random seeds) {
     Writer writer =
-        new Writer(
-            calls, web, reads.began().tag() + "-" + writers.size(), server, seeds.nextLong());
+        new Writer(calls, web, began.tag() + "-" + writers.size(), server, seeds.nextLong());
     writers.add(writer);
     writing.hire(WRITE_PAUSE_MILLIS, writer::step);
     Random random = new Random(seeds.nextLong());
-    reading.hire(READ_PAUSE_MILLIS, () -> read(server, random));
+    Reads reads = new Reads(calls, began, server);
+    reading.hire(READ_PAUSE_MILLIS, () -> read(reads, random));
+    reading.hire(READ_PAUSE_MILLIS, () -> auditor.step(reads));
   }
 
-  private void read(Supplier<String> server, Random random) {
+  private void read(Reads reads, Random random) {
     if (random.nextInt(4) == 0) {
-      calls.status(server.get());
+      calls.status(reads.server().get());
     } else {
       String table = Tables.NAMES.get(random.nextInt(Tables.NAMES.size()));
-      reads.latest(server, table, web.anyKey(table, random), random.nextBoolean() ? 1000 : 40);
+      reads.latest(table, web.anyKey(table, random), random.nextBoolean() ? 1000 : 40);
     }
   }
 
@@ -139,7 +138,7 @@ public final class Load implements AutoCloseable {
     return seen.get(0);
   }
 
-  private static boolean eventually(Runnable step) {
-    return Clock.within(TIME_TO_FINISH, () -> Crew.succeeds(step));
+  private static boolean eventually(Duration patience, Runnable step) {
+    return Clock.within(patience, () -> Crew.succeeds(step));
   }
 }

@@ -14,6 +14,7 @@ import dev.deltaforge.faults.history.Event.Run;
 import dev.deltaforge.faults.history.Event.Table;
 import dev.deltaforge.faults.history.Tally;
 import dev.deltaforge.faults.oracle.Json;
+import dev.deltaforge.faults.oracle.Tables;
 import dev.deltaforge.faults.product.Http.Answer;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -24,24 +25,32 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
-/** Reads, whose pages may each come from another server. */
-record Reads(Calls calls, Began began) {
-  void latest(Supplier<String> server, String table, String key, int pageRows) {
+/** Reads, which ask {@code server} anew for each request, and so for each page. */
+record Reads(Calls calls, Began began, Supplier<String> server) {
+  private static final long MOST_ROWS = 200_000;
+
+  void latest(String table, String key, int pageRows) {
     String path = "/v1/tables/%s/rows?key=%s&limit=%d".formatted(table, encoded(key), pageRows);
     Answer first = calls.get(server.get(), path);
     Head head = calls.record(new Latest(first.call(), Calls.headOf(first.json()))).head();
-    finish(server, path, first, table, key, head);
+    finish(path, first, table, key, head);
   }
 
-  void whole(String table, Head head) {
-    String path = "/v1/tables/%s/rows?version=%d&limit=1000".formatted(table, head.version());
-    finish(calls::anyServer, path, calls.get(calls.anyServer(), path), table, null, head);
+  /** Reads every table, but none that is too big for the checker. */
+  void whole(Description version) {
+    for (String table : Tables.NAMES) {
+      if (version.tables().get(table).rows() <= MOST_ROWS) {
+        String path =
+            "/v1/tables/%s/rows?version=%d&limit=1000".formatted(table, version.head().version());
+        finish(path, calls.get(server.get(), path), table, null, version.head());
+      }
+    }
   }
 
   void changes(String table, Head from, Head to) {
     String path =
         "/v1/tables/%s/changes?from=%d&to=%d".formatted(table, from.version(), to.version());
-    Answer answer = calls.get(calls.anyServer(), path);
+    Answer answer = calls.get(server.get(), path);
     List<String> went = new ArrayList<>();
     List<String> came = new ArrayList<>();
     for (JsonNode change : answer.body().lines().map(Json::parse).toList()) {
@@ -51,7 +60,7 @@ record Reads(Calls calls, Began began) {
   }
 
   Description describe(long version) {
-    Answer answer = calls.get(calls.anyServer(), "/v1/versions/" + version);
+    Answer answer = calls.get(server.get(), "/v1/versions/" + version);
     return calls.record(new Described(answer.call(), descriptionOf(answer.json()))).description();
   }
 
@@ -74,8 +83,7 @@ record Reads(Calls calls, Began began) {
             run.at("/tasks/speculated").asLong()));
   }
 
-  private void finish(
-      Supplier<String> server, String path, Answer first, String table, String key, Head expected) {
+  private void finish(String path, Answer first, String table, String key, Head expected) {
     Set<Head> heads = new LinkedHashSet<>(List.of(expected));
     List<String> rows = new ArrayList<>();
     JsonNode page = first.json();

@@ -13,7 +13,11 @@ import java.util.stream.Stream;
  */
 public record Daemon(String name, String role, String state, long pid, Path folder, String url) {
   public boolean isInCharge() {
-    return state.equals("leader") || state.equals("active");
+    return List.of("leader", "active", "alive").contains(state);
+  }
+
+  public Path cache() {
+    return folder.resolve("cache");
   }
 
   /** Returns the process and its children, such as a worker's executor. None if it has ended. */
