@@ -1,0 +1,109 @@
+package dev.deltaforge.faults.planted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.deltaforge.faults.campaign.Campaign;
+import dev.deltaforge.faults.check.Promise;
+import dev.deltaforge.faults.check.Report;
+import dev.deltaforge.faults.history.History;
+import dev.deltaforge.faults.product.Cli;
+import dev.deltaforge.faults.product.SharedFolder;
+import dev.deltaforge.faults.product.Shell;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The checker can fail: each of these bugs gets past the product's own audit, and is caught. */
+class PlantedBugsIT {
+  private static final int ROUNDS = 15;
+
+  @TempDir Path folder;
+
+  @Test
+  void withNoBugEveryPromiseHolds() throws IOException {
+    assertThat(brokenBy()).isEmpty();
+  }
+
+  @Test
+  void aDeltaAppliedTwice() throws IOException {
+    String add = "map(newRecord, keyEnd, 1, newPrint);";
+    assertThat(brokenBy(new Bug("engine", "Mapper", add, add + "if (Math.random() < 0.2) " + add)))
+        .contains(Promise.EXACT, Promise.CHANGES);
+  }
+
+  @Test
+  void aDeltaSkipped() throws IOException {
+    String update = "pass.update(changes)";
+    assertThat(
+            brokenBy(
+                new Bug(
+                    "engine", "Mapper", update, "{ if (Math.random() > 0.2) " + update + "; }")))
+        .contains(Promise.EXACT, Promise.CHANGES);
+  }
+
+  @Test
+  void aStaleLatest() throws IOException {
+    String confirmed = "return version.get();";
+    String stale =
+        "return store.version(Math.max(1, version.get().number() - (Math.random() < 0.05 ? 1 : 0)));";
+    assertThat(brokenBy(new Bug("server", "Head", confirmed, stale)))
+        .containsExactly(Promise.MONOTONIC);
+  }
+
+  @Test
+  void aCommitWithoutItsFence() throws IOException {
+    String ifAbsent = "Files.createLink(target, staged);";
+    String regardless = "Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);";
+    assertThat(brokenBy(new Bug("store", "LocalStorage", ifAbsent, regardless)))
+        .containsAnyOf(Promise.ONCE, Promise.WHOLE);
+  }
+
+  @Test
+  void anAcknowledgementBeforeTheSync() throws IOException {
+    assumeTrue(
+        Shell.attempt(Map.of(), "./isolated", "losetup", "--find").exitCode() == 0,
+        "A loss of power needs root and a loop device.");
+    Cli hasty =
+        Bug.plant(
+            folder.resolve("product"),
+            new Bug("store", "LocalFiles", "channel.force(true);", ""),
+            new Bug("store", "LocalStorage", "out.getFD().sync();", ""));
+    Shell.attempt(
+        Map.of(),
+        "./isolated",
+        "java",
+        "-jar",
+        "target/fault-tests.jar",
+        "strike",
+        "local",
+        hasty.home(),
+        folder,
+        "--only=power",
+        "--minutes=0.3");
+
+    assertThat(brokenIn(Report.of(History.read(folder.resolve("history.jsonl")))))
+        .containsAnyOf(Promise.ONCE, Promise.MONOTONIC, Promise.PUBLISHED);
+  }
+
+  private Set<Promise> brokenBy(Bug... bugs) throws IOException {
+    try (SharedFolder servers =
+        new SharedFolder(Bug.plant(folder.resolve("product"), bugs), folder, 2)) {
+      servers.start(Map.of());
+      try (Campaign campaign = new Campaign(servers, 1, folder.resolve("history.jsonl"))) {
+        for (int round = 0; round < ROUNDS; round++) {
+          campaign.load().awaitProgress();
+        }
+        return brokenIn(campaign.finish());
+      }
+    }
+  }
+
+  private static Set<Promise> brokenIn(Report report) {
+    System.out.print(report);
+    return report.findings().broken();
+  }
+}
