@@ -36,6 +36,11 @@ public final class Output {
     return shuffle;
   }
 
+  /** Returns whether its tasks fetch anything from other executors. */
+  public boolean fetches() {
+    return !sources.isEmpty();
+  }
+
   /** Adds this shuffle, and all that Spark would read to make a lost part of it again. */
   void addLineageTo(Set<Output> needed) {
     if (needed.add(this)) {

@@ -32,6 +32,7 @@ public final class Roster extends SparkListener {
   private record Placement(int lanes, int partitions, List<Worker> workers) {}
 
   private final InstantSource clock;
+  private final Silences silences = new Silences();
 
   // By executor. It takes part once Spark has added it and it has said where its cache is.
   private final Map<String, ExecutorInfo> executors = new TreeMap<>();
@@ -39,6 +40,7 @@ public final class Roster extends SparkListener {
   private final Map<String, Instant> shunnedUntil = new HashMap<>();
 
   private final Map<String, Absence> absent = new HashMap<>();
+  private long losses;
 
   // Derived from the above, and asked for once for each task.
   private boolean changed;
@@ -66,8 +68,10 @@ public final class Roster extends SparkListener {
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
     ExecutorInfo executor = executors.remove(event.executorId());
     String cache = caches.remove(event.executorId());
+    silences.forget(event.executorId());
     changed = true;
     if (executor != null && cache != null) {
+      losses++;
       absent.put(
           executor.executorHost() + cache,
           new Absence(executor.totalCores(), clock.instant().plus(GRACE)));
@@ -81,6 +85,15 @@ public final class Roster extends SparkListener {
       shunnedUntil.put(failure.bmAddress().executorId(), clock.instant().plus(SHUNNED));
       changed = true;
     }
+  }
+
+  public Silences silences() {
+    return silences;
+  }
+
+  /** Returns how many executors have left, each with the output that it held. */
+  public synchronized long losses() {
+    return losses;
   }
 
   /** Returns the cores of the executors that are here. */

@@ -25,6 +25,7 @@ final class Application implements AutoCloseable {
 
   private final SparkContext spark;
   private final Roster roster;
+  private final Supervisor supervisor;
 
   /** Ignores what comes after the application's end, which takes all files with it. */
   private final ThreadPoolExecutor drops = ThreadUtils.newDaemonCachedThreadPool("drop-shuffle");
@@ -32,6 +33,7 @@ final class Application implements AutoCloseable {
   private Application(SparkContext spark) {
     this.spark = spark;
     roster = WorkerPlugin.roster(spark);
+    supervisor = new Supervisor(spark, roster.silences());
     drops.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
   }
 
@@ -63,6 +65,10 @@ final class Application implements AutoCloseable {
     return roster;
   }
 
+  Supervisor supervisor() {
+    return supervisor;
+  }
+
   /** Deletes a shuffle's files from every executor, in the background. */
   void dropShuffle(int id) {
     drops.execute(() -> spark.cleaner().get().doCleanupShuffle(id, true));
@@ -79,6 +85,7 @@ final class Application implements AutoCloseable {
 
   @Override
   public void close() {
+    supervisor.close();
     drops.shutdown();
     try {
       // Or Spark prints a stack trace for each answer that comes too late.

@@ -13,28 +13,41 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
 import scala.jdk.javaapi.FutureConverters;
 
-/** The Spark job that makes one stage's output. */
+/**
+ * The Spark job that makes one stage's output.
+ *
+ * <p>Spark leaves a task that fetches from a lost executor to wait for its network timeout, which
+ * has to be long. So upon a loss the job is cancelled and submitted again. Finished tasks still
+ * count, and Spark first remakes the output that was lost.
+ */
 final class SparkJob {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration LONGEST_CANCEL = Duration.ofSeconds(10);
 
   private final Application application;
   private final String stage;
-  private final SimpleFutureAction<?> action;
-  private final CompletableFuture<?> end;
+  private final Output output;
+  private SimpleFutureAction<?> action;
+  private CompletableFuture<?> end;
+  private long lossesBefore;
+  private int submissions;
 
   /** Submits it. */
   SparkJob(Application application, String group, String stage, Output output) {
     this.application = application;
     this.stage = stage;
+    this.output = output;
     SparkContext spark = application.spark();
     spark.setJobGroup(group, stage, true);
     // A first hop then asks each sender for one range, and not for a piece for each lane.
     spark.setLocalProperty(SortShuffleManager.FETCH_SHUFFLE_BLOCKS_IN_BATCH_ENABLED_KEY(), "true");
     // Or Spark walks the stack to name the job.
     spark.setCallSite(stage);
-    action = spark.submitMapStage(output.shuffle());
-    end = FutureConverters.asJava(action).toCompletableFuture();
+    submit();
+  }
+
+  int submissions() {
+    return submissions;
   }
 
   /**
@@ -47,6 +60,10 @@ final class SparkJob {
     try {
       while (!endsWithin(POLL)) {
         check.run();
+        if (output.fetches() && application.roster().losses() > lossesBefore) {
+          cancel();
+          submit();
+        }
         if (application.roster().cores() > 0) {
           lastStaffed = System.nanoTime();
         } else if (System.nanoTime() - lastStaffed > Application.PATIENCE.toNanos()) {
@@ -63,6 +80,17 @@ final class SparkJob {
     } finally {
       cancel();
     }
+  }
+
+  private void submit() {
+    lossesBefore = application.roster().losses();
+    try {
+      action = application.spark().submitMapStage(output.shuffle());
+    } catch (IllegalStateException e) {
+      throw failure(e);
+    }
+    end = FutureConverters.asJava(action).toCompletableFuture();
+    submissions++;
   }
 
   private boolean endsWithin(Duration time) throws ExecutionException, InterruptedException {

@@ -59,6 +59,7 @@ final class SparkWorkflow implements Workflow {
             lane -> application.roster().home(lane, lanes, partitions),
             application::dropShuffle);
     spark.addSparkListener(launches);
+    application.supervisor().began(this);
   }
 
   @Override
@@ -80,13 +81,13 @@ final class SparkWorkflow implements Workflow {
               .formatted(stage.name()),
           e);
     }
-    jobs++;
     tasks += stage.tasks().size();
     running.await(
         () -> {
           finished.forEach(SparkWorkflow::throwFailure);
           throwFailure(outcomes);
         });
+    jobs += running.submissions();
     finished.add(outcomes);
 
     Map<Integer, Outcome.Done<R>> firsts = new TreeMap<>();
@@ -116,6 +117,7 @@ final class SparkWorkflow implements Workflow {
 
   @Override
   public void close() {
+    application.supervisor().ended(this);
     spark.removeSparkListener(launches);
     exchange.close();
   }

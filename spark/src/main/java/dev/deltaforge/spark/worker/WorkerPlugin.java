@@ -3,6 +3,7 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.placement.Roster;
 import java.io.IOException;
+import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.Map;
@@ -19,6 +20,8 @@ import scala.reflect.ClassTag;
 public final class WorkerPlugin implements SparkPlugin {
   private static final String STORE = "spark.deltaforge.store";
   private static final String STORE_ID = "spark.deltaforge.store.id";
+
+  private record Introduction(String executor, String cache) implements Serializable {}
 
   /** Makes the application of {@code conf} work on that store. */
   public static void install(SparkConf conf, String location, String storeId) {
@@ -44,8 +47,11 @@ public final class WorkerPlugin implements SparkPlugin {
 
       @Override
       public Object receive(Object message) {
-        String[] executorAndCache = (String[]) message;
-        roster.introduce(executorAndCache[0], executorAndCache[1]);
+        if (message instanceof Introduction first) {
+          roster.introduce(first.executor(), first.cache());
+        } else {
+          roster.silences().heard(((Pulse.Beat) message).executor());
+        }
         return null;
       }
     };
@@ -55,6 +61,7 @@ public final class WorkerPlugin implements SparkPlugin {
   public ExecutorPlugin executorPlugin() {
     return new ExecutorPlugin() {
       private Site site;
+      private Pulse pulse;
 
       @Override
       public void init(PluginContext context, Map<String, String> fromDriver) {
@@ -67,14 +74,16 @@ public final class WorkerPlugin implements SparkPlugin {
         // A storage's client takes seconds to load. If this fails, the first task says why.
         CompletableFuture.runAsync(site::files);
         try {
-          context.send(new String[] {context.executorID(), cache.folder().toString()});
+          context.send(new Introduction(context.executorID(), cache.folder().toString()));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
+        pulse = new Pulse(context);
       }
 
       @Override
       public void shutdown() {
+        pulse.close();
         site.close();
       }
     };

@@ -1,0 +1,68 @@
+package dev.deltaforge.spark.placement;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells a dead executor from a slow one, by how long it has been silent. Thread-safe.
+ *
+ * <p>To give an executor up costs about as much time as the work in progress has taken, since its
+ * part is done again from the start. So patience grows with that work: a tick waits for seconds,
+ * and a build sits out a long pause.
+ */
+public final class Silences {
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration MOST_PATIENCE = Duration.ofSeconds(45);
+
+  /** Patience grows by one part in so many of the work at stake. */
+  private static final int WORK_PER_PATIENCE = 4;
+
+  private final Map<String, Duration> byExecutor = new HashMap<>();
+
+  /** Returns how long to bear a silence that began after so much work. */
+  public static Duration patience(Duration work) {
+    Duration patience =
+        work.isNegative() ? LEAST_PATIENCE : LEAST_PATIENCE.plus(work.dividedBy(WORK_PER_PATIENCE));
+    return patience.compareTo(MOST_PATIENCE) < 0 ? patience : MOST_PATIENCE;
+  }
+
+  public synchronized void heard(String executor) {
+    byExecutor.put(executor, Duration.ZERO);
+  }
+
+  public synchronized void forget(String executor) {
+    byExecutor.remove(executor);
+  }
+
+  /** Notes that the driver has listened for so long. Its own pauses must not count. */
+  public synchronized void listened(Duration time) {
+    byExecutor.replaceAll((executor, silence) -> silence.plus(time));
+  }
+
+  /**
+   * Returns the executors to give up.
+   *
+   * @param work how long the oldest work in progress has taken; zero if nothing waits
+   */
+  public synchronized List<String> overdue(Duration work) {
+    // If most are silent, the fault is likelier the driver's than theirs.
+    boolean hurried =
+        !work.isZero() && 2 * silentFor(LEAST_PATIENCE.dividedBy(2)).size() <= byExecutor.size();
+    return byExecutor.keySet().stream()
+        .filter(
+            executor -> {
+              Duration silence = byExecutor.get(executor);
+              return silence.compareTo(hurried ? patience(work.minus(silence)) : MOST_PATIENCE) > 0;
+            })
+        .toList();
+  }
+
+  /** Returns the executors that have been silent for longer than {@code time}. */
+  public synchronized List<String> silentFor(Duration time) {
+    return byExecutor.keySet().stream()
+        .filter(executor -> byExecutor.get(executor).compareTo(time) > 0)
+        .toList();
+  }
+}

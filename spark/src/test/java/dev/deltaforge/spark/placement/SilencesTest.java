@@ -1,0 +1,50 @@
+package dev.deltaforge.spark.placement;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SilencesTest {
+  private final Silences silences = new Silences();
+
+  @Test
+  void aSilenceThatEndsATicksPatienceDoesNotEndABuilds() {
+    allBut(List.of("a"), ofSeconds(7));
+
+    assertThat(silences.overdue(ofSeconds(9))).containsExactly("a");
+    assertThat(silences.overdue(ofMinutes(2))).isEmpty();
+  }
+
+  @Test
+  void evenABuildGivesUpWithinAMinute() {
+    allBut(List.of("a"), ofSeconds(50));
+
+    assertThat(silences.overdue(ofMinutes(600))).containsExactly("a");
+  }
+
+  @Test
+  void thereIsNoHurryWhileNothingWaits() {
+    allBut(List.of("a"), ofSeconds(20));
+
+    assertThat(silences.overdue(Duration.ZERO)).isEmpty();
+    assertThat(silences.overdue(ofSeconds(1))).containsExactly("a");
+  }
+
+  @Test
+  void thereIsNoHurryIfMostAreSilent() {
+    allBut(List.of("a", "b"), ofSeconds(20));
+
+    assertThat(silences.overdue(ofSeconds(1))).isEmpty();
+  }
+
+  private void allBut(List<String> silent, Duration time) {
+    List<String> all = List.of("a", "b", "c");
+    all.forEach(silences::heard);
+    silences.listened(time);
+    all.stream().filter(executor -> !silent.contains(executor)).forEach(silences::heard);
+  }
+}
