@@ -23,6 +23,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -101,6 +102,7 @@ public final class Engine {
         store.partitions(),
         explainer.steps(),
         explainer.hotKeys(),
+        explainer.learned(job.identity()),
         new Explanation.Next(
             next.mode(), next.reason(), batches.size(), Pending.of(batches).lines()));
   }
@@ -176,7 +178,8 @@ public final class Engine {
   }
 
   private Run newRun(JobCode job, Progress progress) {
-    return new Run(runner, job, store.partitions(), progress);
+    long salt = ByteBuffer.wrap(store.secret()).getLong();
+    return new Run(runner, job, store.partitions(), salt, progress);
   }
 
   private Merger merger(JobCode job) {

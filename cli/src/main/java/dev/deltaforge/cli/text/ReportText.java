@@ -42,12 +42,13 @@ public final class ReportText {
       String saved = step.savedBytes() == 0 ? "" : Words.bytes(step.savedBytes());
       steps.add(step.stage(), step.name(), step.kind(), step.costOfChange(), saved);
     }
-    return "The job at version %s, on %s:\n%s\n%s\n%s"
+    return "The job at version %s, on %s:\n%s\n%s\n%s\n%s"
         .formatted(
             job.version(),
             count(job.partitions(), "partition"),
             steps,
             hotKeys(job),
+            job.learned().summary(),
             next(job.next()));
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.engine.cost.Work;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,6 +18,9 @@ public final class Findings implements Serializable {
 
   public long died;
   public long edited;
+
+  /** The sizes of those records; and from a map, what mapping them took. */
+  public Work work = Work.NONE;
 
   /** By key, how many more values are now saved away from home. */
   public final Map<SpreadKey, Long> spread = new HashMap<>();
@@ -37,11 +41,20 @@ public final class Findings implements Serializable {
     }
   }
 
+  public long changedRecords() {
+    return born + died + edited;
+  }
+
+  public void add(Work more) {
+    work = work.plus(more);
+  }
+
   public void add(Findings other) {
     rowsOut += other.rowsOut;
     born += other.born;
     died += other.died;
     edited += other.edited;
+    add(other.work);
     other.spread.forEach((key, values) -> spread.merge(key, values, Long::sum));
     cost(other.dearestRows, () -> other.dearestKey);
   }

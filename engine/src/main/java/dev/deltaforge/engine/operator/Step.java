@@ -18,18 +18,21 @@ public final class Step {
   private final Assignment assignment;
   private final SegmentReader reader;
   private final TaskFiles files;
-  private final Outbox outbox;
   private final Spool spool;
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
-  private long outputHash;
+  private Outlet outlet;
 
   public Step(
       Assignment assignment, SegmentReader reader, TaskFiles files, Outbox outbox, Spool spool) {
     this.assignment = assignment;
     this.reader = reader;
     this.files = files;
-    this.outbox = outbox;
+    this.outlet =
+        (channel, via, row, weight) -> {
+          outbox.add(via, row.bytes(), row.length(), weight);
+          findings.rowsOut++;
+        };
     this.spool = spool;
   }
 
@@ -71,15 +74,17 @@ public final class Step {
 
   /** Sends a routed row that is meant for one channel, and may go by way of another. */
   public void send(int channel, int via, RowWriter row, long weight) {
-    outputHash += weight * (2L * channel + 1) * outbox.add(via, row.bytes(), row.length(), weight);
-    findings.rowsOut++;
+    outlet.send(channel, via, row, weight);
   }
 
-  /** Returns a linear hash of all that was sent since the last call, whatever way it took. */
-  public long takeOutputHash() {
-    long taken = outputHash;
-    outputHash = 0;
-    return taken;
+  /** Returns where what is sent now goes. */
+  public Outlet outlet() {
+    return outlet;
+  }
+
+  /** Has all that is sent from now on go there. */
+  public void divertTo(Outlet other) {
+    outlet = other;
   }
 
   /** Ends the writers, and returns their segments by set. */

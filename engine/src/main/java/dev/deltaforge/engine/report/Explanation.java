@@ -7,7 +7,12 @@ import java.util.List;
 /** How a job runs on a store, and what its next run would do. */
 @JsonNaming(SnakeCaseStrategy.class)
 public record Explanation(
-    long version, int partitions, List<Step> steps, List<HotKey> hotKeys, Next next) {
+    long version,
+    int partitions,
+    List<Step> steps,
+    List<HotKey> hotKeys,
+    Learned learned,
+    Next next) {
 
   /** An operator, and the names of those that it sends to. */
   @JsonNaming(SnakeCaseStrategy.class)
@@ -22,6 +27,14 @@ public record Explanation(
   /** A key with so many rows that it matters, and what is or could be done about it. */
   @JsonNaming(SnakeCaseStrategy.class)
   public record HotKey(String step, String key, long rows, String remedy) {}
+
+  /**
+   * What the store knows of its runs' costs.
+   *
+   * @param crossover the share of the records from which, if wholly rewritten, a full run is
+   *     cheaper
+   */
+  public record Learned(double crossover, String summary) {}
 
   /** The next run. Its mode is {@code auto} if that depends on how many lines really differ. */
   @JsonNaming(SnakeCaseStrategy.class)

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
@@ -39,6 +40,11 @@ public record Explainer(Plan plan, Version version, State state) {
     }
     keys.sort(Comparator.comparingLong(Explanation.HotKey::rows).reversed());
     return keys;
+  }
+
+  public Explanation.Learned learned(String jobIdentity) {
+    Costs costs = Costs.of(state, jobIdentity);
+    return new Explanation.Learned(Math.round(100 * costs.crossover()) / 100.0, costs.describe());
   }
 
   private static Explanation.HotKey dearKey(JsonNode step) {

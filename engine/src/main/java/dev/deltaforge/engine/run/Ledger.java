@@ -1,5 +1,8 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.cost.Costs;
+import dev.deltaforge.engine.cost.Timing;
+import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.exchange.Sent;
 import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.plan.Plan;
@@ -22,6 +25,9 @@ final class Ledger {
   private final List<Account> accounts;
   private final List<StageReport> stages = new ArrayList<>();
   private long bytesRead;
+  private int mapTasks;
+  private long mapNanos;
+  private long reduceNanos;
 
   /** One operator, over all lanes. */
   static final class Account {
@@ -58,12 +64,19 @@ final class Ledger {
       result.sent().forEach((channel, sent) -> of(channel).sent = of(channel).sent.plus(sent));
       bytesRead += result.bytesRead();
     }
+    long cpuNanos = results.stream().mapToLong(TaskResult::cpuNanos).sum();
+    if (stage == Plan.MAP) {
+      mapTasks = results.size();
+      mapNanos = cpuNanos;
+    } else if (stage > Plan.MAP) {
+      reduceNanos += cpuNanos;
+    }
     long[] times = results.stream().mapToLong(TaskResult::wallNanos).sorted().toArray();
     stages.add(
         new StageReport(
             plan.nameOf(stage),
             seconds(wallNanos),
-            seconds(results.stream().mapToLong(TaskResult::cpuNanos).sum()),
+            seconds(cpuNanos),
             times.length,
             seconds(times[times.length / 2]),
             seconds(times[times.length - 1]),
@@ -80,11 +93,21 @@ final class Ledger {
     return lanes;
   }
 
-  /** Returns what the sieves found. */
+  /** Returns what was found on the way to the maps. */
   Findings changes() {
     Findings all = new Findings();
-    plan.inStage(Plan.SIEVE).forEach(station -> all.add(of(station.channel()).findings));
+    accountsOf(Plan.SIEVE, Plan.FETCH).forEach(account -> all.add(account.findings));
     return all;
+  }
+
+  /** Returns the costs with what this run has taught. */
+  Costs teach(Costs costs, Choice choice) {
+    Work work =
+        accountsOf(Plan.MAP, Plan.MAP).map(map -> map.findings.work).reduce(Work.NONE, Work::plus);
+    Timing timing = new Timing(seconds(mapNanos), seconds(reduceNanos), mapTasks);
+    return choice.isFull()
+        ? costs.afterFull(work.fresh(), timing)
+        : costs.afterIncremental(work, timing);
   }
 
   /** Returns the state with all that was written added to it. */
@@ -114,6 +137,12 @@ final class Ledger {
   /** Converts to seconds, rounded to a tenth of a millisecond. */
   static double seconds(long nanos) {
     return Math.round(nanos / 1e5) / 1e4;
+  }
+
+  private Stream<Account> accountsOf(int firstStage, int lastStage) {
+    return plan.stations().stream()
+        .filter(station -> firstStage <= station.stage() && station.stage() <= lastStage)
+        .map(station -> of(station.channel()));
   }
 
   private StepReport report(Plan.Station station) {

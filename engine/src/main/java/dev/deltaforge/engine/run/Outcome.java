@@ -2,7 +2,6 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
-import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.TaskCounts;
@@ -43,7 +42,6 @@ public final class Outcome {
   }
 
   public RunReport report(long version, long inputVersion, Duration wall) {
-    Findings changes = ledger.changes();
     List<Segment> written = ledger.written();
     double cpuS = ledger.stages().stream().mapToDouble(RunReport.StageReport::cpuS).sum();
     return new RunReport(
@@ -51,7 +49,7 @@ public final class Outcome {
         inputVersion,
         choice.mode(),
         choice.reason(),
-        changes.born + changes.died + changes.edited,
+        ledger.changes().changedRecords(),
         recordsOf(state),
         Ledger.seconds(wall.toNanos()),
         Ledger.seconds(Math.round(cpuS * 1e9)),

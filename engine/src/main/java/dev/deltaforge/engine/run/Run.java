@@ -1,7 +1,10 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.cost.Costs;
+import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.state.Destination;
@@ -13,30 +16,59 @@ import dev.deltaforge.store.model.State;
 import java.util.List;
 
 /** Computes the state that follows from a state and pending batches. Publishes nothing. */
-public record Run(Runner runner, JobCode job, int partitions, Progress progress) {
-  /** Kept input is compressed by about this factor. */
-  private static final int COMPRESSION = 3;
+public record Run(Runner runner, JobCode job, int partitions, long salt, Progress progress) {
+  /** A run starts again on more lanes if it finds this many times the work that it expected. */
+  private static final int SURPRISE = 4;
 
   /** Returns the audited outcome, whose files are durable. */
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {
+    boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
+    long bytes = pending.bytes() + (readsAll ? costsOf(base).kept().bytes() : 0);
+    return compute(base, pending, wish, destination, bytes);
+  }
+
+  private Outcome compute(
+      State base, Pending pending, Choice wish, Destination destination, long expectedBytes) {
     Plan plan = Plan.of(job.graph());
-    Lanes lanes = lanesFor(base, pending, wish);
+    Lanes lanes = new Lanes(runner.lanes(expectedBytes, partitions), partitions);
     Ledger ledger = new Ledger(plan);
-    Choice choice = wish;
-    Tasks tasks = new Tasks(plan, lanes, pending, destination, base, choice.isFull());
+    Costs costs = costsOf(base);
+    Tasks tasks = new Tasks(plan, lanes, pending, destination, base, salt, wish.isFull());
+    Choice choice;
+    long bytes;
     try (Workflow workflow = runner.open(job, lanes.count())) {
-      for (int stage = 0; stage <= plan.lastStage(); stage++) {
-        if (stage == Plan.MAP && choice.isOpen()) {
-          choice = Switch.choose(ledger.changes(), base);
-          tasks = new Tasks(plan, lanes, pending, destination, base, choice.isFull());
-        }
-        runStage(stage, tasks.of(stage, ledger.lanesSentTo(stage)), plan, workflow, ledger);
-        Audit.checkExchange(plan, stage, ledger);
+      runStages(Plan.SCAN, Plan.FETCH, tasks, workflow, ledger);
+      choice = wish.isOpen() ? choose(costs, tasks, workflow, ledger) : wish;
+      Work delta = ledger.changes().work;
+      bytes = choice.isFull() ? delta.appliedTo(costs.kept()).bytes() : delta.mappedBytes();
+      if (bytes <= SURPRISE * expectedBytes || runner.lanes(bytes, partitions) <= lanes.count()) {
+        runStages(Plan.MAP, plan.lastStage(), tasks.following(choice), workflow, ledger);
+        State start = choice.isFull() ? StateEdit.inputOf(base) : base;
+        State next = ledger.applyTo(start);
+        Audit.checkState(plan, ledger, start, next);
+        State taught = ledger.teach(costs, choice).savedIn(next);
+        return new Outcome(taught, choice, ledger, workflow.counts());
       }
-      State start = choice.isFull() ? StateEdit.inputOf(base) : base;
-      State next = ledger.applyTo(start);
-      Audit.checkState(plan, ledger, start, next);
-      return new Outcome(next, choice, ledger, workflow.counts());
+    }
+    // Nothing is written before the maps, and the batches were small beside the work they bring.
+    return compute(base, pending, choice, destination, bytes);
+  }
+
+  private static Choice choose(Costs costs, Tasks tasks, Workflow workflow, Ledger ledger) {
+    Findings delta = ledger.changes();
+    return new Switch(costs, delta, Outcome.recordsOf(tasks.base()))
+        .choose(
+            () ->
+                Sample.take(
+                    workflow,
+                    tasks.of(Plan.MAP, ledger.lanesSentTo(Plan.MAP)),
+                    delta.changedRecords()));
+  }
+
+  private void runStages(int first, int last, Tasks tasks, Workflow workflow, Ledger ledger) {
+    for (int stage = first; stage <= last; stage++) {
+      runStage(stage, tasks.of(stage, ledger.lanesSentTo(stage)), tasks.plan(), workflow, ledger);
+      Audit.checkExchange(tasks.plan(), stage, ledger);
     }
   }
 
@@ -52,9 +84,7 @@ public record Run(Runner runner, JobCode job, int partitions, Progress progress)
     }
   }
 
-  private Lanes lanesFor(State base, Pending pending, Choice wish) {
-    boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
-    long kept = readsAll ? COMPRESSION * StateEdit.bytesOf(StateEdit.inputOf(base)) : 0;
-    return new Lanes(runner.lanes(pending.bytes() + kept, partitions), partitions);
+  private Costs costsOf(State state) {
+    return Costs.of(state, job.identity());
   }
 }

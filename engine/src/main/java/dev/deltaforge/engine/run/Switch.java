@@ -1,23 +1,54 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.cost.Costs;
+import dev.deltaforge.engine.cost.Volume;
+import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.report.Mode;
-import dev.deltaforge.store.model.State;
 import java.util.Locale;
+import java.util.function.Supplier;
 
-/** Chooses between an incremental and a full run, once the real delta is known. */
-final class Switch {
-  private static final double CROSSOVER = 0.25;
+/**
+ * Chooses the cheaper of an incremental and a full run, once the real delta is known. Its size
+ * mostly settles that. Only if the answer hangs on how much of the edits cancels is a sample
+ * mapped.
+ *
+ * @param delta what was found on the way to the maps
+ * @param records how many there were before the run
+ */
+record Switch(Costs costs, Findings delta, long records) {
+  /** Beyond this a ratio tells a reader nothing more. */
+  private static final double HOPELESS = 100;
 
-  private Switch() {}
+  Choice choose(Supplier<Work> sample) {
+    Volume old = delta.work.old();
+    Volume fresh = costs.kept().scaledTo(delta.work.fresh().bytes());
+    double most = costs.relativeToFull(Work.atMost(old, fresh));
+    if (most <= 1) {
+      return choice(most, "", "at most");
+    } else if (delta.edited == 0) {
+      return choice(most, "", "about");
+    }
+    Work likely = sample.get().scaledTo(old, fresh.bytes());
+    double rows = 100 * costs.shareOfRows(likely) / 2;
+    return choice(
+        costs.relativeToFull(likely),
+        String.format(Locale.ROOT, ", and by a sample %.1f%% of the rows they all map to", rows),
+        "about");
+  }
 
-  static Choice choose(Findings changes, State base) {
-    long records = Outcome.recordsOf(base);
-    long changed = changes.born + changes.died + changes.edited;
-    double churn = (double) changed / Math.max(1, records);
+  private Choice choice(double relativeCost, String sampled, String bound) {
     return new Choice(
-        churn > CROSSOVER ? Mode.FULL : Mode.INCREMENTAL,
+        relativeCost > 1 ? Mode.FULL : Mode.INCREMENTAL,
         String.format(
-            Locale.ROOT, "%,d of %,d records changed (%.2f%%)", changed, records, 100 * churn));
+            Locale.ROOT,
+            "%,d of %,d records changed (%.2f%%)%s; an incremental run costs %s %.2f of a full one, %s",
+            delta.changedRecords(),
+            records,
+            100.0 * delta.changedRecords() / Math.max(1, records),
+            sampled,
+            bound,
+            Math.max(0.01, Math.min(HOPELESS, relativeCost)),
+            costs.basis()));
   }
 }

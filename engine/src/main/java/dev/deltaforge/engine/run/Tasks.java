@@ -19,7 +19,13 @@ import java.util.TreeMap;
 
 /** Describes a stage's tasks: one for each lane that has work, which is told only of its share. */
 record Tasks(
-    Plan plan, Lanes lanes, Pending pending, Destination destination, State base, boolean full) {
+    Plan plan,
+    Lanes lanes,
+    Pending pending,
+    Destination destination,
+    State base,
+    long salt,
+    boolean full) {
 
   List<StageTask> of(int stage, BitSet lanesWithBlocks) {
     Map<Integer, Map<String, Map<Integer, Part>>> parts =
@@ -43,9 +49,15 @@ record Tasks(
                     saved.getOrDefault(lane, Map.of()),
                     parts.getOrDefault(lane, Map.of()),
                     Set.copyOf(pending.replaced()),
-                    spreadKeys))
+                    spreadKeys,
+                    salt,
+                    0))
         .map(assignment -> new StageTask(stage, assignment, destination))
         .toList();
+  }
+
+  Tasks following(Choice choice) {
+    return new Tasks(plan, lanes, pending, destination, base, salt, choice.isFull());
   }
 
   private Map<Integer, Map<String, Map<Integer, Part>>> partsByLane() {

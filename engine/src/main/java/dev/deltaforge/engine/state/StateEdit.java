@@ -13,6 +13,9 @@ import java.util.TreeMap;
 
 /** Makes one state from another. */
 public final class StateEdit {
+  /** Starts the name of a note that describes no derived set, and so outlives a full run. */
+  public static final String LASTING = "lasting/";
+
   private final Map<String, Set<Segment>> sets = new HashMap<>();
   private final Map<String, byte[]> notes;
 
@@ -21,11 +24,13 @@ public final class StateEdit {
     notes = new HashMap<>(state.notes());
   }
 
-  /** Returns the state's kept input alone: what a full run starts from. */
+  /** Returns the state's kept input and lasting notes: what a full run starts from. */
   public static State inputOf(State state) {
     Map<String, List<Segment>> sets = new HashMap<>(state.sets());
     sets.keySet().removeIf(set -> !Sets.isPrecious(set));
-    return new State(sets, Map.of());
+    Map<String, byte[]> notes = new HashMap<>(state.notes());
+    notes.keySet().removeIf(name -> !name.startsWith(LASTING));
+    return new State(sets, notes);
   }
 
   public static long bytesOf(State state) {

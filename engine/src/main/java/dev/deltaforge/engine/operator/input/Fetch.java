@@ -4,6 +4,8 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.cost.Volume;
+import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.operator.Operator;
@@ -48,6 +50,7 @@ public record Fetch(Input<?> input, Shape key, int mapper) implements Operator {
           key.skip(in.reset(record.bytes(), Partitions.PREFIX));
           step.route(record, in.position());
           step.send(mapper, record, 1);
+          step.findings().add(Work.atMost(Volume.NONE, new Volume(record.length(), 0)));
         }
       }
     }

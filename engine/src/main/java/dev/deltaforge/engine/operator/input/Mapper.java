@@ -4,10 +4,13 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.cost.Volume;
+import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Outlet;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.SetWriter;
@@ -15,12 +18,14 @@ import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * Applies the real changes to the kept input, and maps them: the old record with weight -1, the new
- * with +1. What a record mapped to is not saved, only a hash of it, which the old record must give
- * again. A full run maps every record that is left, and takes nothing back.
+ * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
+ * with -1. What a record mapped to is not saved, only a {@link Trace}, which the old record must
+ * give again. If the new record gives it, nothing is sent and the old is not mapped at all. A full
+ * run maps every record that is left, and takes nothing back.
  */
 public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T> output)
     implements Operator {
@@ -43,18 +48,24 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   public void run(Cursor delta, Step step) {
     Group changes = new Group(delta, key);
     Pass pass = new Pass(step);
-    if (!step.assignment().full()) {
-      changes.forEachKey(name(), () -> pass.update(changes));
+    if (step.assignment().full()) {
+      KeptAndPending all = new KeptAndPending(step, Sets.records(input), changes, key);
+      while (all.next()) {
+        all.keyed().withKey(name(), () -> pass.rebuild(all, changes));
+      }
       return;
     }
-    KeptAndPending all = new KeptAndPending(step, Sets.records(input), changes, key);
-    while (all.next()) {
-      all.keyed().withKey(name(), () -> pass.rebuild(all, changes));
+    int stride = Math.max(1, step.assignment().sampleEvery());
+    for (long seen = 0; changes.nextKey(); seen++) {
+      if (seen % stride == 0) {
+        changes.withKey(name(), () -> pass.update(changes));
+      }
     }
   }
 
   private final class Pass {
     private final Step step;
+    private final MapOutput made;
     private final Sink<T> sink;
     private final SetCursor records;
     private final SetCursor fingerprints;
@@ -62,6 +73,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final SetWriter fingerprintChanges;
     private final RowWriter oldRecord = new RowWriter();
     private final RowWriter newRecord = new RowWriter();
+    private final RowWriter savedPrint = new RowWriter();
     private final RowWriter oldPrint = new RowWriter();
     private final RowWriter newPrint = new RowWriter();
     private final RowWriter fields = new RowWriter();
@@ -69,6 +81,9 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
     Pass(Step step) {
       this.step = step;
+      boolean dry = step.assignment().sampleEvery() > 0;
+      made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment().salt());
+      step.divertTo(made);
       sink = output.open(step);
       records = step.saved(Sets.records(input));
       fingerprints = step.saved(Sets.fingerprints(input));
@@ -79,13 +94,21 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     void update(Group change) {
       int keyEnd = change.key().length();
       boolean existed = change.in(fingerprints).next();
+      copy(existed ? fingerprints : null, savedPrint);
       replaceRecord(existed && change.in(records).next() ? records : null, change);
-      map(oldRecord, keyEnd, -1, oldPrint);
-      if (existed && fingerprints.weightOf(oldPrint.bytes(), oldPrint.length()) != 1) {
-        throw Failures.mapsDifferently();
+      if (existed) {
+        made.hold();
       }
-      map(newRecord, keyEnd, 1, newPrint);
-      fingerprintChanges.replace(oldPrint, newPrint);
+      Volume fresh = map(newRecord, keyEnd, 1, newPrint);
+      if (existed && made.hash() == Trace.outputHash(savedPrint) && made.tryToDrop()) {
+        made.takeChangedRows();
+        count(new Work(new Volume(oldRecord.length(), fresh.rows()), fresh, fresh.bytes(), 0));
+      } else {
+        made.release();
+        Volume old = takeBack(keyEnd);
+        count(new Work(old, fresh, old.bytes() + fresh.bytes(), made.takeChangedRows()));
+      }
+      fingerprintChanges.replace(savedPrint, newPrint);
     }
 
     void rebuild(KeptAndPending all, Group change) {
@@ -94,8 +117,17 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       } else {
         copy(all.kept(), newRecord);
       }
-      map(newRecord, all.keyed().key().length(), 1, newPrint);
-      fingerprintChanges.replace(oldPrint, newPrint);
+      count(Work.atMost(Volume.NONE, map(newRecord, all.keyed().key().length(), 1, newPrint)));
+      fingerprintChanges.replace(savedPrint, newPrint);
+    }
+
+    private Volume takeBack(int keyEnd) {
+      Volume old = map(oldRecord, keyEnd, -1, oldPrint);
+      if (!Arrays.equals(
+          oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
+        throw Failures.mapsDifferently();
+      }
+      return old;
     }
 
     private void replaceRecord(Cursor kept, Group change) {
@@ -105,16 +137,24 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     }
 
     /** Maps the record, if there is one, and leaves its row of the fingerprints in the print. */
-    private void map(RowWriter record, int keyEnd, int weight, RowWriter print) {
+    private Volume map(RowWriter record, int keyEnd, int weight, RowWriter print) {
+      made.begin();
       print.truncate(0);
-      if (record.length() > 0) {
-        int rest = keyEnd + Parts.FINGERPRINT;
-        fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
-        fields.writeBytes(record.bytes(), rest, record.length());
-        sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
-        print.writeBytes(record.bytes(), 0, rest);
-        print.writeFixed(weight * step.takeOutputHash(), Long.BYTES);
+      if (record.length() == 0) {
+        return Volume.NONE;
       }
+      int rest = keyEnd + Parts.FINGERPRINT;
+      fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
+      fields.writeBytes(record.bytes(), rest, record.length());
+      sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+      Volume volume = new Volume(record.length(), made.rows());
+      print.writeBytes(record.bytes(), 0, rest);
+      Trace.write(print, made.hash(), volume);
+      return volume;
+    }
+
+    private void count(Work work) {
+      step.findings().add(work);
     }
 
     private void copy(Cursor row, RowWriter into) {

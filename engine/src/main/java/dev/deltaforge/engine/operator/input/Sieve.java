@@ -2,6 +2,8 @@ package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.cost.Volume;
+import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Group;
@@ -48,7 +50,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
         if (both.isPending()) {
           judge.settle(pending, both.kept());
         } else {
-          judge.delete(both.keyed().key());
+          judge.delete(both.keyed().key(), both.kept());
         }
       }
     } else {
@@ -77,7 +79,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
       int place = 2 * Scan.ORDINAL;
       if (lastWord.length() == place) {
         if (kept != null) {
-          delete(lines.key());
+          delete(lines.key(), kept);
         }
       } else if (kept == null) {
         step.findings().born++;
@@ -90,13 +92,21 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
           keyEnd,
           keyEnd + Parts.FINGERPRINT)) {
         step.findings().edited++;
+        weigh(kept);
         fetchBody();
       }
     }
 
-    void delete(RowWriter routedKey) {
+    void delete(RowWriter routedKey, Cursor kept) {
       step.findings().died++;
+      weigh(kept);
       step.send(mapper, routedKey, 1);
+    }
+
+    private void weigh(Cursor outdated) {
+      if (!step.assignment().full()) {
+        step.findings().add(Work.atMost(Trace.volume(outdated), Volume.NONE));
+      }
     }
 
     private void fetchBody() {

@@ -1,0 +1,150 @@
+package dev.deltaforge.engine.cost;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.store.model.State;
+import java.util.Locale;
+
+/**
+ * What a store has learned from its runs. Either kind of run costs the bytes that it maps, plus its
+ * later stages. Those are only ever measured against the maps of the same run, so a slow machine or
+ * a cold JVM is on both sides of the ratio.
+ */
+public final class Costs {
+  private static final String NOTE = StateEdit.LASTING + "costs";
+  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+
+  /** With nothing measured, rewriting this share of the records costs what a full run does. */
+  private static final double FIRST_CROSSOVER = 0.25;
+
+  /** Twice the changes cost less than twice as much, as they share keys and blocks. */
+  private static final double ECONOMY_OF_SCALE = 0.8;
+
+  /** A run that changes less of the rows says nothing about one that changes half of them. */
+  private static final double LEAST_TELLING_SHARE = 0.005;
+
+  private final Saved saved;
+
+  /**
+   * Both estimates are in passes of the maps over all kept input.
+   *
+   * @param job the hash of the identity of the job that was measured
+   * @param rebuild what the later stages cost in a full run
+   * @param update what they would cost in an incremental run that changed as many rows as there are
+   */
+  record Saved(long job, Volume kept, Estimate rebuild, Estimate update) {}
+
+  private Costs(Saved saved) {
+    this.saved = saved;
+  }
+
+  /** Returns what the state knows about this job. Other code's timings are forgotten. */
+  public static Costs of(State state, String jobIdentity) {
+    byte[] note = state.notes().get(NOTE);
+    Saved last = note == null ? null : CODEC.read(new RowReader().reset(note, 0));
+    long job = jobIdentity.hashCode();
+    if (last != null && last.job == job) {
+      return new Costs(last);
+    }
+    return new Costs(
+        new Saved(job, last == null ? Volume.NONE : last.kept, Estimate.NONE, Estimate.NONE));
+  }
+
+  public State savedIn(State state) {
+    RowWriter note = new RowWriter();
+    CODEC.write(note, saved);
+    StateEdit edit = new StateEdit(state);
+    edit.note(NOTE, note.toArray());
+    return edit.finish();
+  }
+
+  /** Returns the size of all kept input. */
+  public Volume kept() {
+    return saved.kept;
+  }
+
+  /** Returns what doing the work incrementally costs, as a multiple of a full run. */
+  public double relativeToFull(Work work) {
+    double incremental = work.mappedBytes() + update() * load(work);
+    double full = (1 + rebuild()) * work.appliedTo(kept()).bytes();
+    return incremental / Math.max(1, full);
+  }
+
+  /** Returns the share of the maps' rows that the work changes. Replacing every row makes 2. */
+  public double shareOfRows(Work work) {
+    return (double) work.changedRows() / Math.max(1, largerSide(work).rows());
+  }
+
+  /** Learns from a full run, which mapped so much. */
+  public Costs afterFull(Volume all, Timing timing) {
+    Estimate rebuild =
+        timing.isTelling() ? saved.rebuild.with(timing.reduceCost(1), 1) : saved.rebuild;
+    return new Costs(new Saved(saved.job, all, rebuild, saved.update));
+  }
+
+  /** Learns from an incremental run. */
+  public Costs afterIncremental(Work work, Timing timing) {
+    double share = shareOfRows(work);
+    Estimate update =
+        timing.isTelling() && share >= LEAST_TELLING_SHARE
+            ? saved.update.with(timing.reduceCost(work.mappedBytes()) / load(work), share)
+            : saved.update;
+    return new Costs(new Saved(saved.job, work.appliedTo(kept()), saved.rebuild, update));
+  }
+
+  /** Returns the share of the records that, if wholly rewritten, makes both ways cost the same. */
+  public double crossover() {
+    double low = 0;
+    double high = 1;
+    while (high - low > 1e-4) {
+      double churn = (low + high) / 2;
+      if (2 * churn + update() * Math.pow(2 * churn, ECONOMY_OF_SCALE) < 1 + rebuild()) {
+        low = churn;
+      } else {
+        high = churn;
+      }
+    }
+    return low;
+  }
+
+  /** Says what the estimates rest on. */
+  public String basis() {
+    return saved.rebuild.runs() + saved.update.runs() == 0
+        ? "by a first guess"
+        : "by %d full and %d incremental runs measured"
+            .formatted(saved.rebuild.runs(), saved.update.runs());
+  }
+
+  /** Says what has been learned. */
+  public String describe() {
+    return String.format(
+        Locale.ROOT,
+        "A full run spends %.0f%% of its time in the maps, and is cheaper once %.0f%% of the"
+            + " records are wholly rewritten (%s).",
+        100 / (1 + rebuild()),
+        100 * crossover(),
+        basis());
+  }
+
+  private double rebuild() {
+    return saved.rebuild.orElse(1);
+  }
+
+  private double update() {
+    double rewritten = 2 * FIRST_CROSSOVER;
+    double guess = (2 - rewritten) / Math.pow(rewritten, ECONOMY_OF_SCALE);
+    return saved.update.orElse(guess * rebuild());
+  }
+
+  /** Returns what the work asks of the later stages, in bytes for each unit of {@link #update}. */
+  private double load(Work work) {
+    return largerSide(work).bytes() * Math.pow(shareOfRows(work), ECONOMY_OF_SCALE);
+  }
+
+  private Volume largerSide(Work work) {
+    Volume after = work.appliedTo(kept());
+    return after.rows() > kept().rows() ? after : kept();
+  }
+}

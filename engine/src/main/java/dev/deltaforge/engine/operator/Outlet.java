@@ -1,0 +1,12 @@
+package dev.deltaforge.engine.operator;
+
+import dev.deltaforge.api.codec.RowWriter;
+
+/** Where the rows that a step sends go. */
+@FunctionalInterface
+public interface Outlet {
+  Outlet NOWHERE = (channel, via, row, weight) -> {};
+
+  /** Takes a routed row that is meant for one channel, and may go by way of another. */
+  void send(int channel, int via, RowWriter row, long weight);
+}

@@ -1,0 +1,37 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.cost.Work;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Workflow;
+import java.util.List;
+
+/** A dry run of the maps over a few of the changed records. It sends nothing and keeps no file. */
+final class Sample {
+  private static final int MOST_RECORDS = 512;
+
+  /** No more than one record in so many is mapped twice. */
+  private static final int LEAST_STRIDE = 32;
+
+  /** Each lane that takes part reads all its changed records. Any lane's are a fair draw. */
+  private static final int MOST_LANES = 8;
+
+  private Sample() {}
+
+  /** Samples what the map stage's {@code real} tasks are about to do. */
+  static Work take(Workflow workflow, List<StageTask> real, long changedRecords) {
+    int lanes = Math.min(MOST_LANES, real.size());
+    long stride = Math.max(LEAST_STRIDE, changedRecords * lanes / real.size() / MOST_RECORDS);
+    List<StageTask> dry =
+        real.stream()
+            .limit(lanes)
+            .map(task -> task.assignment().sampling(Math.toIntExact(stride)))
+            .map(assignment -> new StageTask(Plan.MAP, assignment, Destination.NOWHERE))
+            .toList();
+    return workflow.run(new Stage<>(Plan.MAP, "sample the changes", List.of(), dry)).stream()
+        .flatMap(result -> result.steps().stream())
+        .map(step -> step.findings().work)
+        .reduce(Work.NONE, Work::plus);
+  }
+}
