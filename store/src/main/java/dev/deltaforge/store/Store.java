@@ -6,6 +6,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -115,6 +116,11 @@ public final class Store implements AutoCloseable {
   /** As {@link #accepted}, but cheap enough to poll, and so during a failover it may lag. */
   public long peekAccepted() {
     return ledger.batches().peek().accepted();
+  }
+
+  /** Returns the confirmed input version that the batch with this id made, if there is one. */
+  public Optional<Long> acceptedAs(String id) {
+    return ledger.batches().receipt(id).map(Receipt::number);
   }
 
   /** Returns the batches after one input version, up to another. Only pending ones surely exist. */

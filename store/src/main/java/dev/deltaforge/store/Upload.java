@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.clean.Taken;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -11,13 +12,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A folder for the files of one batch, until it is accepted. Thread-safe. */
 public final class Upload implements AutoCloseable {
+  private final Storage storage;
   private final BatchLog batches;
   private final Workspace workspace;
   private final String folder;
   private final AtomicInteger files = new AtomicInteger();
   private String offeredId;
+  private boolean hasTaken;
 
   Upload(Storage storage, BatchLog batches, long number) {
+    this.storage = storage;
     this.batches = batches;
     this.workspace = new Workspace(storage);
     this.folder = Folders.UPLOADS + "/" + Folders.uniqueName(number);
@@ -37,6 +41,20 @@ public final class Upload implements AutoCloseable {
   public synchronized void keep() {
     offeredId = "";
     workspace.mayBeNamed(true);
+  }
+
+  /** Returns where {@link #take} puts what it takes under this name. */
+  public String placeOf(String name) {
+    return Taken.pathIn(folder(), name);
+  }
+
+  /**
+   * Moves a file or folder here from the inbox, and returns whether it was there. From then on only
+   * clean-up deletes this upload, since another try at the batch may name what it took.
+   */
+  public synchronized boolean take(String path, String name) {
+    hasTaken = true;
+    return storage.moveFolder(path, placeOf(name));
   }
 
   /**
@@ -70,6 +88,8 @@ public final class Upload implements AutoCloseable {
   /** Deletes the files, unless the batch was accepted with them, or may yet be. */
   @Override
   public synchronized void close() {
-    workspace.tidy();
+    if (!hasTaken) {
+      workspace.tidy();
+    }
   }
 }

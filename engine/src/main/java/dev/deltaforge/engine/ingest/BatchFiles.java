@@ -13,8 +13,10 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -35,12 +37,16 @@ public final class BatchFiles {
 
   /** Returns the files at local paths and at URLs, in the byte order of their full names. */
   static List<FileSource> at(List<String> locations, Inbox inbox) {
-    Set<FileSource> files =
-        new TreeSet<>(Comparator.comparing((FileSource file) -> fullName(file), BYTE_ORDER));
+    Map<String, FileSource> files = new TreeMap<>(BYTE_ORDER);
     for (String location : locations) {
-      files.addAll(inbox.pathOf(location).map(inbox::claim).orElseGet(() -> outside(location)));
+      inbox
+          .pathOf(location)
+          .map(inbox::claim)
+          .ifPresentOrElse(
+              files::putAll,
+              () -> outside(location).forEach(file -> files.put(fullName(file), file)));
     }
-    return List.copyOf(files);
+    return List.copyOf(files.values());
   }
 
   /** Returns the file at a path, or the files under it. */

@@ -2,34 +2,60 @@ package dev.deltaforge.engine.ingest;
 
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.ingest.source.StoredFile;
+import dev.deltaforge.store.Accepted;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.clean.Taken;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Batch;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.UUID;
 
 /**
  * What one batch takes from the store's inbox. Files are checked where they lie, so a refused batch
- * leaves them there. Each file or folder then moves into the upload in one step, so a second try
- * after a crash finds all of it or fails, and never takes what is left for the whole.
+ * leaves them there. Each file or folder then moves into the upload in one step, under a name that
+ * the batch's id and paths decide. So a second try finds all of it, wherever the first one ended,
+ * and names it there: it never moves what a first try, still alive, may be about to offer.
  */
 final class Inbox {
+  private final Store store;
   private final Storage storage;
   private final Upload upload;
-  private final Map<String, String> moves = new LinkedHashMap<>();
-  private final Map<String, List<StoredFile>> checked = new LinkedHashMap<>();
+  private final String id;
+  private final List<String> paths;
+  private final List<Move> moves = new ArrayList<>();
 
-  Inbox(Storage storage, Upload upload) {
-    this.storage = storage;
+  private record Move(String from, String name, List<StoredFile> checked) {}
+
+  Inbox(Store store, Upload upload, String id, List<String> locations) {
+    this.store = store;
+    this.storage = store.storage();
     this.upload = upload;
+    this.id = id;
+    this.paths = locations.stream().map(this::pathOf).flatMap(Optional::stream).sorted().toList();
+    for (String path : paths) {
+      if (paths.stream().filter(other -> (other + "/").startsWith(path + "/")).count() > 1) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE, "The batch names files of %s twice.".formatted(path));
+      }
+    }
+  }
+
+  /** Returns the answer to a try that comes after its batch was accepted and cleaned up. */
+  Optional<Accepted> settled() {
+    return paths.isEmpty() || paths.stream().anyMatch(path -> find(path).isPresent())
+        ? Optional.empty()
+        : store.acceptedAs(id).map(inputVersion -> new Accepted(inputVersion, true));
   }
 
   /** Returns the path within the store of a location that is inside its inbox. */
@@ -37,8 +63,8 @@ final class Inbox {
     String root = storage.location();
     String full = location;
     if (!BatchFiles.isUrl(root) && !BatchFiles.isUrl(location)) {
-      root = real(root);
-      full = real(location);
+      root = real(Path.of(root)).toString();
+      full = real(Path.of(location).toAbsolutePath()).toString();
     }
     String inbox = root + "/" + Folders.INBOX + "/";
     return Optional.of(full.replaceFirst("/+$", "") + "/")
@@ -47,72 +73,71 @@ final class Inbox {
         .map(Inbox::pathOfEntry);
   }
 
-  /** Returns the files at a path in the inbox. Those that cannot be made durable will be copied. */
-  List<FileSource> claim(String path) {
-    String destination = upload.folder() + "/" + moves.size() + "-" + Folders.nameOf(path);
-    if (storage.stamp(path).isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.NOT_FOUND,
-          "The store has no %s. If an earlier try took it, look for the batch's id in the history."
-              .formatted(path));
+  /**
+   * Returns the files of a path in the inbox, by the full names that they had there. Those that
+   * cannot be made durable will be copied.
+   */
+  Map<String, FileSource> claim(String path) {
+    String found = find(path).orElseThrow(() -> missing(path));
+    List<StoredFile> files = BatchFiles.under(storage, found);
+    boolean inInbox = found.startsWith(Folders.INBOX + "/");
+    if (inInbox) {
+      moves.add(new Move(found, nameOf(path), files));
     }
-    List<StoredFile> files = BatchFiles.under(storage, path);
-    if (moves.keySet().stream().anyMatch(other -> contains(other, path) || contains(path, other))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "The batch names files of %s twice.".formatted(path));
+    String place = inInbox ? upload.placeOf(nameOf(path)) : found;
+    Map<String, FileSource> claimed = new HashMap<>();
+    for (StoredFile file : files) {
+      String rest = file.path().substring(found.length());
+      claimed.put(
+          storage.location() + "/" + path + rest,
+          storage.secure(file.path()) ? file.keptAs(place + rest) : file);
     }
-    moves.put(path, destination);
-    checked.put(path, files);
-    return files.stream()
-        .<FileSource>map(
-            file ->
-                storage.secure(file.path())
-                    ? file.keptAs(destination + file.path().substring(path.length()))
-                    : file)
-        .toList();
+    return claimed;
   }
 
-  /** Moves all that was claimed, and then accepts the batch. If that is refused, moves it back. */
-  <T> T takeOver(Supplier<T> accept) {
-    boolean offered = false;
-    List<String> tried = new ArrayList<>();
+  /** Moves what was claimed, and accepts the batch. If its id is in use, nothing is moved. */
+  Accepted takeOver(Batch batch) {
+    if (moves.isEmpty() || store.acceptedAs(id).isPresent()) {
+      return upload.accept(batch);
+    }
+    moves.forEach(move -> require(BatchFiles.under(storage, move.from).equals(move.checked), move));
     try {
-      checked.forEach(
-          (path, files) -> require(BatchFiles.under(storage, path).equals(files), path));
-      for (Map.Entry<String, String> move : moves.entrySet()) {
-        tried.add(move.getKey());
-        require(storage.moveFolder(move.getKey(), move.getValue()), move.getKey());
-      }
-      offered = true;
-      return accept.get();
+      moves.forEach(move -> require(upload.take(move.from, move.name), move));
+      return upload.accept(batch);
     } catch (DeltaForgeException e) {
-      boolean refused = !offered || e.code().blame() == ErrorCode.Blame.CALLER;
-      throw tried.isEmpty() || (refused && giveBack(tried)) ? e : stranded(e);
+      throw new DeltaForgeException(
+          e.code(),
+          """
+          %s
+          The files from the inbox are safe in %s/%s. To go on, submit the same paths with \
+          --id %s. Otherwise clean-up returns them to the inbox after a day."""
+              .formatted(e.getMessage(), storage.location(), upload.folder(), id),
+          e);
     }
   }
 
-  /** Returns whether the upload is rid of them all. A name that is in use again stays as it is. */
-  private boolean giveBack(List<String> paths) {
-    try {
-      paths.stream()
-          .filter(path -> storage.stamp(path).isEmpty())
-          .forEach(path -> storage.moveFolder(moves.get(path), path));
-      return paths.stream().allMatch(path -> storage.stamp(moves.get(path)).isEmpty());
-    } catch (DeltaForgeException e) {
-      return false;
-    }
+  /** Returns where a path's files are: in the inbox, or where an earlier try took them. */
+  private Optional<String> find(String path) {
+    return storage.stamp(path).isPresent() ? Optional.of(path) : Taken.find(storage, nameOf(path));
   }
 
-  private DeltaForgeException stranded(DeltaForgeException cause) {
-    upload.keep();
+  /** Ends as the path does, because a file's name tells its format. */
+  private String nameOf(String path) {
+    String batch = id + "\0" + String.join("\0", paths);
+    return "%s-%d-%s"
+        .formatted(
+            UUID.nameUUIDFromBytes(batch.getBytes(StandardCharsets.UTF_8)),
+            paths.indexOf(path),
+            Folders.nameOf(path));
+  }
+
+  private static DeltaForgeException missing(String path) {
     return new DeltaForgeException(
-        cause.code(),
+        ErrorCode.NOT_FOUND,
         """
-        %s
-        The files from the inbox are in %s/%s for a day. Copy them back (do not move them), \
-        and submit them again under the same id."""
-            .formatted(cause.getMessage(), storage.location(), upload.folder()),
-        cause);
+        The store has no %s. If an earlier try took it, repeat that try with its id and paths. \
+        What was taken but never accepted is back in the inbox after a day, as unaccepted-…"""
+            .formatted(path));
   }
 
   private static String pathOfEntry(String entry) {
@@ -124,24 +149,21 @@ final class Inbox {
     return Folders.INBOX + "/" + entry;
   }
 
-  private static boolean contains(String folder, String path) {
-    return (path + "/").startsWith(folder + "/");
-  }
-
-  private static void require(boolean untouched, String path) {
+  private static void require(boolean untouched, Move move) {
     if (!untouched) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
-              .formatted(path));
+              .formatted(move.from));
     }
   }
 
-  private static String real(String path) {
+  /** Follows the links of as much of a path as exists: an earlier try may have taken its end. */
+  private static Path real(Path path) {
     try {
-      return Path.of(path).toRealPath().toString();
+      return path.toRealPath();
     } catch (IOException missing) {
-      return path;
+      return path.getParent() == null ? path : real(path.getParent()).resolve(path.getFileName());
     }
   }
 }

@@ -72,7 +72,11 @@ public final class Ingest implements AutoCloseable {
    */
   public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
     try (Intake intake = begin(submission)) {
-      Inbox inbox = new Inbox(store.storage(), intake.upload());
+      Inbox inbox = new Inbox(store, intake.upload(), submission.id(), locations);
+      Optional<Accepted> settled = inbox.settled();
+      if (settled.isPresent()) {
+        return Submitted.of(settled.get(), List.of());
+      }
       List<FileSource> files = BatchFiles.at(locations, inbox);
       Recipe recipe = intake.recipe(files);
       List<Parsed> parsed =
@@ -80,7 +84,7 @@ public final class Ingest implements AutoCloseable {
               ? ParseTask.runAll(runner.get(), intake.job(), intake.input().name(), recipe, files)
               : parser(intake, recipe).parse(files);
       Batch batch = intake.batch(parsed.stream().map(intake::staged).toList());
-      return Submitted.of(inbox.takeOver(() -> intake.upload().accept(batch)), parsed);
+      return Submitted.of(inbox.takeOver(batch), parsed);
     }
   }
 

@@ -57,9 +57,13 @@ public final class UploadSweep {
     }
     List<String> garbage = new ArrayList<>();
     for (String upload : uploads) {
-      if (!isNeeded(upload)
-          && (released.contains(upload) || Folders.numberIn(upload) < head.uploadFence())) {
+      if (isNeeded(upload)) {
+        continue;
+      }
+      if (released.contains(upload)) {
         garbage.add(upload);
+      } else if (Folders.numberIn(upload) < head.uploadFence()) {
+        Taken.giveBack(storage, upload).ifPresent(garbage::add);
       }
     }
     head.snapshots().forEach((input, snapshot) -> garbage.addAll(leftBehindBy(snapshot, input)));

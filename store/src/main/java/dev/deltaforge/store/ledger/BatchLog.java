@@ -79,6 +79,12 @@ public final class BatchLog implements AutoCloseable {
         .orElseThrow(() -> Offer.refusal(batch));
   }
 
+  /** Returns the confirmed receipt of an id. */
+  public Optional<Receipt> receipt(String id) {
+    head();
+    return tail.find(id);
+  }
+
   /** Returns the newest snapshot batch of an input. */
   public Optional<Batch> lastSnapshot(String input) {
     return withSnapshot(input, kept -> kept.read(storage));
