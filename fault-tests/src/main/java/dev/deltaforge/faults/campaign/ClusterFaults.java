@@ -1,5 +1,6 @@
 package dev.deltaforge.faults.campaign;
 
+import static dev.deltaforge.faults.campaign.Aim.ACTIVE_MASTER;
 import static dev.deltaforge.faults.campaign.Aim.ACTIVE_NAMENODE;
 import static dev.deltaforge.faults.campaign.Aim.DATANODE;
 import static dev.deltaforge.faults.campaign.Aim.JOURNAL;
@@ -11,6 +12,7 @@ import static dev.deltaforge.faults.campaign.Aim.STANDBY_NAMENODE;
 import static dev.deltaforge.faults.campaign.Aim.WORKER;
 
 import dev.deltaforge.faults.campaign.Fault.Company;
+import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.product.Folders;
@@ -60,6 +62,12 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
     faults.add(onNetwork(Harm.PARTITION, OTHER_SERVER, ACTIVE_NAMENODE));
     WITH_DISKS.forEach(aim -> faults.addAll(onDisk(aim)));
     faults.addAll(onData());
+    faults.add(
+        new Fault(
+            "failover while forgotten",
+            Company.NONE,
+            List.of(WORKER, ACTIVE_MASTER),
+            this::forgetAndFailOver));
     faults.add(new Fault("kill between stages", Company.FIRST, List.of(WORKER), this::killMidRun));
     faults.add(new Fault("1% of tasks failing", Company.FIRST, List.of(), none -> failTasks(0.01)));
     faults.add(new Fault("20% of tasks failing", Company.FIRST, List.of(), none -> failTasks(0.2)));
@@ -117,6 +125,17 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
     common.load().awaitAcknowledgement();
     common.disks().empty(victims.subList(0, 2));
     return wake;
+  }
+
+  /** The next master does not know the worker, which wakes while no master is in charge. */
+  private Cure forgetAndFailOver(List<Daemon> victims) {
+    Cure wake = Signals.freeze(victims.subList(0, 1));
+    Clock.await(
+        "the master to give up the worker",
+        () -> cluster.liveWorkers(victims.get(1)) < Cluster.WORKERS);
+    Signals.kill(victims.subList(1, 2));
+    wake.apply();
+    return Cure.NONE;
   }
 
   private Cure killMidRun(List<Daemon> victims) {

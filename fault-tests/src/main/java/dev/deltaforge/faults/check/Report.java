@@ -131,7 +131,7 @@ public record Report(History history, Findings findings) {
   }
 
   private static String pathOf(Description version) {
-    String reason = version.run().reason().replaceAll("[:\\d].*", "");
+    String reason = version.run().reason().replaceAll(":.*", "").replaceAll("\\d[\\d.,]*", "N");
     return version.run().mode().equals("full") ? "full, as " + reason : version.run().mode();
   }
 

@@ -75,6 +75,10 @@ public final class Cluster implements Deployment {
         .allMatch(name -> metrics.contains("\"" + name + "\" : 0,"));
   }
 
+  public int liveWorkers(Daemon master) {
+    return http.get(master.url(), "/json/", Http.PATIENT).json().required("aliveworkers").asInt();
+  }
+
   @Override
   public void close() {
     cli.attempt("cluster", "down", folder).output();
