@@ -27,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Publishes versions of one store. Any number of engines may try at once, in any process: each
@@ -40,6 +41,9 @@ public final class Engine {
 
   /** The next version, begun in the quiet after the last; or null. */
   private NextVersion prepared;
+
+  /** How many bytes the next quiet may merge. Runs earn it, so its cost follows theirs. */
+  private final AtomicLong mergeBudget = new AtomicLong(Merger.budgetFor(0));
 
   public Engine(Store store, Runner runner) {
     this.store = store;
@@ -67,16 +71,18 @@ public final class Engine {
     }
   }
 
-  /** Does now the merges that the next run would otherwise begin with. */
-  public synchronized void prepare(JobCode job) {
-    NextVersion next = takeNext(store.head());
-    try {
-      next.merge(merger(job));
-      prepared = next;
-    } catch (RuntimeException e) {
-      next.close();
-      throw e;
+  /**
+   * Merges saved state in the quiet between runs, for the next run to commit. That run does not
+   * wait: it takes what is finished, and this returns.
+   */
+  public void prepare(JobCode job) {
+    NextVersion next;
+    long budget;
+    synchronized (this) {
+      next = nextAfter(store.head());
+      budget = mergeBudget.getAndSet(0);
     }
+    mergeBudget.addAndGet(next.merge(merger(job), budget));
   }
 
   /** Computes a version again from its input, and compares. */
@@ -115,7 +121,8 @@ public final class Engine {
     if (choice.mode() == Mode.NONE) {
       return RunReport.none(head.number(), head.inputVersion());
     }
-    try (NextVersion next = takeNext(head)) {
+    nextAfter(head);
+    try (NextVersion next = takePrepared()) {
       Outcome outcome = compute(next, newRun(job, progress), Pending.of(batches), choice);
       long number = head.number() + 1;
       RunReport report =
@@ -130,6 +137,7 @@ public final class Engine {
               outcome.tables(job.graph()),
               JSON.valueToTree(report)),
           outcome.state());
+      mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
       return report;
     }
   }
@@ -137,11 +145,11 @@ public final class Engine {
   /** Damaged state turns the run into a rebuild. Damaged input stops it. */
   private Outcome compute(NextVersion next, Run run, Pending pending, Choice choice) {
     try {
-      if (choice.isFull()) {
-        next.keepInputOnly();
+      if (!choice.isFull()) {
+        next.checkUndamaged();
       }
-      next.merge(merger(run.job()));
-      return run.compute(next.state(), pending, choice, next.destination());
+      Outcome outcome = run.compute(next.state(), pending, choice, next.destination());
+      return outcome.withOverdueMerges(merger(run.job()), next.destination());
     } catch (DamagedFileException e) {
       next.checkNotOvertaken();
       if (choice.isFull() || !Store.isDerived(e.path())) {
@@ -166,15 +174,21 @@ public final class Engine {
     return new Choice(Mode.AUTO, "incremental, unless the real delta makes a full run cheaper");
   }
 
-  private NextVersion takeNext(Version head) {
-    NextVersion ready = prepared;
-    prepared = null;
-    if (ready != null && ready.follows(head)) {
-      return ready;
-    } else if (ready != null) {
-      ready.close();
+  private NextVersion nextAfter(Version head) {
+    if (prepared != null && !prepared.follows(head)) {
+      takePrepared().close();
     }
-    return new NextVersion(store, head);
+    if (prepared == null) {
+      prepared = new NextVersion(store, head);
+    }
+    return prepared;
+  }
+
+  private NextVersion takePrepared() {
+    NextVersion next = prepared;
+    prepared = null;
+    next.claim();
+    return next;
   }
 
   private Run newRun(JobCode job, Progress progress) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -31,6 +32,7 @@ final class LocalWorkflow implements Workflow {
   private final Graph graph;
   private final Map<Integer, Mailbox> mailboxes = new ConcurrentHashMap<>();
   private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
+  private volatile boolean abandoned;
 
   /** The blocks for one stage. */
   private record Mailbox(Spool spool, Map<Integer, List<Block>> byLane) {}
@@ -64,6 +66,11 @@ final class LocalWorkflow implements Workflow {
   }
 
   @Override
+  public void abandon() {
+    abandoned = true;
+  }
+
+  @Override
   public TaskCounts counts() {
     return counts.get();
   }
@@ -80,6 +87,7 @@ final class LocalWorkflow implements Workflow {
     for (int attempt = 1; failure.get() == null; attempt++) {
       try {
         Context context = new Context(stage.number(), task.lane());
+        context.checkWanted();
         R result = task.run(context);
         deliver(context.sent);
         counts.accumulateAndGet(
@@ -146,6 +154,13 @@ final class LocalWorkflow implements Workflow {
     @Override
     public List<Block> inbox() {
       return mailbox(stage).byLane().getOrDefault(lane, List.of());
+    }
+
+    @Override
+    public void checkWanted() {
+      if (abandoned) {
+        throw new CancellationException("The workflow was abandoned.");
+      }
     }
 
     @Override

@@ -11,38 +11,27 @@ import dev.deltaforge.store.sorted.Merge;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
-import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Does some merges, and returns the segments that each one made. */
-record MergeTask(int lane, Lanes lanes, Destination destination, List<Job> jobs)
+record MergeTask(int lane, Lanes lanes, Destination destination, List<MergeJob> jobs)
     implements Task<ArrayList<List<Segment>>> {
 
   /** A segment of at least this size ends with its lane, so that lanes can merge apart. */
   private static final long WORTH_A_CUT = 1 << 20;
 
-  /** Segments of one set. */
-  record Job(String set, List<Segment> segments) implements Serializable {
-    long bytes() {
-      return segments.stream().mapToLong(Segment::bytes).sum();
-    }
-
-    /** Returns a partition that the job's rows lie around. */
-    int middlePartition() {
-      Segment any = segments.get(0);
-      return (any.firstPartition() + any.lastPartition()) / 2;
-    }
-  }
+  private static final int ROWS_BETWEEN_CHECKS = 1 << 10;
 
   @Override
   public ArrayList<List<Segment>> run(TaskContext context) {
     try (TaskFiles files = new TaskFiles(context.files(), destination, lane)) {
       ArrayList<List<Segment>> made = new ArrayList<>();
-      for (Job job : jobs) {
+      for (MergeJob job : jobs) {
         try (SegmentReader reader = new SegmentReader(context.files())) {
           Cursor rows = Merge.of(job.segments().stream().map(reader::cursor).toList());
-          made.add(copy(rows, files.writer(job.set())));
+          made.add(copy(rows, job.steps(), files.writer(job.set()), context));
         }
       }
       files.finish();
@@ -50,14 +39,20 @@ record MergeTask(int lane, Lanes lanes, Destination destination, List<Job> jobs)
     }
   }
 
-  private List<Segment> copy(Cursor rows, SetWriter writer) {
-    for (int laneEnd = -1; rows.next(); writer.add(rows)) {
+  private List<Segment> copy(Cursor rows, BitSet steps, SetWriter writer, TaskContext context) {
+    int previous = 0;
+    for (long count = 0; rows.next(); writer.add(rows)) {
+      if (count++ % ROWS_BETWEEN_CHECKS == 0) {
+        context.checkWanted();
+      }
       int partition = Partitions.of(rows.row());
-      if (partition > laneEnd) {
-        laneEnd = lanes.last(lanes.of(partition));
-        if (writer.segmentSize() >= WORTH_A_CUT) {
+      if (partition != previous) {
+        boolean newLane = lanes.of(partition) != lanes.of(previous);
+        if (steps.previousSetBit(partition) > previous
+            || (newLane && writer.segmentSize() >= WORTH_A_CUT)) {
           writer.cut();
         }
+        previous = partition;
       }
     }
     return writer.finish();

@@ -16,55 +16,110 @@ import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
-/** Runs merges, and holds each to writing exactly the sum of what it read. */
-public record Merger(Runner runner, JobCode job, int partitions) {
-  /** Merging may cost this many times what the last run wrote: a little above its average need. */
-  private static final long BUDGET_FACTOR = 6;
-
+/**
+ * Runs merges, and holds each to writing exactly the sum of what it read. For one thread, but any
+ * may {@link #abandon} it.
+ */
+public final class Merger {
   private static final long LEAST_BUDGET = 1 << 20;
 
-  /** Returns the same sets in fewer segments, after a run that wrote so many bytes. */
-  public State merge(State state, long bytesJustWritten, Destination destination) {
-    long budget = Math.max(LEAST_BUDGET, BUDGET_FACTOR * bytesJustWritten);
-    return run(MergePolicy.choose(state, budget), state, destination);
+  /** A round is all that is lost when a run cuts in. It has this much for each lane. */
+  private static final long ROUND_BYTES = 32 << 20;
+
+  private final Runner runner;
+  private final JobCode job;
+  private final int partitions;
+  private volatile Workflow running;
+  private volatile boolean abandoned;
+
+  /** The same sets in other segments, and how many bytes it took reading. */
+  public record Round(State state, long bytes) {}
+
+  public Merger(Runner runner, JobCode job, int partitions) {
+    this.runner = runner;
+    this.job = job;
+    this.partitions = partitions;
+  }
+
+  /** Returns how many bytes may be merged for a run that wrote so many. */
+  public static long budgetFor(long bytesWritten) {
+    return Math.max(LEAST_BUDGET, MergePolicy.BUDGET_FACTOR * bytesWritten);
+  }
+
+  /** Does one round of the merges that are worth doing, if there are any. */
+  public Optional<Round> worthwhile(State state, long budgetBytes, Destination destination) {
+    long round = Math.min(budgetBytes, ROUND_BYTES * finestLanes(state).count());
+    List<MergeJob> jobs = MergePolicy.WORTHWHILE.choose(state, round);
+    return jobs.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Round(run(jobs, state, destination), bytesOf(jobs)));
+  }
+
+  /**
+   * Does in {@code next} the merges that were overdue already in {@code kept}, the segments that it
+   * inherited. So no run waits for the merging of what it wrote itself.
+   */
+  public State overdue(State kept, State next, long budgetBytes, Destination destination) {
+    return run(MergePolicy.OVERDUE.choose(kept, budgetBytes), next, destination);
   }
 
   /** Reads every row of the state, and fails unless each segment has the digest that it claims. */
   public void check(State state) {
-    List<MergeTask.Job> jobs = new ArrayList<>();
+    List<MergeJob> jobs = new ArrayList<>();
     state
         .sets()
         .forEach(
             (set, segments) ->
-                segments.forEach(segment -> jobs.add(new MergeTask.Job(set, List.of(segment)))));
+                segments.forEach(segment -> jobs.add(new MergeJob(set, List.of(segment)))));
     run(jobs, state, Destination.NOWHERE);
   }
 
-  private State run(List<MergeTask.Job> jobs, State state, Destination destination) {
+  /** Makes the merges in progress, and all later ones, fail soon. Does not wait. */
+  public void abandon() {
+    abandoned = true;
+    Optional.ofNullable(running).ifPresent(Workflow::abandon);
+  }
+
+  private State run(List<MergeJob> jobs, State state, Destination destination) {
     if (jobs.isEmpty()) {
       return state;
     }
-    long bytes = jobs.stream().mapToLong(MergeTask.Job::bytes).sum();
-    Lanes lanes = new Lanes(runner.lanes(bytes, partitions), partitions);
-    Lanes finest = new Lanes(runner.lanes(StateEdit.bytesOf(state), partitions), partitions);
+    Lanes lanes = new Lanes(runner.lanes(bytesOf(jobs), partitions), partitions);
+    Lanes finest = finestLanes(state);
     List<MergeTask> tasks = new ArrayList<>();
     jobs.stream()
         .collect(groupingBy(merge -> lanes.of(merge.middlePartition())))
         .forEach((lane, own) -> tasks.add(new MergeTask(lane, finest, destination, own)));
     try (Workflow workflow = runner.open(job, lanes.count())) {
+      running = workflow;
+      if (abandoned) {
+        workflow.abandon();
+      }
       List<ArrayList<List<Segment>>> made = workflow.run(new Stage<>(0, "merge", List.of(), tasks));
       StateEdit edit = new StateEdit(state);
+      DeadBytes dead = new DeadBytes(state);
       for (int task = 0; task < tasks.size(); task++) {
         for (int i = 0; i < tasks.get(task).jobs().size(); i++) {
-          replace(tasks.get(task).jobs().get(i), made.get(task).get(i), edit);
+          MergeJob merge = tasks.get(task).jobs().get(i);
+          replace(merge, made.get(task).get(i), edit);
+          dead.add(merge.segments());
         }
       }
-      return edit.finish();
+      return dead.notedIn(edit.finish());
     }
   }
 
-  private static void replace(MergeTask.Job merge, List<Segment> made, StateEdit edit) {
+  private Lanes finestLanes(State state) {
+    return new Lanes(runner.lanes(StateEdit.bytesOf(state), partitions), partitions);
+  }
+
+  private static long bytesOf(List<MergeJob> jobs) {
+    return jobs.stream().mapToLong(MergeJob::bytes).sum();
+  }
+
+  private static void replace(MergeJob merge, List<Segment> made, StateEdit edit) {
     Digest read = StateEdit.digestOf(merge.segments());
     Digest written = StateEdit.digestOf(made);
     if (!read.equals(written)) {

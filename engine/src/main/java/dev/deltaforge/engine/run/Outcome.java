@@ -2,6 +2,8 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.merge.Merger;
+import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.TaskCounts;
@@ -13,12 +15,15 @@ import java.util.List;
 
 /** The state that a run computed, and how it went. */
 public final class Outcome {
+  private final State kept;
   private final State state;
   private final Choice choice;
   private final Ledger ledger;
   private final TaskCounts tasks;
 
-  Outcome(State state, Choice choice, Ledger ledger, TaskCounts tasks) {
+  /** {@code kept} is the part of {@code state} that the run inherited. */
+  Outcome(State kept, State state, Choice choice, Ledger ledger, TaskCounts tasks) {
+    this.kept = kept;
     this.state = state;
     this.choice = choice;
     this.ledger = ledger;
@@ -27,6 +32,13 @@ public final class Outcome {
 
   public State state() {
     return state;
+  }
+
+  /** Returns the same sets, after those merges that can wait no longer for a quiet time. */
+  public Outcome withOverdueMerges(Merger merger, Destination destination) {
+    long written = ledger.written().stream().mapToLong(Segment::bytes).sum();
+    State merged = merger.overdue(kept, state, Merger.budgetFor(written), destination);
+    return new Outcome(State.EMPTY, merged, choice, ledger, tasks);
   }
 
   public List<Table> tables(Graph graph) {

@@ -47,7 +47,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
         State next = ledger.applyTo(start);
         Audit.checkState(plan, ledger, start, next);
         State taught = ledger.teach(costs, choice).savedIn(next);
-        return new Outcome(taught, choice, ledger, workflow.counts());
+        return new Outcome(start, taught, choice, ledger, workflow.counts());
       }
     }
     // Nothing is written before the maps, and the batches were small beside the work they bring.

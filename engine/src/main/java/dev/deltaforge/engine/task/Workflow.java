@@ -14,6 +14,9 @@ public interface Workflow extends AutoCloseable {
    */
   <R extends Serializable> List<R> run(Stage<R> stage);
 
+  /** Makes the stage that is running, and any later one, fail soon. Any thread may call this. */
+  void abandon();
+
   /** Returns what has been run so far. */
   TaskCounts counts();
 

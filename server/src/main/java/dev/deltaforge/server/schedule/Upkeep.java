@@ -1,6 +1,7 @@
 package dev.deltaforge.server.schedule;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -11,13 +12,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Merges and cleans up in the quiet after a run, on a thread of its own. A stream of batches may
- * leave no quiet: then runs merge for themselves, and clean-up goes on beside them.
+ * leave no quiet: then runs do the merges that are overdue, and clean-up goes on beside them.
  */
 final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
 
-  /** Short, because the next run would otherwise have to begin with these merges. */
-  private static final Duration QUIET_TO_MERGE = Duration.ofMillis(25);
+  /**
+   * Merging waits for this fraction (as a divisor) of the last run's time. A run that follows at
+   * once would abandon it, and where runs are slow, so is that.
+   */
+  private static final int RUN_TIME_TO_QUIET = 8;
+
+  private static final Duration LONGEST_QUIET_TO_MERGE = Duration.ofMillis(200);
 
   private static final Duration QUIET_TO_CLEAN = Duration.ofSeconds(1);
   private static final Duration CLEANING_OVERDUE = Duration.ofSeconds(30);
@@ -29,6 +35,7 @@ final class Upkeep implements AutoCloseable {
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, Threads.named("upkeep"), new DiscardPolicy());
   private final AtomicLong runs = new AtomicLong();
+  private volatile long startedNanos;
   private long cleanedNanos = System.nanoTime();
 
   Upkeep(Work work) {
@@ -40,11 +47,14 @@ final class Upkeep implements AutoCloseable {
 
   void runStarted() {
     runs.incrementAndGet();
+    startedNanos = System.nanoTime();
   }
 
   void runSucceeded() {
     long run = runs.get();
-    thread.schedule(() -> mergeIfLast(run), QUIET_TO_MERGE.toMillis(), MILLISECONDS);
+    long quiet = (System.nanoTime() - startedNanos) / RUN_TIME_TO_QUIET;
+    thread.schedule(
+        () -> mergeIfLast(run), Math.min(quiet, LONGEST_QUIET_TO_MERGE.toNanos()), NANOSECONDS);
     thread.schedule(() -> cleanIfLastOrOverdue(run), QUIET_TO_CLEAN.toMillis(), MILLISECONDS);
   }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CancellationException;
 import org.apache.spark.SparkContext;
 import org.apache.spark.util.CollectionAccumulator;
 
@@ -44,6 +45,7 @@ final class SparkWorkflow implements Workflow {
   private int jobs;
   private long tasks;
   private long blocks;
+  private volatile boolean abandoned;
 
   SparkWorkflow(Application application, JobCode job, int lanes, int partitions) {
     this.application = application;
@@ -84,6 +86,9 @@ final class SparkWorkflow implements Workflow {
     tasks += stage.tasks().size();
     running.await(
         () -> {
+          if (abandoned) {
+            throw new CancellationException("The workflow was abandoned.");
+          }
           finished.forEach(SparkWorkflow::throwFailure);
           throwFailure(outcomes);
         });
@@ -106,6 +111,11 @@ final class SparkWorkflow implements Workflow {
     exchange.sent(
         output, stage.sendsTo(), firsts.values().stream().map(Outcome.Done::traffic).toList());
     return firsts.values().stream().map(Outcome.Done::result).toList();
+  }
+
+  @Override
+  public void abandon() {
+    abandoned = true;
   }
 
   @Override

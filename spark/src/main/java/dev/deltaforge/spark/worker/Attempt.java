@@ -39,8 +39,13 @@ record Attempt(
   }
 
   @Override
-  public void send(int stage, int lane, byte[] block) {
+  public void checkWanted() {
     spark.killTaskIfInterrupted();
+  }
+
+  @Override
+  public void send(int stage, int lane, byte[] block) {
+    checkWanted();
     outbox.send(stage, lane, block);
   }
 }

@@ -43,6 +43,11 @@ record MeddlingRunner(Runner runner, Meddler meddler) implements Runner {
     }
 
     @Override
+    public void checkWanted() {
+      real.checkWanted();
+    }
+
+    @Override
     public void send(int stage, int lane, byte[] block) {
       if (sends) {
         real.send(stage, lane, block);
@@ -77,6 +82,11 @@ record MeddlingRunner(Runner runner, Meddler meddler) implements Runner {
         List<Meddled<R>> tasks =
             stage.tasks().stream().map(t -> new Meddled<>(stage.number(), t, meddler)).toList();
         return workflow.run(new Stage<>(stage.number(), stage.name(), stage.sendsTo(), tasks));
+      }
+
+      @Override
+      public void abandon() {
+        workflow.abandon();
       }
 
       @Override

@@ -1,0 +1,77 @@
+package dev.deltaforge.engine.merge;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * How much of each named file has been merged away. A file goes only with its last segment, so a
+ * small one can keep a big file on disk. This is committed with the state that it describes.
+ */
+final class DeadBytes {
+  private static final String NOTE = "dead bytes";
+  private static final Codec<List<Entry>> CODEC = Codec.of(Entry.class).list();
+
+  private final Map<String, Long> byFile = new HashMap<>();
+
+  record Entry(String file, long bytes) {}
+
+  DeadBytes(State state) {
+    byte[] note = state.notes().get(NOTE);
+    if (note != null) {
+      CODEC.read(new RowReader().reset(note, 0)).forEach(e -> byFile.put(e.file(), e.bytes()));
+    }
+  }
+
+  void add(List<Segment> merged) {
+    merged.forEach(segment -> byFile.merge(segment.file(), segment.bytes(), Long::sum));
+  }
+
+  /**
+   * Returns files to empty, the deadest first, until the dead bytes are down to a share of the
+   * live. To empty one never costs more than it frees.
+   */
+  Set<String> worthEmptying(State state, double toleratedShare) {
+    long excess =
+        byFile.values().stream().mapToLong(Long::longValue).sum()
+            - (long) (toleratedShare * StateEdit.bytesOf(state));
+    if (excess <= 0) {
+      return Set.of();
+    }
+    Map<String, Long> live = new HashMap<>();
+    state.sets().values().stream()
+        .flatMap(List::stream)
+        .forEach(segment -> live.merge(segment.file(), segment.bytes(), Long::sum));
+    List<String> deadest =
+        byFile.keySet().stream()
+            .filter(file -> live.containsKey(file) && live.get(file) <= byFile.get(file))
+            .sorted(Comparator.comparingDouble(file -> (double) live.get(file) / byFile.get(file)))
+            .toList();
+    Set<String> chosen = new HashSet<>();
+    for (int i = 0; i < deadest.size() && excess > 0; i++) {
+      chosen.add(deadest.get(i));
+      excess -= byFile.get(deadest.get(i));
+    }
+    return chosen;
+  }
+
+  /** Returns the state with these counts, for those files that it still names. */
+  State notedIn(State state) {
+    byFile.keySet().retainAll(state.files());
+    RowWriter note = new RowWriter();
+    CODEC.write(
+        note, byFile.entrySet().stream().map(e -> new Entry(e.getKey(), e.getValue())).toList());
+    Map<String, byte[]> notes = new HashMap<>(state.notes());
+    notes.put(NOTE, note.toArray());
+    return new State(state.sets(), Map.copyOf(notes));
+  }
+}

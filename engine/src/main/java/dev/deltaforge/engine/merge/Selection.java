@@ -1,0 +1,69 @@
+package dev.deltaforge.engine.merge;
+
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/** Collects merges that have no segment in common, until a budget is spent. */
+final class Selection {
+  /** A merge takes in no more neighbours once it is this big, so that tasks stay short. */
+  private static final long ENOUGH_BYTES = 32 << 20;
+
+  private final State state;
+  private final List<MergeJob> jobs = new ArrayList<>();
+  private final Set<Segment> taken = Collections.newSetFromMap(new IdentityHashMap<>());
+  private long budgetBytes;
+
+  Selection(State state, long budgetBytes) {
+    this.state = state;
+    this.budgetBytes = budgetBytes;
+  }
+
+  void add(MergeJob job) {
+    if (canTake(job.segments())) {
+      jobs.add(job);
+      taken.addAll(job.segments());
+      budgetBytes -= job.bytes();
+    }
+  }
+
+  /**
+   * Adds a merge of part of a stack, lightest first. Runs differ in their lanes, so its segments
+   * may be wider than others beside it; those within its partitions that are about as light come too.
+   */
+  void addWithNeighbours(String set, List<Segment> chosen) {
+    if (chosen.isEmpty() || !canTake(chosen)) {
+      return;
+    }
+    int first = chosen.stream().mapToInt(Segment::firstPartition).min().orElseThrow();
+    int last = chosen.stream().mapToInt(Segment::lastPartition).max().orElseThrow();
+    double heaviest = Stack.density(chosen.get(chosen.size() - 1));
+    long room = Math.min(ENOUGH_BYTES, budgetBytes) - new MergeJob(set, chosen).bytes();
+    List<Segment> all = new ArrayList<>();
+    for (Segment segment : state.segments(set)) {
+      if (first <= segment.firstPartition()
+          && segment.lastPartition() <= last
+          && Stack.density(segment) <= 1.5 * heaviest
+          && segment.bytes() <= room
+          && !taken.contains(segment)
+          && !chosen.contains(segment)) {
+        all.add(segment);
+        room -= segment.bytes();
+      }
+    }
+    all.addAll(chosen);
+    add(new MergeJob(set, all));
+  }
+
+  List<MergeJob> jobs() {
+    return jobs;
+  }
+
+  private boolean canTake(List<Segment> segments) {
+    return budgetBytes > 0 && segments.stream().noneMatch(taken::contains);
+  }
+}
