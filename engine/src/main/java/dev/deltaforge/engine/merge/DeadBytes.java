@@ -21,6 +21,9 @@ final class DeadBytes {
   private static final String NOTE = "dead bytes";
   private static final Codec<List<Entry>> CODEC = Codec.of(Entry.class).list();
 
+  /** To free a byte, at most so many are copied. */
+  private static final int MOST_COST = 3;
+
   private final Map<String, Long> byFile = new HashMap<>();
 
   record Entry(String file, long bytes) {}
@@ -38,7 +41,7 @@ final class DeadBytes {
 
   /**
    * Returns files to empty, the deadest first, until the dead bytes are down to a share of the
-   * live. To empty one never costs more than it frees.
+   * live.
    */
   Set<String> worthEmptying(State state, double toleratedShare) {
     long excess =
@@ -53,7 +56,8 @@ final class DeadBytes {
         .forEach(segment -> live.merge(segment.file(), segment.bytes(), Long::sum));
     List<String> deadest =
         byFile.keySet().stream()
-            .filter(file -> live.containsKey(file) && live.get(file) <= byFile.get(file))
+            .filter(
+                file -> live.containsKey(file) && live.get(file) <= MOST_COST * byFile.get(file))
             .sorted(Comparator.comparingDouble(file -> (double) live.get(file) / byFile.get(file)))
             .toList();
     Set<String> chosen = new HashSet<>();

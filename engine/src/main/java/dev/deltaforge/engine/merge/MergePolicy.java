@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Chooses merges, for three ends in this order: shallow stacks, which keep lookups cheap; no files
- * that are mostly dead; and few rows that cancel.
+ * Chooses merges, for three ends in this order: shallow stacks, which keep lookups cheap; few dead
+ * bytes in files that are still named; and few rows that cancel.
  */
 enum MergePolicy {
   /** What is worth doing while no batch waits. */

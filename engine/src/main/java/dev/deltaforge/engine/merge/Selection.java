@@ -33,7 +33,8 @@ final class Selection {
 
   /**
    * Adds a merge of part of a stack, lightest first. Runs differ in their lanes, so its segments
-   * may be wider than others beside it; those within its partitions that are about as light come too.
+   * may be wider than others beside it; those within its partitions that are about as light come
+   * too.
    */
   void addWithNeighbours(String set, List<Segment> chosen) {
     if (chosen.isEmpty() || !canTake(chosen)) {

@@ -217,6 +217,11 @@ class ExportTest {
     }
 
     @Override
+    public void abandon() {
+      throw new UnsupportedOperationException("Nothing abandons an export.");
+    }
+
+    @Override
     public TaskCounts counts() {
       return TaskCounts.NONE;
     }
