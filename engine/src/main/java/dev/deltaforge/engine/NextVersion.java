@@ -45,7 +45,9 @@ final class NextVersion implements AutoCloseable {
     draft.checkNotOvertaken();
   }
 
-  /** Merges until it is claimed, or nothing is worth it. Returns the budget that is still needed. */
+  /**
+   * Merges until it is claimed, or nothing is worth it. Returns the budget that is still needed.
+   */
   long merge(Merger merger, long budgetBytes) {
     long left = budgetBytes;
     try {

@@ -18,7 +18,7 @@ import java.util.Set;
  * small one can keep a big file on disk. This is committed with the state that it describes.
  */
 final class DeadBytes {
-  private static final String NOTE = "dead bytes";
+  private static final String NOTE = StateEdit.LASTING + "dead bytes";
   private static final Codec<List<Entry>> CODEC = Codec.of(Entry.class).list();
 
   /** To free a byte, at most so many are copied. */

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.cost.Work;
+import dev.deltaforge.store.sorted.Digest;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +23,9 @@ public final class Findings implements Serializable {
   /** The sizes of those records; and from a map, what mapping them took. */
   public Work work = Work.NONE;
 
+  /** What it received or had saved, and left to another operator to keep. */
+  public Digest passedOn = Digest.EMPTY;
+
   /** By key, how many more values are now saved away from home. */
   public final Map<SpreadKey, Long> spread = new HashMap<>();
 
@@ -32,6 +36,12 @@ public final class Findings implements Serializable {
 
   /** A key by its hash, and as a person would write it. */
   public record SpreadKey(long hash, String text) implements Serializable {}
+
+  /** Notes that the group's key has so many more values away from home. */
+  public void spread(Group group, long values) {
+    long hash = HotKeys.hash(group.key(), group.key().length());
+    spread.merge(new SpreadKey(hash, group.keyText()), values, Long::sum);
+  }
 
   /** Notes that one key cost a pass over so many rows. */
   public void cost(long rows, Supplier<String> key) {
@@ -51,6 +61,7 @@ public final class Findings implements Serializable {
 
   public void add(Findings other) {
     rowsOut += other.rowsOut;
+    passedOn = passedOn.plus(other.passedOn);
     born += other.born;
     died += other.died;
     edited += other.edited;

@@ -21,7 +21,7 @@ public interface Operator {
     return "step/" + name();
   }
 
-  /** Returns the sets, if any, to whose sum it adds exactly the rows that it receives. */
+  /** Returns the sets, if any, to whose sum it adds exactly the rows that it receives and keeps. */
   default List<String> mirror() {
     return List.of();
   }

@@ -19,12 +19,18 @@ public final class Step {
   private final SegmentReader reader;
   private final TaskFiles files;
   private final Spool spool;
+  private final long memoryBytes;
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
   private Outlet outlet;
 
   public Step(
-      Assignment assignment, SegmentReader reader, TaskFiles files, Outbox outbox, Spool spool) {
+      Assignment assignment,
+      SegmentReader reader,
+      TaskFiles files,
+      Outbox outbox,
+      Spool spool,
+      long memoryBytes) {
     this.assignment = assignment;
     this.reader = reader;
     this.files = files;
@@ -34,6 +40,7 @@ public final class Step {
           findings.rowsOut++;
         };
     this.spool = spool;
+    this.memoryBytes = memoryBytes;
   }
 
   public Assignment assignment() {
@@ -46,6 +53,11 @@ public final class Step {
 
   public Spool spool() {
     return spool;
+  }
+
+  /** Returns how much of the heap its task may fill. */
+  public long memoryBytes() {
+    return memoryBytes;
   }
 
   public Findings findings() {

@@ -5,9 +5,10 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.operator.HotKeys;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
-import dev.deltaforge.engine.operator.reduce.HotKeys;
+import dev.deltaforge.engine.operator.join.Entrance;
 import dev.deltaforge.store.sorted.Partitions;
 
 /** The ends of flows, where an object becomes a row of bytes and is routed to its partition. */
@@ -51,15 +52,31 @@ final class Feeds {
       HotKeys hot =
           new HotKeys(
               step.assignment().spreadKeys().getOrDefault(detour.operator(), new long[0]),
-              step.assignment().lanes(),
+              step,
               detour.mostSurvivors());
       return (row, weight) -> {
         groups.keys().write(Step.begin(out), groups.key().apply(row));
         int keyEnd = out.length();
-        boolean spread = hot.spreads(out);
+        boolean spread = hot.spreads(out, keyEnd);
         value.write(out, row);
         step.route(out, spread ? out.length() : keyEnd);
         step.send(home, spread ? detour.channel() : home, out, weight);
+      };
+    };
+  }
+
+  /** Routes to one side of a join. */
+  static <K, S> Sink.Factory<S> joining(
+      Node.Grouped<K, S> groups, Codec<S> rows, int side, int home, int relay) {
+    return step -> {
+      RowWriter out = new RowWriter();
+      Entrance entrance = new Entrance(step, side, home, relay);
+      return (row, weight) -> {
+        groups.keys().write(Step.begin(out), groups.key().apply(row));
+        int keyEnd = out.length();
+        out.writeLong(side);
+        rows.write(out, row);
+        entrance.send(out, keyEnd, weight);
       };
     };
   }

@@ -20,6 +20,13 @@ final class Flow<T> implements Sink.Factory<T> {
     return flow;
   }
 
+  /** Returns a flow that reaches all that this one does, and these channels. */
+  Flow<?> andStraightTo(int... channels) {
+    Flow<?> both = straightTo(channels);
+    both.onward.add(this);
+    return both;
+  }
+
   /** Adds a consumer that passes rows on to another flow. */
   void into(Sink.Factory<T> consumer, Flow<?> next) {
     consumers.add(consumer);

@@ -8,12 +8,16 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.TableWriter;
 import dev.deltaforge.engine.operator.input.Fetch;
 import dev.deltaforge.engine.operator.input.Mapper;
 import dev.deltaforge.engine.operator.input.Scan;
 import dev.deltaforge.engine.operator.input.Sieve;
 import dev.deltaforge.engine.operator.join.Join;
+import dev.deltaforge.engine.operator.join.Relay;
+import dev.deltaforge.engine.operator.join.ShardJoin;
+import dev.deltaforge.engine.operator.join.Tags;
 import dev.deltaforge.engine.operator.join.Zip;
 import dev.deltaforge.engine.operator.reduce.Contract;
 import dev.deltaforge.engine.operator.reduce.Contraction;
@@ -158,9 +162,17 @@ final class Planner {
 
   private <K, L, R, T> Flow<T> join(Node.Join<K, L, R, T> join) {
     Flow<T> pairs = new Flow<>();
-    int channel = stations.add(new Join<>(stations.uniqueName(join.name()), join, pairs), pairs);
-    feed(join.left(), Feeds.tagged(Join.LEFT, join.leftRows()::write), channel);
-    feed(join.right(), Feeds.tagged(Join.RIGHT, join.rightRows()::write), channel);
+    String name = stations.uniqueName(join.name());
+    Operator shardJoin = new ShardJoin<>(stations.uniqueName(name + " (hot keys)"), join, pairs);
+    int shards = stations.add(shardJoin, pairs);
+    Shape key = join.left().keys().shape();
+    String relayName = stations.uniqueName(name + " (relay)");
+    int relay = stations.add(new Relay(relayName, key, shardJoin.set(), shards), shards);
+    int home = stations.add(new Join<>(name, join, relay, shards, pairs), pairs, relay, shards);
+    flowOf(join.left().from())
+        .into(Feeds.joining(join.left(), join.leftRows(), Tags.LEFT, home, relay), home, relay);
+    flowOf(join.right().from())
+        .into(Feeds.joining(join.right(), join.rightRows(), Tags.RIGHT, home, relay), home, relay);
     return pairs;
   }
 

@@ -16,11 +16,14 @@ final class Stations {
   private final List<Flow<?>> outputs = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
 
-  /** Adds an operator whose results go through the job's maps, and returns its channel. */
-  int add(Operator operator, Flow<?> output) {
+  /**
+   * Adds an operator whose results go through the job's maps, and which may also send straight to
+   * some channels. Returns its own channel.
+   */
+  int add(Operator operator, Flow<?> output, int... sendsTo) {
     names.add(operator.name());
     operators.add(operator);
-    outputs.add(output);
+    outputs.add(output.andStraightTo(sendsTo));
     return operators.size() - 1;
   }
 

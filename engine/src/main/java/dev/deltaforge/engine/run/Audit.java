@@ -38,7 +38,8 @@ final class Audit {
   static void checkState(Plan plan, Ledger ledger, State start, State next) {
     for (Plan.Station station : plan.stations()) {
       List<String> sets = station.operator().mirror();
-      Digest expected = sum(start, sets).plus(ledger.of(station.channel()).received);
+      Ledger.Account account = ledger.of(station.channel());
+      Digest expected = sum(start, sets).plus(account.received).minus(account.findings.passedOn);
       if (!sets.isEmpty() && (!sum(next, sets).equals(expected) || expected.rows() < 0)) {
         throw refusal("%s should now be %s, but is %s".formatted(sets, expected, sum(next, sets)));
       }

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.run;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.join.Relay;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.store.model.State;
@@ -29,7 +30,7 @@ public record Explainer(Plan plan, Version version, State state) {
     for (SpreadKeys.Entry entry : SpreadKeys.of(state).entries()) {
       keys.add(
           new Explanation.HotKey(
-              entry.operator(), entry.key().text(), entry.values(), "spread over all partitions"));
+              entry.operator(), entry.key().text(), entry.values(), "spread over the partitions"));
     }
     for (JsonNode stage : version.report().path("stages")) {
       for (JsonNode step : stage.path("steps")) {
@@ -60,7 +61,7 @@ public record Explainer(Plan plan, Version version, State state) {
 
   private Explanation.Step describe(Plan.Station station) {
     Operator operator = station.operator();
-    boolean ownsItsSets = operator.kind() != Operator.Kind.DELTA;
+    boolean ownsItsSets = operator.kind() != Operator.Kind.DELTA && !(operator instanceof Relay);
     return new Explanation.Step(
         operator.name(),
         operator.kind().label(),

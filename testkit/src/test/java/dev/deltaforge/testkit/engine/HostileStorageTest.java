@@ -62,6 +62,7 @@ class HostileStorageTest {
     storage.faults().fail(0.005);
     storage.faults().crashAt(random.nextInt(1 << 3 + random.nextInt(8)));
     try {
+      driver.engine().prepare(driver.job());
       confirmed = driver.run(Mode.INCREMENTAL).version();
       store.clean(1);
     } catch (Crash expected) {

@@ -127,8 +127,10 @@ record RandomJob(long seed) implements Job {
 
   private static Rows<Item> joined(Random random, Rows<Item> one, Rows<Item> other, int earlier) {
     int width = 40 << earlier + random.nextInt(3);
-    Groups<Long, Item> left = grouped(one, width);
-    Groups<Long, Item> right = grouped(other, width);
+    boolean skewsLeft = random.nextBoolean();
+    Groups<Long, Item> left = earlier == 0 && skewsLeft ? skewed(one, width) : grouped(one, width);
+    Groups<Long, Item> right =
+        earlier == 0 && !skewsLeft ? skewed(other, width) : grouped(other, width);
     return switch (random.nextInt(3)) {
       case 0 ->
           left.join("inner", right, Item.class, (l, r) -> pair(Optional.of(l), Optional.of(r)));
@@ -139,6 +141,11 @@ record RandomJob(long seed) implements Job {
 
   private static Groups<Long, Item> grouped(Rows<Item> rows, int width) {
     return rows.groupBy(Long.class, item -> (long) Math.floorMod(item.id, width));
+  }
+
+  /** Puts most items under one key, which a small task finds hot. */
+  private static Groups<Long, Item> skewed(Rows<Item> rows, int width) {
+    return rows.groupBy(Long.class, i -> i.amount < 3 ? 0L : Math.floorMod(i.id, width));
   }
 
   private static void withMedian(Long key, Iterable<Item> items, Consumer<Item> out) {

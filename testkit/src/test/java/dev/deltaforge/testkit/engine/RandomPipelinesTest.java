@@ -7,14 +7,27 @@ import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class RandomPipelinesTest {
+  /** The kinds of the steps that took rows of a hot key in an incremental run. */
+  private static final Set<String> SPREAD = ConcurrentHashMap.newKeySet();
+
   static LongStream seeds() {
     return Drivers.seeds(80);
+  }
+
+  @AfterAll
+  static void theSeedsSpreadKeysInEveryWay() {
+    if (seeds().count() >= 80) {
+      assertThat(SPREAD).containsExactlyInAnyOrder("join", "ordered", "mergeable");
+    }
   }
 
   @ParameterizedTest(name = "-Dseed={0}")
@@ -31,9 +44,22 @@ class RandomPipelinesTest {
 
         assertThat(report.mode()).isEqualTo(mode);
         driver.checkAgainstRerun();
+        if (mode == Mode.INCREMENTAL) {
+          noteSpreading(report);
+        }
+        if (random.nextBoolean()) {
+          driver.engine().prepare(driver.job());
+        }
       }
       assertThat(driver.engine().verify(driver.job(), report.version()).ok()).isTrue();
     }
+  }
+
+  private static void noteSpreading(RunReport report) {
+    report.stages().stream()
+        .flatMap(stage -> stage.steps().stream())
+        .filter(step -> step.name().endsWith("(hot keys)") && step.rowsIn() > 0)
+        .forEach(step -> SPREAD.add(step.kind()));
   }
 
   static void submitSome(JobDriver driver, Random random) {

@@ -72,12 +72,14 @@ final class MapOutput implements Outlet {
   @Override
   public void send(int channel, int via, RowWriter row, long weight) {
     int length = row.length();
-    long content =
-        secretHash.hashBytesToLong(row.bytes(), Partitions.PREFIX, length - Partitions.PREFIX);
-    long rowHash = MIXER.hashLongLongToLong(content, channel);
-    hash += rowHash;
-    rows++;
-    difference.add(rowHash, weight);
+    if (channel != ASIDE) {
+      long content =
+          secretHash.hashBytesToLong(row.bytes(), Partitions.PREFIX, length - Partitions.PREFIX);
+      long rowHash = MIXER.hashLongLongToLong(content, channel);
+      hash += rowHash;
+      rows++;
+      difference.add(rowHash, weight);
+    }
     if (holding && HEADER + length > held.remaining()) {
       release();
     }

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.operator.BeforeAfter;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ final class Side<V> {
   private SpooledRows change;
   private boolean groupHasRow;
   private long rowsRead;
+  private Presence elsewhere = new Presence(false, false);
 
   /** A row, with its weight before and after the run. */
   record Row<V>(V value, long before, long after) {}
@@ -41,12 +43,41 @@ final class Side<V> {
 
   /** Takes this side's rows from the group. Is told, and returns, whether that stands on a row. */
   boolean take(boolean standing) {
-    prefix.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
-    prefix.writeLong(tag);
+    Tags.after(group.key(), tag, prefix);
     groupHasRow = standing;
     change = SpooledRows.of(new OwnRows(), step.spool());
     rowsRead = 0;
     return groupHasRow;
+  }
+
+  int tag() {
+    return tag;
+  }
+
+  /** In a shard: counts as present, too, the rows that it is told this side has in others. */
+  void hearOfRowsElsewhere(Tags.Words change) {
+    RowWriter word = Tags.after(group.key(), Tags.elsewhere(tag), new RowWriter());
+    long before = saved.weightOf(word.bytes(), word.length());
+    elsewhere = new Presence(before > 0, before + change.weightOf(Tags.elsewhere(tag)) > 0);
+  }
+
+  Cursor changedRows() {
+    return change.cursor();
+  }
+
+  Cursor savedRows() {
+    return saved.select(prefix.bytes(), prefix.length());
+  }
+
+  /** Makes the change the loss of all saved rows. */
+  void loseAll() {
+    change = SpooledRows.of(new Negated(savedRows()), step.spool());
+  }
+
+  void saveTo(SetWriter writer) {
+    for (Cursor rows = change.cursor(); rows.next(); ) {
+      writer.add(rows);
+    }
   }
 
   void forEach(Consumer<Row<V>> action) {
@@ -66,8 +97,8 @@ final class Side<V> {
   }
 
   Presence presence() {
-    boolean before = false;
-    boolean after = false;
+    boolean before = elsewhere.before();
+    boolean after = elsewhere.after();
     for (BeforeAfter rows = all(); !(before && after) && rows.next(); ) {
       before |= rows.before() > 0;
       after |= rows.after() > 0;
@@ -80,11 +111,29 @@ final class Side<V> {
   }
 
   private BeforeAfter all() {
-    return new BeforeAfter(saved.select(prefix.bytes(), prefix.length()), change.cursor());
+    return new BeforeAfter(savedRows(), change.cursor());
   }
 
   private V decode(Cursor row) {
     return codec.read(in.reset(row.row(), prefix.length()));
+  }
+
+  private static final class Negated extends Cursor {
+    private final Cursor rows;
+
+    Negated(Cursor rows) {
+      this.rows = rows;
+    }
+
+    @Override
+    public boolean next() {
+      if (!rows.next()) {
+        return false;
+      }
+      standOn(rows);
+      weight = -weight;
+      return true;
+    }
   }
 
   /** The group's rows for as long as they carry this side's tag. */

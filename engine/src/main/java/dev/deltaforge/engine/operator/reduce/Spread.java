@@ -2,7 +2,6 @@ package dev.deltaforge.engine.operator.reduce;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
@@ -44,9 +43,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
             sendHome(change.before(), -1, group, row, step);
             sendHome(change.after(), 1, group, row, step);
           }
-          Findings.SpreadKey spread =
-              new Findings.SpreadKey(HotKeys.hash(group.key()), group.keyText());
-          step.findings().spread.merge(spread, matched.values, Long::sum);
+          step.findings().spread(group, matched.values);
         });
   }
 

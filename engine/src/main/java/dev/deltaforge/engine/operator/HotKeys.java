@@ -1,15 +1,14 @@
-package dev.deltaforge.engine.operator.reduce;
+package dev.deltaforge.engine.operator;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.store.sorted.Partitions;
 import java.util.Arrays;
 
 /**
- * Tells one sender which keys' rows go by way of a {@link Spread}: those that have values there
- * already, and those that the sender finds so frequent that they would overload one lane.
+ * Tells one sender which keys' rows are to be spread: those that are spread already, and those that
+ * the sender finds so frequent that they would overload one lane.
  */
 public final class HotKeys {
   /** Spreading pays only for a key that has this many values, over all lanes. */
@@ -20,6 +19,9 @@ public final class HotKeys {
 
   /** And only if it would add this fraction (as a divisor) to a lane's fair share. */
   private static final long TOLERATED_SKEW = 4;
+
+  /** But any key is spread whose rows, at this size each, would fill the memory of a task. */
+  private static final long ROW_BYTES = 256;
 
   private static final int CELLS = 1 << 12;
   private static final Hasher64 HASH = Hashing.komihash5_0(3);
@@ -34,16 +36,22 @@ public final class HotKeys {
   private final int[] leads = new int[CELLS];
 
   /** Takes the sorted hashes of the keys that are spread already. */
-  public HotKeys(long[] spread, Lanes lanes, int mostSurvivors) {
+  public HotKeys(long[] spread, Step step, int mostSurvivors) {
     this.spread = spread;
-    this.lanes = lanes.count();
-    this.threshold =
-        Math.max(FEWEST_VALUES, LEAST_SHRINKAGE * lanes.partitions() * mostSurvivors) / this.lanes;
+    this.lanes = step.assignment().lanes().count();
+    this.threshold = fewestRows(step, mostSurvivors) / lanes;
   }
 
-  /** Counts one more row of this key, and returns whether it is to be spread. */
-  public boolean spreads(RowWriter key) {
-    long hash = hash(key);
+  /** Returns how many rows, over all lanes, make a key worth spreading. */
+  public static long fewestRows(Step step, int mostSurvivors) {
+    long survivors = (long) step.assignment().lanes().partitions() * mostSurvivors;
+    return Math.min(
+        Math.max(FEWEST_VALUES, LEAST_SHRINKAGE * survivors), step.memoryBytes() / ROW_BYTES);
+  }
+
+  /** Counts one more row, whose key ends there, and returns whether it is to be spread. */
+  public boolean spreads(RowWriter row, int keyEnd) {
+    long hash = hash(row, keyEnd);
     int cell = (int) hash & CELLS - 1;
     rows++;
     if (leaders[cell] != hash && --leads[cell] < 0) {
@@ -58,7 +66,7 @@ public final class HotKeys {
     return Arrays.binarySearch(spread, hash) >= 0;
   }
 
-  static long hash(RowWriter key) {
-    return HASH.hashBytesToLong(key.bytes(), Partitions.PREFIX, key.length() - Partitions.PREFIX);
+  static long hash(RowWriter row, int keyEnd) {
+    return HASH.hashBytesToLong(row.bytes(), Partitions.PREFIX, keyEnd - Partitions.PREFIX);
   }
 }

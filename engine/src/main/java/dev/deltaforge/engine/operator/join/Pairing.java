@@ -1,0 +1,93 @@
+package dev.deltaforge.engine.operator.join;
+
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * Pairs the two sides of one key after another. A pair's weight is the product of its rows', so it
+ * changes by the new product less the old. Only pairs with a changed row are visited, and both
+ * sides are streamed.
+ */
+final class Pairing<L, R, T> {
+  private final Node.Join<?, L, R, T> join;
+  private final Group group;
+  private final Step step;
+  private final Sink<T> sink;
+  private final Side<L> left;
+  private final Side<R> right;
+
+  Pairing(Node.Join<?, L, R, T> join, Group group, Step step, String set, Sink<T> sink) {
+    this.join = join;
+    this.group = group;
+    this.step = step;
+    this.sink = sink;
+    left = new Side<>(Tags.LEFT, join.leftRows(), group, step, set);
+    right = new Side<>(Tags.RIGHT, join.rightRows(), group, step, set);
+  }
+
+  /** Returns them by their tags. */
+  List<Side<?>> sides() {
+    return List.of(left, right);
+  }
+
+  /** Takes the rest of the group's rows. Is told whether that stands on one. */
+  void take(boolean standing) {
+    right.take(left.take(standing));
+  }
+
+  /** Passes on the change to the key's results. */
+  void emit() {
+    pairUp();
+    if (join.kind() != Node.JoinKind.INNER) {
+      leaveSingle(left, right, join.pair());
+    }
+    if (join.kind() == Node.JoinKind.OUTER) {
+      leaveSingle(right, left, (r, l) -> join.pair().apply(l, r));
+    }
+    step.findings().cost(left.rowsRead() + right.rowsRead(), group::keyText);
+  }
+
+  private void pairUp() {
+    left.forEachChanged(l -> right.forEach(r -> emitPair(l, r)));
+    right.forEachChanged(
+        r ->
+            left.forEach(
+                l -> {
+                  if (l.before() == l.after()) {
+                    emitPair(l, r);
+                  }
+                }));
+  }
+
+  private void emitPair(Side.Row<L> left, Side.Row<R> right) {
+    long weight = left.after() * right.after() - left.before() * right.before();
+    if (weight != 0) {
+      sink.accept(join.pair().apply(Optional.of(left.value()), Optional.of(right.value())), weight);
+    }
+  }
+
+  /** Passes on the change to the rows of one side that have no partner on the other. */
+  private <A, B> void leaveSingle(
+      Side<A> side, Side<B> other, BiFunction<Optional<A>, Optional<B>, T> pair) {
+    Side.Presence partners = other.presence();
+    Consumer<Side.Row<A>> emit =
+        row -> {
+          long weight =
+              (partners.after() ? 0 : row.after()) - (partners.before() ? 0 : row.before());
+          if (weight != 0) {
+            sink.accept(pair.apply(Optional.of(row.value()), Optional.empty()), weight);
+          }
+        };
+    if (partners.before() != partners.after()) {
+      side.forEach(emit);
+    } else if (!partners.after()) {
+      side.forEachChanged(emit);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package dev.deltaforge.engine.operator.join;
+
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import java.util.List;
+
+/**
+ * Joins a share of a hot key's big side with all of its small side. Whether a row of the small side
+ * is single, only the first shard says: the others are always told of partners elsewhere.
+ */
+public record ShardJoin<K, L, R, T>(String name, Node.Join<K, L, R, T> join, Sink.Factory<T> output)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return Kind.JOIN;
+  }
+
+  @Override
+  public List<String> mirror() {
+    return sets();
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    Group group = new Group(delta, join.left().keys().shape()).savedTo(step.changes(set()));
+    Pairing<L, R, T> pairing = new Pairing<>(join, group, step, set(), output.open(step));
+    Tags.Words words = new Tags.Words();
+    group.forEachKey(
+        name,
+        () -> {
+          pairing.take(words.read(group));
+          pairing.sides().forEach(side -> side.hearOfRowsElsewhere(words));
+          pairing.emit();
+        });
+  }
+}

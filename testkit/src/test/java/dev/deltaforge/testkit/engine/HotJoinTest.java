@@ -1,0 +1,171 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.Groups;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HotJoinTest {
+  /** So little that two dozen rows make a key hot. */
+  private static final long TASK_MEMORY = 6 << 10;
+
+  @TempDir Path folder;
+
+  record Row(long id, String key) {}
+
+  record Both(long left, long right) {}
+
+  record Joins() implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      Groups<String, Row> left = side(pipeline, "left");
+      Groups<String, Row> right = side(pipeline, "right");
+      pipeline.output(
+          "inner", left.join("inner", right, Both.class, (l, r) -> new Both(l.id, r.id)), "left");
+      pipeline.output(
+          "lefts",
+          left.leftJoin("lefts", right, Both.class, (l, r) -> both(Optional.of(l), r)),
+          "left");
+      pipeline.output("outer", left.outerJoin("outer", right, Both.class, Joins::both), "left");
+    }
+
+    /** Neighbouring records make equal rows, so weights above one occur. */
+    private static Groups<String, Row> side(Pipeline pipeline, String input) {
+      return pipeline
+          .input(Input.of(input, Row.class, "id"))
+          .map(Row.class, row -> new Row(row.id - row.id % 5 / 4, row.key))
+          .groupBy(String.class, Row::key);
+    }
+
+    private static Both both(Optional<Row> left, Optional<Row> right) {
+      return new Both(left.map(Row::id).orElse(-1L), right.map(Row::id).orElse(-1L));
+    }
+  }
+
+  static LongStream seeds() {
+    return Drivers.seeds(8);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void joinsAreExactWhileEitherSideOrBothSwellAndVanish(long seed) {
+    Random random = new Random(~seed);
+    int[] sizes = {0, 0, 1, 2, 9, 30, 70};
+    try (JobDriver driver = start(new int[] {1, 3, 16, 300}[(int) (seed % 4)], seed)) {
+      for (int version = 1; version <= 16; version++) {
+        for (String input : List.of("left", "right")) {
+          if (input.equals("left") || random.nextBoolean()) {
+            driver.submitSnapshot(input, rows(random.nextInt(3), sizes[random.nextInt(7)]));
+          }
+        }
+        publish(driver, version == 1 ? Mode.FULL : Mode.INCREMENTAL);
+        driver.engine().prepare(driver.job());
+      }
+    }
+  }
+
+  @Test
+  void theFirstBuildSpreadsAHotKeyWhichIsColdOnceItsRowsAreGone() {
+    try (JobDriver driver = start(16, 1)) {
+      driver.submit("left", rows(0, 2000));
+      driver.submit("right", rows(0, 2));
+      RunReport build = publish(driver, Mode.FULL);
+
+      assertThat(step(build, "inner").rowsIn()).isLessThan(100);
+      // In one place, it would be four passes over 1,600 different rows.
+      assertThat(step(build, "inner (hot keys)").dearestKeyRows()).isBetween(1L, 4 * 1600L / 8);
+      assertThat(hotKeys(driver)).containsExactlyInAnyOrder("inner", "lefts", "outer");
+
+      driver.submitSnapshot("left", List.of());
+      driver.submitSnapshot("right", List.of());
+      publish(driver, Mode.INCREMENTAL);
+      assertThat(hotKeys(driver)).isEmpty();
+    }
+  }
+
+  @Test
+  void aKeyThatGrewUnnoticedIsSpreadAfterOneDearPass() {
+    try (JobDriver driver = start(16, 1)) {
+      for (int id = 0; id < 42; id += 3) {
+        driver.submit("left", rows(id, 3));
+        publish(driver, id == 0 ? Mode.FULL : Mode.INCREMENTAL);
+      }
+      driver.submit("right", rows(0, 1));
+      publish(driver, Mode.INCREMENTAL);
+      assertThat(hotKeys(driver)).isEmpty();
+
+      driver.submit("right", rows(1, 1));
+      publish(driver, Mode.INCREMENTAL);
+      assertThat(hotKeys(driver)).hasSize(3);
+    }
+  }
+
+  @Test
+  void aSmallSideThatOutgrowsTheBigOneIsNoLongerCopiedToEveryShard() {
+    try (JobDriver driver = start(16, 1)) {
+      driver.submit("left", rows(0, 100));
+      driver.submit("right", rows(0, 3));
+      publish(driver, Mode.FULL);
+
+      driver.submitSnapshot("left", rows(0, 2));
+      driver.submit("right", rows(0, 500));
+      RunReport report = publish(driver, Mode.INCREMENTAL);
+
+      assertThat(step(report, "inner (hot keys)").rowsIn()).isBetween(400L, 800L);
+    }
+  }
+
+  private JobDriver start(int partitions, long seed) {
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), partitions);
+    return new JobDriver(
+        new Joins(), store, new AnyLanes(new ThreadRunner(store.storage(), 3, TASK_MEMORY), seed));
+  }
+
+  private static RunReport publish(JobDriver driver, Mode mode) {
+    RunReport report = driver.run(mode);
+    assertThat(report.mode()).isEqualTo(mode);
+    driver.checkAgainstRerun();
+    return report;
+  }
+
+  private static RunReport.StepReport step(RunReport report, String name) {
+    return report.stages().stream()
+        .flatMap(stage -> stage.steps().stream())
+        .filter(step -> step.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** Returns the steps that have a hot key. */
+  private static List<String> hotKeys(JobDriver driver) {
+    return driver.engine().explain(driver.job()).hotKeys().stream()
+        .map(Explanation.HotKey::step)
+        .toList();
+  }
+
+  private static List<Change> rows(int from, int count) {
+    return IntStream.range(from, from + count)
+        .mapToObj(id -> Change.upsert(new Row(id, "giant")))
+        .toList();
+  }
+}
