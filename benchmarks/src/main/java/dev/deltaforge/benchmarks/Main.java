@@ -2,6 +2,7 @@ package dev.deltaforge.benchmarks;
 
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
+import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
 
@@ -13,6 +14,7 @@ public final class Main {
     System.exit(
         new CommandLine(new CompareCommand())
             .addSubcommand(new BaselineCommand())
+            .addSubcommand(new GrowthCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)

@@ -11,14 +11,14 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** DeltaForge's side: its servers, as a crawler and a reader see them. */
-final class Contender {
+public final class Contender {
   private final Client client;
   private final Meter meter;
   private final String mode;
   private JsonNode lastRun;
 
   /** The servers' store must be new. */
-  Contender(String urls, Meter meter, String mode) {
+  public Contender(String urls, Meter meter, String mode) {
     this.client = Client.connect(urls);
     this.meter = meter;
     this.mode = mode;
@@ -27,7 +27,7 @@ final class Contender {
   }
 
   /** Measures one batch, from the start of its submission until a reader is shown its version. */
-  Cost publish(Workload.Step step) {
+  public Cost publish(Workload.Step step) {
     return meter.measure(
         () -> {
           long submitted = client.submit(NewBatch.of("crawl"), step.files()).inputVersion();
@@ -46,7 +46,7 @@ final class Contender {
   }
 
   /** Returns the server's own account of the last run. */
-  JsonNode lastRun() {
+  public JsonNode lastRun() {
     return lastRun;
   }
 
@@ -66,7 +66,12 @@ final class Contender {
     check(verification.path("ok").asBoolean(), "The last version is wrong: %s", verification);
   }
 
-  static void check(boolean holds, String problem, Object... details) {
+  /** Has the servers remove what the newest versions do not need. */
+  public void clean(int keepVersions) {
+    client.clean(keepVersions);
+  }
+
+  public static void check(boolean holds, String problem, Object... details) {
     if (!holds) {
       throw new IllegalStateException(problem.formatted(details));
     }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Small chores on the benchmark's own folders. */
-final class Folders {
+public final class Folders {
   private Folders() {}
 
   static List<Path> list(Path folder) throws IOException {
@@ -20,12 +20,12 @@ final class Folders {
   }
 
   /** Returns the bytes under a folder. A file that is cleaned up meanwhile counts for nothing. */
-  static long size(File file) {
+  public static long size(File file) {
     File[] children = file.listFiles();
     return children == null ? file.length() : Stream.of(children).mapToLong(Folders::size).sum();
   }
 
-  static void delete(Path folder) throws IOException {
+  public static void delete(Path folder) throws IOException {
     if (Files.exists(folder)) {
       MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }

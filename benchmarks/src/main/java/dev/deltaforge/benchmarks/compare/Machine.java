@@ -15,14 +15,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Starts both contenders by their own scripts, on the same cores and with the same heap. */
-final class Machine {
+public final class Machine {
   private final Path root = Path.of(System.getProperty("benchmark.root"));
   private final List<Integer> cores;
   private final String heap;
   private final Path log;
 
   /** A running {@code serve}. */
-  record Server(Process process, String url) implements AutoCloseable {
+  public record Server(Process process, String url) implements AutoCloseable {
     @Override
     public void close() {
       process.destroy();
@@ -31,7 +31,7 @@ final class Machine {
   }
 
   /** Takes the last {@code cores} of those that this process may use, or all if there are fewer. */
-  Machine(int cores, String heap, Path log) throws IOException {
+  public Machine(int cores, String heap, Path log) throws IOException {
     List<Integer> allowed = allowedCores();
     this.cores = allowed.subList(Math.max(0, allowed.size() - cores), allowed.size());
     this.heap = heap;
@@ -42,9 +42,13 @@ final class Machine {
     return cores.size();
   }
 
-  /** Serves a new store, which runs only when asked. */
-  Server serve(Path store, List<String> initOptions) throws IOException, InterruptedException {
-    List<Object> init = new ArrayList<>(List.of("init", store, "--pipeline", "webindex"));
+  /** Serves a new store, of {@code webindex} unless told otherwise, which runs only when asked. */
+  public Server serve(Path store, List<String> initOptions)
+      throws IOException, InterruptedException {
+    List<Object> init = new ArrayList<>(List.of("init", store));
+    if (!initOptions.contains("--pipeline")) {
+      init.addAll(List.of("--pipeline", "webindex"));
+    }
     init.addAll(initOptions);
     finish(start("deltaforge", init, Redirect.DISCARD));
     int port;
@@ -62,6 +66,16 @@ final class Machine {
       }
     }
     return new Server(server, "http://127.0.0.1:" + port);
+  }
+
+  /** Fails unless the store's last version equals a run from scratch. */
+  public void verify(Path store) throws IOException, InterruptedException {
+    finish(start("deltaforge", List.of("verify", store), Redirect.DISCARD));
+  }
+
+  /** Returns the jar of this module, for a server to load its jobs from. */
+  public Path ownJar() {
+    return root.resolve("benchmarks/target/benchmarks.jar");
   }
 
   /** Has the baseline index {@code crawl} twice in one JVM, and time the second run. */

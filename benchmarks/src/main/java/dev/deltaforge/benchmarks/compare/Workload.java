@@ -11,16 +11,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes a crawl's batches before any clock starts. Every round submits the same files. */
-record Workload(Corpus end, Path folder, int files, Compression compression) {
+public record Workload(Corpus end, Path folder, int files, Compression compression) {
   /**
    * A batch on disk.
    *
    * @param changed how many records the run that takes it in must find changed
    */
-  record Step(String load, List<Path> files, long changed) {}
+  public record Step(String load, List<Path> files, long changed) {}
 
   /** Writes the first crawl and each load. The first {@code warmups} ticks are named apart. */
-  List<Step> writeSteps(int warmups) throws IOException {
+  public List<Step> writeSteps(int warmups) throws IOException {
     List<Step> steps = new ArrayList<>();
     Corpus corpus = Corpus.of(end.pages(), end.seed());
     steps.add(write("build", corpus.crawl(), "0"));

@@ -1,0 +1,30 @@
+package dev.deltaforge.benchmarks.growth;
+
+import dev.deltaforge.benchmarks.compare.Folders;
+import dev.deltaforge.benchmarks.compare.Machine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Where a scenario runs, and at what share of its full size. */
+record Bench(Path data, Path log, int cores, double scale) {
+  static final String USUAL_HEAP = "8g";
+
+  Machine machine(String heap) throws IOException {
+    return new Machine(cores, heap, log);
+  }
+
+  long scaled(long size) {
+    return Math.round(size * scale);
+  }
+
+  Path store() {
+    return data.resolve("store");
+  }
+
+  /** Removes the last store and its batches. */
+  void clear() throws IOException {
+    Folders.delete(data);
+    Files.createDirectories(data);
+  }
+}

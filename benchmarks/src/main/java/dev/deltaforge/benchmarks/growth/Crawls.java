@@ -1,0 +1,135 @@
+package dev.deltaforge.benchmarks.growth;
+
+import dev.deltaforge.benchmarks.compare.Contender;
+import dev.deltaforge.benchmarks.compare.Folders;
+import dev.deltaforge.benchmarks.compare.Machine;
+import dev.deltaforge.benchmarks.compare.Workload;
+import dev.deltaforge.benchmarks.meter.Cost;
+import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.corpus.Compression;
+import dev.deltaforge.corpus.Corpus;
+import dev.deltaforge.corpus.Load;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The scenarios on {@code webindex}. Each run must be incremental and find exactly the pages that
+ * the generator changed, and the last version must equal a run from scratch.
+ */
+record Crawls(Bench bench) {
+  private static final long SEED = 4;
+  private static final int FILES = 8;
+  private static final int KEPT_VERSIONS = 48;
+  private static final int WARM_UP_TICKS = 12;
+
+  /** What the script's default share of a 4 GiB machine comes to. */
+  private static final String DENSE_HEAP = "2400m";
+
+  private record Life(Cost build, Costs changes, long freshBytes, long lastBytes) {}
+
+  private interface Chore {
+    void run(Path store) throws IOException, InterruptedException;
+  }
+
+  /** About 400 changed pages each time, as in a tick on a million. */
+  List<Figure> tenTimesTheCorpus() throws IOException, InterruptedException {
+    Costs small = live(200_000, "day:0.2x60", 64).changes().warm();
+    Costs large = live(2_000_000, "day:0.02x60", 64).changes().warm();
+    return List.of(large.against(small, "the same changes on a 10× corpus", 2));
+  }
+
+  List<Figure> manyPartitions() throws IOException, InterruptedException {
+    Costs few = live(1_000_000, "tickx60", 64).changes().warm();
+    Costs many = live(1_000_000, "tickx60", 2000).changes().warm();
+    return List.of(many.against(few, "a tick on 2,000 partitions against 64", 2));
+  }
+
+  List<Figure> oldAge() throws IOException, InterruptedException {
+    Life life = live(1_000_000, "tickx" + (WARM_UP_TICKS + 300), 64);
+    List<Cost> all = life.changes().all();
+    Costs ticks = new Costs(all.subList(WARM_UP_TICKS, all.size()));
+    return List.of(
+        Figure.ratio(
+            "300 ticks: p99 cost against the median",
+            ticks.percentile(99, Cost::coreS),
+            ticks.percentile(50, Cost::coreS),
+            "core-s",
+            3),
+        Figure.ratio(
+            "300 ticks: p99 wait against the median",
+            ticks.percentile(99, Cost::wallS),
+            ticks.percentile(50, Cost::wallS),
+            "s",
+            3),
+        new Costs(ticks.all().subList(250, 300))
+            .against(
+                new Costs(ticks.all().subList(0, 50)),
+                "the last 50 ticks against the first 50",
+                Double.POSITIVE_INFINITY),
+        Figure.ratio(
+            "disk against a fresh build", life.lastBytes / 1e9, life.freshBytes / 1e9, "GB", 2));
+  }
+
+  /** Memory is not capped, but the page cache is emptied of the store before each tick. */
+  List<Figure> dense() throws IOException, InterruptedException {
+    Machine oneCore = new Machine(1, DENSE_HEAP, bench.log());
+    Life life = live(3_300_000, "tickx6", 64, oneCore, Crawls::evict);
+    double peak = life.changes().percentile(100, Cost::peakBytes);
+    return List.of(
+        Figure.noted("dense: build", life.build().wallS(), "s, for " + life.freshBytes + " bytes"),
+        new Figure("dense: most resident memory", peak / (1L << 30), 4, "GiB"),
+        new Figure("dense: slowest tick", life.changes().percentile(100, Cost::wallS), 60, "s"),
+        Figure.noted("dense: median tick", life.changes().percentile(50, Cost::wallS), "s"));
+  }
+
+  private Life live(long pages, String loads, int partitions)
+      throws IOException, InterruptedException {
+    return live(pages, loads, partitions, bench.machine(Bench.USUAL_HEAP), store -> {});
+  }
+
+  private Life live(long pages, String loads, int partitions, Machine machine, Chore beforeEach)
+      throws IOException, InterruptedException {
+    bench.clear();
+    Corpus corpus = new Corpus(bench.scaled(pages), SEED, Load.parse(loads));
+    List<Workload.Step> steps =
+        new Workload(corpus, bench.data().resolve("batches"), FILES, Compression.ZST).writeSteps(0);
+    List<String> init = List.of("--partitions", "" + partitions);
+    Life life;
+    try (Machine.Server server = machine.serve(bench.store(), init)) {
+      Meter meter = new Meter(List.of(server.process().toHandle()));
+      Contender contender = new Contender(server.url(), meter, "incremental");
+      Cost build = publish(contender, steps.get(0));
+      long freshBytes = cleanBytes(contender);
+      List<Cost> costs = new ArrayList<>();
+      for (Workload.Step step : steps.subList(1, steps.size())) {
+        beforeEach.run(bench.store());
+        costs.add(publish(contender, step));
+        Contender.check(
+            contender.lastRun().path("mode").asText().equals("incremental"), "A run was full.");
+      }
+      life = new Life(build, new Costs(costs), freshBytes, cleanBytes(contender));
+    }
+    new Machine(Integer.MAX_VALUE, Bench.USUAL_HEAP, bench.log()).verify(bench.store());
+    return life;
+  }
+
+  private static Cost publish(Contender contender, Workload.Step step) {
+    Cost cost = contender.publish(step);
+    System.err.println(step.load() + " " + cost);
+    return cost;
+  }
+
+  private long cleanBytes(Contender contender) {
+    contender.clean(KEPT_VERSIONS);
+    return Folders.size(bench.store().toFile());
+  }
+
+  /** Needs no privilege: {@code dd} advises the kernel to drop each file's pages. */
+  private static void evict(Path store) throws IOException, InterruptedException {
+    String[] command =
+        "find . -name *.seg -exec dd if={} iflag=nocache count=0 status=none ;".split(" ");
+    new ProcessBuilder(command).directory(store.toFile()).start().waitFor();
+  }
+}
