@@ -13,8 +13,13 @@ import java.util.Map;
 
 /** Takes the rows that a task makes, and sends them sorted whenever its memory is full. */
 public final class Outbox {
-  /** A larger buffer would miss the processor's caches more than it saves in merging. */
-  private static final long MOST_BYTES = 128 << 20;
+  /**
+   * A larger buffer misses the processor's caches more than it saves in merging; but it grows with
+   * the lanes, so that the blocks that it is cut into do not get small.
+   */
+  private static final long USUAL_BYTES = 24 << 20;
+
+  private static final long BYTES_A_LANE = 512 << 10;
 
   private final TaskContext context;
   private final List<? extends Channel> channels;
@@ -31,14 +36,15 @@ public final class Outbox {
     this.context = context;
     this.channels = channels;
     this.lanes = lanes;
-    this.budget = Math.min(MOST_BYTES, context.memoryBytes() / 3);
+    this.budget =
+        Math.min(Math.max(USUAL_BYTES, BYTES_A_LANE * lanes.count()), context.memoryBytes() / 4);
     this.buffers = new SortBuffer[channels.size()];
   }
 
   /** Adds a row that is routed to its partition, and returns a hash of the rest of it. */
   public long add(int channel, byte[] row, int length, long weight) {
     if (buffers[channel] == null) {
-      buffers[channel] = new SortBuffer();
+      buffers[channel] = new SortBuffer(lanes.partitions());
     }
     long hash = SortBuffer.hash(row, length);
     held += buffers[channel].add(row, length, weight, hash);

@@ -6,9 +6,9 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Sorts the rows of a {@link SortBuffer} seven bytes at a time. Each row's next seven bytes, and
- * how many of them it has, make a word; words are sorted by radix, and rows whose words tie go on
- * to their next. So the rows themselves are seldom touched, and never compared.
+ * Sorts the rows of a {@link Bucket} seven bytes at a time. Each row's next seven bytes, and how
+ * many of them it has, make a word; words are sorted by radix, and rows whose words tie go on to
+ * their next. So the rows themselves are seldom touched, and never compared.
  */
 final class RowSorter {
   private static final VarHandle WORDS =
@@ -19,7 +19,7 @@ final class RowSorter {
   private static final int WIDEST_DIGIT = 11;
 
   private byte[] arena;
-  private int[] offsets;
+  private int[] offsets = {};
   private long[] words = {};
   private long[] spareWords = {};
   private int[] spareOffsets = {};
@@ -29,15 +29,20 @@ final class RowSorter {
   private int[] ties = new int[96];
   private int tieCount;
 
-  /** Sorts the offsets, and complements each one whose row equals the row before it. */
-  void sort(byte[] rows, int[] rowOffsets, int count) {
-    arena = rows;
-    offsets = rowOffsets;
-    if (words.length < count) {
-      words = new long[count + count / 8];
-      spareWords = new long[words.length];
-      spareOffsets = new int[words.length];
+  /** Returns the array to fill with the offsets of so many rows, before they are sorted. */
+  int[] offsetsFor(int count) {
+    if (offsets.length < count) {
+      offsets = new int[count + count / 8];
+      words = new long[offsets.length];
+      spareWords = new long[offsets.length];
+      spareOffsets = new int[offsets.length];
     }
+    return offsets;
+  }
+
+  /** Sorts the offsets, and complements each one whose row equals the row before it. */
+  void sort(byte[] rows, int count) {
+    arena = rows;
     defer(0, count, 0);
     while (tieCount > 0) {
       tieCount -= 3;
@@ -47,7 +52,7 @@ final class RowSorter {
 
   private void refine(int from, int to, int depth) {
     for (int i = from; i < to; i++) {
-      int left = Math.min(GOES_ON, SortBuffer.lengthAt(arena, offsets[i]) - depth);
+      int left = Math.min(GOES_ON, Bucket.lengthAt(arena, offsets[i]) - depth);
       long word = (long) WORDS.get(arena, offsets[i] + depth);
       words[i] = word & ~(-1L >>> 8 * Math.min(left, STRIDE)) | left;
     }
