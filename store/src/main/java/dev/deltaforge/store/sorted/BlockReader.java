@@ -5,8 +5,12 @@ import dev.deltaforge.store.io.OpenFile;
 
 /** Reads the blocks of one segment, and returns none that fails its checksum. */
 final class BlockReader {
+  /** Few chunks are longer than this: a chunk ends with the block that fills it. */
+  static final int LONG_CHUNK = SegmentWriter.CHUNK_BYTES + (40 << 10);
+
   private final SegmentReader reader;
   private final Segment segment;
+  private final int atOnce;
   private byte[] rows = {};
 
   // The bytes last read from the file.
@@ -14,16 +18,31 @@ final class BlockReader {
   private long windowOffset;
   private int windowSize;
 
-  BlockReader(SegmentReader reader, Segment segment) {
+  /** An index is read together with what it lists, if that takes at most {@code atOnce} bytes. */
+  BlockReader(SegmentReader reader, Segment segment, int atOnce) {
+    this.atOnce = atOnce;
     this.reader = reader;
     this.segment = segment;
   }
 
   Index readRoot() {
-    return readIndex(segment.rootOffset(), segment.rootSize());
+    long start = segment.rootOffset() + segment.rootSize() - segment.bytes();
+    return readIndex(start, segment.rootOffset(), segment.rootSize());
   }
 
-  Index readIndex(long offset, int size) {
+  /** Returns the index of the root's n-th chunk. */
+  Index readChunk(Index root, int n) {
+    long offset = root.offset(n);
+    long start = Math.max(offset - Math.min(segment.bytes(), LONG_CHUNK), 0);
+    long previousEnd = n == 0 ? 0 : root.offset(n - 1) + root.bytes(n - 1);
+    return readIndex(Math.max(start, previousEnd), offset, root.bytes(n));
+  }
+
+  /** Reads an index whose blocks probably lie between {@code start} and itself. */
+  private Index readIndex(long start, long offset, int size) {
+    if (offset - start <= atOnce && !holds(offset, size)) {
+      fill(start, (int) (offset - start) + size);
+    }
     int at = load(offset, size, size);
     byte[] raw = new byte[Blocks.rawSize(window, at, size)];
     Blocks.unpack(window, at, size, raw);
@@ -47,7 +66,7 @@ final class BlockReader {
 
   /** Brings a sound block into the window, and returns where it starts there. */
   private int load(long offset, int size, int ahead) {
-    if (offset < windowOffset || offset + size > windowOffset + windowSize) {
+    if (!holds(offset, size)) {
       fill(offset, ahead);
     }
     for (boolean retried = false; !isSound(offset, size); retried = true) {
@@ -58,6 +77,10 @@ final class BlockReader {
       fill(offset, size);
     }
     return (int) (offset - windowOffset);
+  }
+
+  private boolean holds(long offset, int size) {
+    return windowOffset <= offset && offset + size <= windowOffset + windowSize;
   }
 
   private boolean isSound(long offset, int size) {

@@ -140,7 +140,7 @@ public final class SegmentCursor extends Cursor {
 
   private void loadChunk(int number) {
     if (number != chunkNumber) {
-      chunk = blocks.readIndex(root.offset(number), root.bytes(number));
+      chunk = blocks.readChunk(root, number);
       chunkNumber = number;
       blockNumber = -1;
     }

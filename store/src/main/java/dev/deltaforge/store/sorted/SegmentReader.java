@@ -8,6 +8,8 @@ import java.util.Map;
 
 /** Makes cursors, and keeps open the files that they read. For one task or request, one thread. */
 public final class SegmentReader implements AutoCloseable {
+  private static final int SMALL_SEGMENT = 8 << 10;
+
   private final FileSystem files;
   private final Map<String, OpenFile> open = new HashMap<>();
   private long bytesRead;
@@ -16,9 +18,9 @@ public final class SegmentReader implements AutoCloseable {
     this.files = files;
   }
 
-  /** Returns a cursor over one segment. */
+  /** Returns a cursor for a pass over much of a segment, which costs one read for each chunk. */
   public SegmentCursor cursor(Segment segment) {
-    return new SegmentCursor(new BlockReader(this, segment));
+    return new SegmentCursor(new BlockReader(this, segment, BlockReader.LONG_CHUNK));
   }
 
   /** Returns a cursor for lookups in the sum of {@code segments}. */
@@ -39,6 +41,11 @@ public final class SegmentReader implements AutoCloseable {
   public void close() {
     open.values().forEach(OpenFile::close);
     open.clear();
+  }
+
+  /** Returns a cursor for lookups, which reads single blocks of all but the smallest segments. */
+  SegmentCursor probe(Segment segment) {
+    return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
   }
 
   OpenFile file(String path) {

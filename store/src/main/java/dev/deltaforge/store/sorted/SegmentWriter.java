@@ -9,7 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Writes one segment from rows in strictly ascending order, holding one chunk in memory. */
 public final class SegmentWriter {
-  private static final int CHUNK_BYTES = 256 << 10;
+  static final int CHUNK_BYTES = 256 << 10;
 
   private final SegmentFile file;
   private final Layout layout;

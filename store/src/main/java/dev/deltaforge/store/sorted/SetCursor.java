@@ -87,7 +87,7 @@ public final class SetCursor extends Merge {
         continue;
       }
       if (opened[i] == null) {
-        opened[i] = reader.cursor(segments.get(i));
+        opened[i] = reader.probe(segments.get(i));
       }
       inPartition.add(opened[i]);
     }
