@@ -70,8 +70,8 @@ public final class EngineWork implements Work {
   }
 
   @Override
-  public boolean seemsPending() {
-    return store.peekAccepted() > published;
+  public long seemsPending() {
+    return Math.max(0, store.peekAccepted() - published);
   }
 
   @Override

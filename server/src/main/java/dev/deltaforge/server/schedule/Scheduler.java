@@ -11,6 +11,7 @@ import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.Order;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -103,7 +104,7 @@ public final class Scheduler implements Leader {
       while (!threads.isShutdown()) {
         long heard = news.rings();
         if (!runNext()) {
-          news.await(heard, council.pollInterval());
+          news.await(heard, timetable.nextLook(council.pollInterval()));
         }
       }
     } catch (InterruptedException e) {
@@ -120,8 +121,9 @@ public final class Scheduler implements Leader {
       if (asked.isEmpty() && !timetable.isDue(Instant.now(), work::seemsPending)) {
         return false;
       }
+      long start = System.nanoTime();
       JsonNode report = run(asked.isPresent() ? asked.get().getKey() : new Order.Run(Mode.AUTO));
-      timetable.succeeded();
+      timetable.succeeded(Duration.ofNanos(System.nanoTime() - start));
       lastFailure = null;
       announce(null);
       result.complete(report);

@@ -2,7 +2,7 @@ package dev.deltaforge.server.schedule;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Decides when a run that nobody asked for is due. It reads no clock, and is for one thread. */
 final class Timetable {
@@ -10,6 +10,7 @@ final class Timetable {
   private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(30);
 
   private final Schedule schedule;
+  private final Burst burst = new Burst();
   private Instant nextTick;
   private Instant retry;
 
@@ -20,12 +21,12 @@ final class Timetable {
   }
 
   /** Asks {@code pending} only if its answer matters. */
-  boolean isDue(Instant now, BooleanSupplier pending) {
+  boolean isDue(Instant now, LongSupplier pending) {
     if (retry != null && !schedule.equals(Schedule.OFF)) {
       return !now.isBefore(retry);
     }
     if (now.isBefore(nextTick)) {
-      return schedule.equals(Schedule.NOW) && pending.getAsBoolean();
+      return schedule.equals(Schedule.NOW) && burst.isOver(now, pending.getAsLong());
     }
     // Ticks that were missed are not made up for, and later ones keep to the beat.
     Duration period = schedule.period().orElseThrow();
@@ -34,7 +35,13 @@ final class Timetable {
     return true;
   }
 
-  void succeeded() {
+  /** Returns how long to wait before asking again, if {@code usual} is too long. */
+  Duration nextLook(Duration usual) {
+    return burst.nextLook(usual);
+  }
+
+  void succeeded(Duration took) {
+    burst.runTook(took);
     retry = null;
   }
 

@@ -12,8 +12,8 @@ public interface Work extends AutoCloseable {
   /** Takes the cluster. Returns when the latest version was published, if there is one. */
   Optional<Instant> connect();
 
-  /** Returns whether a batch seems to be waiting. Cheap enough to ask many times a second. */
-  boolean seemsPending();
+  /** Returns how many batches seem to be waiting. Cheap enough to ask many times a second. */
+  long seemsPending();
 
   /** Carries out an order, and tells {@code progress} how a run gets on. */
   JsonNode carryOut(Order order, Progress progress);

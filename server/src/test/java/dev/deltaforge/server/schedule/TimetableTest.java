@@ -3,6 +3,7 @@ package dev.deltaforge.server.schedule;
 import static java.time.Instant.EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,11 +33,11 @@ class TimetableTest {
                       .orElseThrow();
                 })
             .toList();
-    timetable.succeeded();
+    timetable.succeeded(Duration.ZERO);
 
     assertThat(waits).containsExactly(1, 2, 4, 30);
     assertThat(isDue(timetable, 0)).isTrue();
-    assertThat(timetable.isDue(EPOCH, () -> false)).isFalse();
+    assertThat(timetable.isDue(EPOCH, () -> 0)).isFalse();
   }
 
   @Test
@@ -47,7 +48,30 @@ class TimetableTest {
     assertThat(isDue(timetable, 1_000_000)).isFalse();
   }
 
+  @Test
+  void aBurstOfBatchesGoesIntoOneRun() {
+    Timetable timetable = new Timetable(Schedule.NOW, EPOCH);
+    timetable.succeeded(Duration.ofSeconds(4));
+
+    assertThat(timetable.isDue(EPOCH, () -> 1)).isFalse();
+    assertThat(timetable.isDue(EPOCH.plusMillis(400), () -> 20)).isFalse();
+    assertThat(timetable.isDue(EPOCH.plusMillis(800), () -> 20)).isFalse();
+    assertThat(timetable.isDue(EPOCH.plusMillis(900), () -> 20)).isTrue();
+  }
+
+  @Test
+  void batchesThatNeverStopComingAreRunAllTheSame() {
+    Timetable timetable = new Timetable(Schedule.NOW, EPOCH);
+    timetable.succeeded(Duration.ofSeconds(4));
+
+    assertThat(
+            IntStream.range(1, 1000)
+                .filter(n -> timetable.isDue(EPOCH.plusMillis(100L * n), () -> n))
+                .findFirst())
+        .hasValue(81);
+  }
+
   private static boolean isDue(Timetable timetable, int second) {
-    return timetable.isDue(Instant.ofEpochSecond(second), () -> true);
+    return timetable.isDue(Instant.ofEpochSecond(second), () -> 1);
   }
 }
