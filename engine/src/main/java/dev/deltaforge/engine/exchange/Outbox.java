@@ -41,17 +41,15 @@ public final class Outbox {
     this.buffers = new SortBuffer[channels.size()];
   }
 
-  /** Adds a row that is routed to its partition, and returns a hash of the rest of it. */
-  public long add(int channel, byte[] row, int length, long weight) {
+  /** Adds a row that is routed to its partition. */
+  public void add(int channel, byte[] row, int length, long weight) {
     if (buffers[channel] == null) {
       buffers[channel] = new SortBuffer(lanes.partitions());
     }
-    long hash = SortBuffer.hash(row, length);
-    held += buffers[channel].add(row, length, weight, hash);
+    held += buffers[channel].add(row, length, weight);
     if (held > budget) {
       flush();
     }
-    return hash;
   }
 
   /** Sends what is left, and returns what went into each channel. */

@@ -30,13 +30,9 @@ final class SortBuffer {
     buckets = new Bucket[(partitions - 1 >> shift) + 1];
   }
 
-  /** Returns the hash of a row, wherever it is routed. */
-  static long hash(byte[] row, int length) {
-    return HASH.hashBytesToLong(row, Partitions.PREFIX, length - Partitions.PREFIX);
-  }
-
   /** Adds a row, and returns how much more memory the buffer needs for it. */
-  int add(byte[] row, int length, long weight, long hash) {
+  int add(byte[] row, int length, long weight) {
+    long hash = HASH.hashBytesToLong(row, 0, length);
     int number = Partitions.of(row) >> shift;
     if (buckets[number] == null) {
       buckets[number] = new Bucket();
