@@ -10,27 +10,37 @@ import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Merge;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
 
 /** Feeds a job on a real store and engine, and remembers its input so as to check its output. */
 public final class JobDriver implements AutoCloseable {
+  private static final int PARTITIONS = 4;
+
   private final JobCode job;
+  private Optional<File> temporary = Optional.empty();
   private Store store;
   private Runner runner;
   private Engine engine;
@@ -44,9 +54,18 @@ public final class JobDriver implements AutoCloseable {
     this.job.graph().inputs().forEach(input -> inputs.put(input.name(), new HashMap<>()));
   }
 
+  /** Starts a job on a store in a temporary folder, which is deleted on closing. */
+  public static JobDriver of(Job job) {
+    Path folder = Path.of(System.getProperty("java.io.tmpdir"), "deltaforge-" + UUID.randomUUID());
+    Store store = Store.create(new LocalStorage(folder), PARTITIONS);
+    JobDriver driver = new JobDriver(job, store, new ThreadRunner(store.storage(), 1));
+    driver.temporary = Optional.of(folder.toFile());
+    return driver;
+  }
+
   /** Carries on with the same store, opened anew, as a process would after a crash. */
   public void restart(Store reopened, Runner newRunner) {
-    close();
+    detach();
     attach(reopened, newRunner);
   }
 
@@ -58,6 +77,11 @@ public final class JobDriver implements AutoCloseable {
   /** Submits a batch that is all that the input is now to hold. */
   public void submitSnapshot(String input, List<Change> changes) {
     submit(input, changes, Submission.Kind.CONFIRMED_SNAPSHOT);
+  }
+
+  /** Publishes what is pending, incrementally unless this is the first run. */
+  public RunReport run() {
+    return run(Mode.INCREMENTAL);
   }
 
   /** Publishes what is pending. */
@@ -88,6 +112,16 @@ public final class JobDriver implements AutoCloseable {
 
   @Override
   public void close() {
+    detach();
+    temporary.ifPresent(JobDriver::delete);
+  }
+
+  private static void delete(File file) {
+    Stream.ofNullable(file.listFiles()).flatMap(Stream::of).forEach(JobDriver::delete);
+    file.delete();
+  }
+
+  private void detach() {
     ingest.close();
     runner.close();
     store.close();

@@ -1,0 +1,71 @@
+package dev.deltaforge.api;
+
+import dev.deltaforge.api.graph.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/**
+ * The two outputs of a map that may throw without failing the run. Each row gives results or one
+ * failure, never both, and both are ordinary rows: a failure goes when its record is mended.
+ *
+ * <p>Only a {@link RuntimeException} is a failure. An {@link Error}, such as a lack of memory, is
+ * no fact about the row, and still fails the run.
+ *
+ * @param <T> a row that was tried
+ * @param <U> a result
+ */
+public final class Tried<T, U> {
+  private final Node<Outcome<T, U>> outcomes;
+  private final Class<U> result;
+
+  /** The exception is null after a success. */
+  private record Outcome<T, U>(T row, List<U> results, String exception) {}
+
+  Tried(Node<T> rows, Class<U> result, BiConsumer<? super T, Consumer<U>> function) {
+    this.result = result;
+    this.outcomes =
+        new Node.FlatMap<T, Outcome<T, U>>(
+            "tried " + result.getSimpleName(),
+            rows,
+            (row, out) -> out.accept(attempt(function, row)));
+  }
+
+  /** Returns what was made of the rows for which the function did not throw. */
+  public Rows<U> results() {
+    return derive(result, (outcome, out) -> outcome.results.forEach(out));
+  }
+
+  /**
+   * Makes one row of each row for which the function threw, and of the exception's class name.
+   *
+   * <p>The message is withheld, because a row can be taken back only if it comes out the same
+   * again, and messages do not: the JVM drops some once the code is hot, and others hold addresses.
+   */
+  public <E> Rows<E> failures(Class<E> type, BiFunction<? super T, String, ? extends E> failure) {
+    return derive(
+        type,
+        (outcome, out) -> {
+          if (outcome.exception != null) {
+            out.accept(failure.apply(outcome.row, outcome.exception));
+          }
+        });
+  }
+
+  private <R> Rows<R> derive(Class<R> type, BiConsumer<Outcome<T, U>, Consumer<R>> function) {
+    return new Rows<>(new Node.FlatMap<>(type.getSimpleName(), outcomes, function), type);
+  }
+
+  /** Holds results back, so that a late throw leaves none, and a later step's is not caught. */
+  private static <T, U> Outcome<T, U> attempt(BiConsumer<? super T, Consumer<U>> function, T row) {
+    List<U> results = new ArrayList<>();
+    try {
+      function.accept(row, results::add);
+      return new Outcome<>(row, results, null);
+    } catch (RuntimeException e) {
+      return new Outcome<>(row, List.of(), e.getClass().getName());
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.deltaforge.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mistake in a job fails while it is being declared, and is named. */
+class PipelineTest {
+  record Sale(String shop, long number, long cents) {}
+
+  record Stamped(String id, List<Instant> times) {}
+
+  record Tree(String id, List<Tree> children) {}
+
+  private static final Input<Sale> SALES = Input.of("sales", Sale.class, "shop", "number");
+
+  @Test
+  void inputAndTableMayShareAName() {
+    Graph graph = Pipeline.graphOf(job -> job.output("sales", job.input(SALES), "shop"));
+
+    assertThat(graph.inputs()).containsExactly(SALES);
+    assertThat(graph.tables()).extracting(Graph.Table::keyFields).containsExactly(1);
+  }
+
+  @Test
+  void jobNeedsATable() {
+    assertRefused(job -> job.input(SALES), "no output table");
+  }
+
+  @Test
+  void nameIsDeclaredOnce() {
+    assertRefused(job -> job.input(SALES).union(job.input(SALES)), "input 'sales'", "twice");
+    assertRefused(
+        job -> {
+          Rows<Sale> sales = job.input(SALES);
+          job.output("copy", sales, "shop");
+          job.output("copy", sales, "shop");
+        },
+        "table 'copy'",
+        "twice");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1st", "two words", "../up", "café"})
+  void nameMustSuitAFolderAndAUrl(String name) {
+    assertRefused(job -> job.output(name, job.input(SALES), "shop"), "table '" + name + "'");
+    assertRefused(job -> job.input(Input.of(name, Sale.class, "shop")), "input '" + name + "'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"number", "shopp", "number shop", "shop number cents more"})
+  void keyMustBeTheFirstFields(String fields) {
+    String[] key = fields.split(" ");
+
+    assertRefused(
+        job -> job.output("t", job.input(SALES), key), "table t", "[shop, number, cents]");
+    assertRefused(job -> Input.of("i", Sale.class, key), "input i", "[shop, number, cents]");
+  }
+
+  @Test
+  void keyMustNotBeEmpty() {
+    assertRefused(job -> job.output("t", job.input(SALES)), "The key []");
+  }
+
+  @Test
+  void typeThatCannotBeSavedIsNamedWithItsField() {
+    assertRefused(job -> Input.of("i", Stamped.class, "id"), "Stamped.times", "java.time.Instant");
+    assertRefused(job -> Input.of("i", Tree.class, "id"), "Tree.children", "contains itself");
+    assertRefused(job -> job.input(SALES).groupBy(Map.class, sale -> Map.of()), "java.util.Map");
+  }
+
+  @Test
+  void stepsRefuseArgumentsThatMeanNothing() {
+    assertRefused(job -> Reducers.top(0, Long.class, Sale::cents), "positive k");
+    assertRefused(job -> Keyed.zip("all", List.of(), Sale.class, (k, v) -> null), "zip 'all'");
+  }
+
+  private static void assertRefused(Job job, String... words) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Pipeline.graphOf(job))
+        .withMessageContainingAll(words);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.deltaforge.testkit;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.testkit.sample.RandomValues;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+
+/**
+ * Checks that a job, refreshed by the real engine after random upserts and deletes, always gives
+ * what a plain rerun gives.
+ *
+ * <pre>{@code JobCheck.of(new WordCount()).run();}</pre>
+ */
+public final class JobCheck {
+  private final Job job;
+  private final List<Input<?>> inputs;
+  private final Map<Class<?>, Function<Random, ? extends Record>> generators = new HashMap<>();
+  private long seed;
+  private int trials = 10;
+
+  private JobCheck(Job job) {
+    this.job = job;
+    this.inputs = Pipeline.graphOf(job).inputs();
+    for (Input<?> input : inputs) {
+      generators.put(input.type(), random -> RandomValues.of(input.type(), random));
+    }
+  }
+
+  /** Checks on records that are drawn from their types, and pass their inputs' checks. */
+  public static JobCheck of(Job job) {
+    return new JobCheck(job);
+  }
+
+  /** Draws records of a type from a generator, which must take all its chance from its argument. */
+  public <T extends Record> JobCheck generating(Class<T> type, Function<Random, T> generator) {
+    if (generators.replace(type, generator) == null) {
+      throw new IllegalArgumentException("The job has no input of " + type.getSimpleName() + ".");
+    }
+    return this;
+  }
+
+  /** Draws other changes. The seed is 0 by default, so a check always does the same. */
+  public JobCheck seed(long newSeed) {
+    seed = newSeed;
+    return this;
+  }
+
+  /** Sets how many stores are taken through a few runs each, which is 10 by default. */
+  public JobCheck trials(int count) {
+    trials = count;
+    return this;
+  }
+
+  /** Throws an {@link AssertionError} that says what went wrong, and after which few changes. */
+  public void run() {
+    List<RandomInput> sources =
+        inputs.stream().map(input -> new RandomInput(input, generators.get(input.type()))).toList();
+    new Histories(job, sources).run(seed, trials);
+  }
+}

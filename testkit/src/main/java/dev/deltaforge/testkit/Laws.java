@@ -1,0 +1,110 @@
+package dev.deltaforge.testkit;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.testkit.sample.Fault;
+import dev.deltaforge.testkit.sample.Search;
+import dev.deltaforge.testkit.sample.Simpler;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The search for three rows that break a reducer's laws. Values are compared as they are saved. */
+record Laws<T>(Reducer<T, ?> reducer, Function<Random, T> generator) implements Search<List<T>> {
+  @Override
+  public List<T> draw(Random random) {
+    return Stream.generate(() -> generator.apply(random)).limit(3).toList();
+  }
+
+  @Override
+  public Optional<Fault> test(List<T> rows) {
+    try {
+      if (reducer instanceof Reducer.Invertible<T, ?, ?> sum) {
+        check(sum, rows);
+      } else if (reducer instanceof Reducer.Mergeable<T, ?, ?> merge) {
+        check(merge, rows);
+      } else {
+        check((Reducer.Ordered<T, ?, ?>) reducer, rows);
+      }
+      return Optional.empty();
+    } catch (Broken broken) {
+      return Optional.of(new Fault(broken.law, broken.getMessage(), null));
+    } catch (RuntimeException e) {
+      return Optional.of(new Fault(e.getClass().getName(), "The reducer threw " + e, e));
+    }
+  }
+
+  @Override
+  public Stream<List<T>> simpler(List<T> rows) {
+    return Simpler.inOneElement(rows, Simpler::than);
+  }
+
+  @Override
+  public String show(List<T> rows) {
+    return "a is of %s%nb is of %s%nc is of %s".formatted(rows.toArray());
+  }
+
+  private static <T, V, R> void check(Reducer.Invertible<T, V, R> sum, List<T> rows) {
+    Codec<V> codec = sum.values();
+    List<V> values = valuesOf(rows, sum::valueOf, codec);
+    V a = values.get(0);
+    require("add(a, zero) = a", sum.add(a, sum.zero()), a, codec);
+    require("add(a, negate(a)) = zero", sum.add(a, sum.negate(a)), sum.zero(), codec);
+    checkAnyOrder("add", sum::add, values, codec);
+    require("result(a) = result(a)", sum.result(a, 1), sum.result(a, 1), sum.results());
+  }
+
+  private static <T, V, R> void check(Reducer.Mergeable<T, V, R> merge, List<T> rows) {
+    List<V> values = valuesOf(rows, merge::valueOf, merge.values());
+    V a = values.get(0);
+    checkAnyOrder("merge", merge::merge, values, merge.values());
+    require("result(a) = result(a)", merge.result(a), merge.result(a), merge.results());
+  }
+
+  private static <T, V, R> void check(Reducer.Ordered<T, V, R> head, List<T> rows) {
+    List<V> sorted = Rerun.sorted(valuesOf(rows, head::valueOf, head.values()), head.values());
+    List<V> first = sorted.subList(0, Math.min(sorted.size(), head.limit()));
+    require("result(a…) = result(a…)", head.result(first), head.result(first), head.results());
+  }
+
+  private static <V> void checkAnyOrder(
+      String name, BinaryOperator<V> function, List<V> values, Codec<V> codec) {
+    BinaryOperator<V> f = (x, y) -> Rerun.readBack(function.apply(x, y), codec);
+    V a = values.get(0);
+    V b = values.get(1);
+    V c = values.get(2);
+    require("f(a, b) = f(b, a)".replace("f", name), f.apply(a, b), f.apply(b, a), codec);
+    require(
+        "f(f(a, b), c) = f(a, f(b, c))".replace("f", name),
+        f.apply(f.apply(a, b), c),
+        f.apply(a, f.apply(b, c)),
+        codec);
+  }
+
+  private static <T, V> List<V> valuesOf(List<T> rows, Function<T, V> valueOf, Codec<V> codec) {
+    for (T row : rows) {
+      require("valueOf(row) = valueOf(row)", valueOf.apply(row), valueOf.apply(row), codec);
+    }
+    return rows.stream().map(row -> Rerun.readBack(valueOf.apply(row), codec)).toList();
+  }
+
+  private static <V> void require(String law, V left, V right, Codec<V> codec) {
+    if (!Rerun.readBack(left, codec).equals(Rerun.readBack(right, codec))) {
+      throw new Broken(law, left, right);
+    }
+  }
+
+  private static final class Broken extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final String law;
+
+    Broken(String law, Object left, Object right) {
+      super("The reducer breaks the law %s: '%s' is not '%s'.".formatted(law, left, right));
+      this.law = law;
+    }
+  }
+}
