@@ -2,6 +2,7 @@ package dev.deltaforge.store;
 
 import dev.deltaforge.store.clean.DraftSweep;
 import dev.deltaforge.store.clean.IdSweep;
+import dev.deltaforge.store.clean.Reserve;
 import dev.deltaforge.store.clean.UploadSweep;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Ledger;
@@ -29,6 +30,10 @@ final class Cleaner {
   }
 
   CleanUp clean(int keepVersions) {
+    return new Reserve(storage).spendIfNeeded(() -> expire(keepVersions));
+  }
+
+  private CleanUp expire(int keepVersions) {
     long keptBefore = ledger.upkeep().get().oldestKept();
     Version head = ledger.versions().head();
     long wanted = head.number() - keepVersions + 1;

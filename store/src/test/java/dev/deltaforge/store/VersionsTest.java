@@ -180,6 +180,17 @@ class VersionsTest {
   }
 
   @Test
+  void cleanUpFreesADiskThatIsCompletelyFull() {
+    advance(store, "b", 8);
+    store.clean(8);
+    disk.leaveRoomFor(0);
+
+    assertThat(store.clean(1).oldestKept()).isEqualTo(8);
+
+    Fixtures.assertNoGarbage(store, disk);
+  }
+
+  @Test
   void openingAndCleaningCostNoMoreInOldAge() {
     long young = stepsOfATickAfter(64);
 

@@ -2,6 +2,7 @@ package dev.deltaforge.store.io;
 
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.DiskFullException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -30,15 +31,14 @@ final class LocalFiles {
   }
 
   static DeltaForgeException failure(String action, Path path, IOException cause) {
-    String advice =
-        String.valueOf(cause.getMessage()).matches(".*(No space left|quota exceeded).*")
-            ? "The disk is full: free some space, then try again"
-            : "Check the disk and its permissions, then try again";
-    return new DeltaForgeException(
-        ErrorCode.UNAVAILABLE,
-        "Cannot %s %s (%s). What the store held is intact. %s."
-            .formatted(action, path, cause, advice),
-        cause);
+    String message =
+        "Cannot %s %s (%s). What the store held is intact.".formatted(action, path, cause);
+    return String.valueOf(cause.getMessage()).matches(".*(No space left|quota exceeded).*")
+        ? new DiskFullException(message, cause)
+        : new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            message + " Check the disk and its permissions, then try again.",
+            cause);
   }
 
   /** A file being written. It has no buffer: writers bring whole chunks. */

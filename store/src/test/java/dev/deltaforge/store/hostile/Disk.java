@@ -1,5 +1,6 @@
 package dev.deltaforge.store.hostile;
 
+import dev.deltaforge.store.error.DiskFullException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,13 +92,18 @@ public final class Disk {
     return new Node(++nodes, true);
   }
 
+  /** Gives back the room of a file that was deleted. */
+  synchronized void free(Node file) {
+    room = Math.max(room, room + file.size);
+  }
+
   /** Writes as much as there is room for, and throws if that is not all. */
   void write(Node file, byte[] bytes, int offset, int length) {
     int fitting = (int) Math.min(room, length);
     file.append(bytes, offset, fitting);
     room -= fitting;
     if (fitting < length) {
-      throw Faults.unavailable("The disk is full");
+      throw new DiskFullException("Cannot write.", null);
     }
   }
 }

@@ -152,6 +152,8 @@ public final class HostileStorage implements Storage {
       Node gone = step(() -> unlink(path));
       if (gone != null && gone.isFolder) {
         sync(parentOf(path));
+      } else if (gone != null) {
+        disk.free(gone);
       }
     }
   }
