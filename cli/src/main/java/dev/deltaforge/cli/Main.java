@@ -2,6 +2,7 @@ package dev.deltaforge.cli;
 
 import dev.deltaforge.cli.cluster.ClusterCommand;
 import dev.deltaforge.cli.cluster.NodeCommand;
+import dev.deltaforge.cli.command.BackupCommand;
 import dev.deltaforge.cli.command.ChangesCommand;
 import dev.deltaforge.cli.command.CleanCommand;
 import dev.deltaforge.cli.command.CompletionCommand;
@@ -51,6 +52,7 @@ public final class Main {
           DeployCommand.class,
           PinCommand.class,
           CleanCommand.class,
+          BackupCommand.class,
           GenerateCommand.class,
           ServeCommand.class,
           ClusterCommand.class,

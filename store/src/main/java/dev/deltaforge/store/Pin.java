@@ -33,6 +33,11 @@ public final class Pin implements AutoCloseable {
     return version;
   }
 
+  /** Ends this pin in a copy of its store. */
+  void endIn(Register<Upkeep> copy) {
+    copy.update(before -> before.withoutPin(name));
+  }
+
   /** Makes the lease last from now on, or throws {@code EXPIRED}. */
   public void renew(Duration lease) {
     Upkeep.Lease renewed = new Upkeep.Lease(version, clock.instant().plus(lease));

@@ -207,6 +207,11 @@ public final class Store implements AutoCloseable {
     return new Cleaner(storage, ledger, clock.instant()).clean(keepVersions);
   }
 
+  /** Copies the store to an empty directory while it is in use, and returns the copy's head. */
+  public Version copyTo(Storage target) {
+    return new Backup(this, ledger, target).make();
+  }
+
   @Override
   public void close() {
     try (storage) {

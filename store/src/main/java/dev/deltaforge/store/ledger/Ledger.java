@@ -3,12 +3,14 @@ package dev.deltaforge.store.ledger;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Mirror;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Register;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** All that one store has on record: what was fixed at its birth, and its four logs. */
 public record Ledger(
@@ -66,6 +68,16 @@ public record Ledger(
           upkeep,
           new Register<>(storage, logs + DEPLOYMENT, Deployment.class));
     }
+  }
+
+  /**
+   * Copies the logs to a folder, each before any that it speaks of. Returns false if clean-up took
+   * an entry meanwhile.
+   */
+  public static boolean copy(Mirror mirror, String folder) {
+    mirror.target().makeFolder(folder);
+    return Stream.of(CHARTER, DEPLOYMENT, UPKEEP, VERSIONS, BATCHES)
+        .allMatch(name -> mirror.update(Folders.LOGS + name, folder + name));
   }
 
   private static boolean isBorn(Storage storage) {

@@ -1,0 +1,65 @@
+package dev.deltaforge.store.io;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Copies folders whose files only ever grow or go, so that a file of the same size is the same. */
+public record Mirror(Storage source, Storage target) {
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  /** Makes a path of the target like one of the source. Returns false if a file went meanwhile. */
+  public boolean update(String from, String to) {
+    OptionalLong size = source.size(from);
+    if (size.isPresent()) {
+      return size.equals(target.size(to)) || copy(from, to, size.getAsLong());
+    }
+    Set<String> names = namesIn(from);
+    if (source.stamp(from).isEmpty()) {
+      return false;
+    }
+    target.makeFolder(to);
+    target.delete(
+        target.list(to).stream()
+            .filter(it -> !names.contains(it))
+            .map((to + "/")::concat)
+            .toList());
+    boolean whole = true;
+    for (String name : names) {
+      whole &= update(from + "/" + name, to + "/" + name);
+    }
+    return whole;
+  }
+
+  /** A listing of a growing log can show an entry, yet miss the one before. Two alike cannot. */
+  private Set<String> namesIn(String folder) {
+    Set<String> names = new TreeSet<>(source.list(folder));
+    while (folder.startsWith(Folders.LOGS) && names.addAll(source.list(folder))) {
+      // Once more, until nothing is new.
+    }
+    names.removeIf(name -> name.startsWith("."));
+    return names;
+  }
+
+  private boolean copy(String from, String to, long size) {
+    target.delete(List.of(to));
+    byte[] chunk = new byte[(int) Math.min(size, CHUNK_BYTES)];
+    try (OpenFile in = source.open(from);
+        NewFile out = target.create(to)) {
+      for (long position = 0; position < size; position += chunk.length) {
+        int length = (int) Math.min(chunk.length, size - position);
+        in.read(position, chunk, 0, length);
+        out.write(chunk, 0, length);
+      }
+      out.finish();
+      return true;
+    } catch (DeltaForgeException e) {
+      if (source.stamp(from).isPresent()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+}

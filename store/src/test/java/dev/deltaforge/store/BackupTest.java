@@ -1,0 +1,61 @@
+package dev.deltaforge.store;
+
+import static dev.deltaforge.store.Fixtures.advance;
+import static dev.deltaforge.store.Fixtures.run;
+import static dev.deltaforge.store.Fixtures.submit;
+import static dev.deltaforge.store.Fixtures.wordsOf;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.hostile.Disk;
+import dev.deltaforge.store.hostile.HostileStorage;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BackupTest {
+  /** Three more versions take the older of these stores over the end of an epoch, and a fold. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void copyIsWholeWheneverOthersPublishAndCleanUp(int age) {
+    Disk original = new Disk(0);
+    Store first = Store.create(original.connect(), 1);
+    List<String> accepted = new ArrayList<>(advance(first, "old", age));
+    first.clean(2);
+    submit(first, "pending");
+    accepted.add("pending");
+
+    int step = 1;
+    for (boolean struck = true; struck; step++) {
+      Disk disk = original.fork(step);
+      Store writer = Store.open(disk.connect());
+      HostileStorage copier = disk.connect();
+      Store source = Store.open(copier);
+      Disk spare = new Disk(step);
+      copier
+          .faults()
+          .pauseAt(
+              step,
+              () -> {
+                advance(writer, "new", 3);
+                writer.clean(1);
+                submit(writer, "newest");
+              });
+
+      source.copyTo(spare.connect());
+
+      struck = writer.head().number() > age;
+      spare.losePower();
+      assertUsable(Store.open(spare.connect()), accepted);
+    }
+    assertThat(step).isGreaterThan(50);
+  }
+
+  private static void assertUsable(Store copy, List<String> accepted) {
+    copy.history(100).forEach(it -> assertThat(wordsOf(copy, it.number())).isNotEmpty());
+    accepted.forEach(id -> assertThat(submit(copy, id).duplicate()).as(id).isTrue());
+    long head = run(copy).number();
+    assertThat(wordsOf(copy, head)).containsAll(accepted).hasSize((int) copy.accepted());
+    assertThat(copy.clean(1).oldestKept()).isEqualTo(head);
+  }
+}
