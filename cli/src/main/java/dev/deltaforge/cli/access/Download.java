@@ -9,6 +9,7 @@ import dev.deltaforge.engine.export.Staging;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.Names;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,8 @@ record Download(Client client, long version, Format format) {
 
   /** A pin that a server took cannot be given back, so it is kept short. */
   private static final Duration LEASE = Duration.ofHours(1);
+
+  private record Fetched(String table, String file, long rows) {}
 
   Export to(String out, List<String> names) {
     JsonNode described = client.version(version);
@@ -62,17 +65,19 @@ record Download(Client client, long version, Format format) {
   private Set<String> fetch(List<Export.Written> tables, Staging staging) {
     ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE);
     try {
-      List<CompletableFuture<String>> files = new ArrayList<>();
+      List<CompletableFuture<Fetched>> shards = new ArrayList<>();
       for (Export.Written table : tables) {
-        int shards = (int) Math.min(MOST_SHARDS, 1 + table.rows() / ROWS_A_SHARD);
-        for (int i = 0; i < shards; i++) {
+        int count = (int) Math.min(MOST_SHARDS, 1 + table.rows() / ROWS_A_SHARD);
+        for (int i = 0; i < count; i++) {
           int shard = i;
-          files.add(
+          shards.add(
               CompletableFuture.supplyAsync(
-                  () -> fetch(table.name(), shard, shards, staging), threads));
+                  () -> fetch(table.name(), shard, count, staging), threads));
         }
       }
-      return files.stream().map(CompletableFuture::join).collect(Collectors.toSet());
+      List<Fetched> files = shards.stream().map(CompletableFuture::join).toList();
+      tables.forEach(table -> checkWhole(table, files));
+      return files.stream().map(Fetched::file).collect(Collectors.toSet());
     } catch (CompletionException e) {
       throw e.getCause() instanceof DeltaForgeException known ? known : e;
     } finally {
@@ -80,10 +85,29 @@ record Download(Client client, long version, Format format) {
     }
   }
 
-  private String fetch(String table, int shard, int shards, Staging staging) {
+  private Fetched fetch(String table, int shard, int shards, Staging staging) {
     String file = staging.newFile(table, shard);
     Path path = Path.of(staging.location(), file);
     client.downloadShard(table, version, format.toString(), shard, shards, path);
-    return file;
+    try {
+      return new Fetched(table, file, format.rowsIn(path));
+    } catch (IOException e) {
+      throw incomplete(table, "%s cannot be read (%s)".formatted(file, e.getMessage()));
+    }
+  }
+
+  private static void checkWhole(Export.Written table, List<Fetched> files) {
+    long rows =
+        files.stream().filter(it -> it.table.equals(table.name())).mapToLong(Fetched::rows).sum();
+    if (rows != table.rows()) {
+      throw incomplete(table.name(), "%d rows came, of %d".formatted(rows, table.rows()));
+    }
+  }
+
+  private static DeltaForgeException incomplete(String table, String problem) {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "The download of table '%s' is not whole: %s. Nothing was exported. Try again."
+            .formatted(table, problem));
   }
 }
