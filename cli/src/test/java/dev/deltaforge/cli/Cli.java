@@ -1,10 +1,10 @@
 package dev.deltaforge.cli;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.cli.access.Json;
 import dev.deltaforge.cli.terminal.Output;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -58,7 +58,7 @@ final class Cli {
   }
 
   static JsonNode parse(String json) {
-    return Json.read(json.getBytes(UTF_8), JsonNode.class);
+    return WIRE.read(json.getBytes(UTF_8), JsonNode.class);
   }
 
   /** Starts a process, after a shell command such as {@code ulimit}. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.client;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -177,7 +178,7 @@ public final class Client {
     do {
       long next = awaitAfter(version).version();
       try (MappingIterator<JsonNode> changes =
-          Json.MAPPER.readerFor(JsonNode.class).readValues(changes(table, version, next))) {
+          WIRE.mapper().readerFor(JsonNode.class).readValues(changes(table, version, next))) {
         while (changes.hasNextValue()) {
           JsonNode change = changes.nextValue();
           if (change.path("op").asText().equals("+")) {

@@ -1,5 +1,7 @@
 package dev.deltaforge.client;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -41,7 +43,7 @@ final class Refusal extends DeltaForgeException {
 
   private static JsonNode parse(byte[] body) {
     try {
-      return Json.MAPPER.readTree(body);
+      return WIRE.mapper().readTree(body);
     } catch (IOException notJson) {
       return MissingNode.getInstance();
     }

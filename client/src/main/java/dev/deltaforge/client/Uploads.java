@@ -1,5 +1,7 @@
 package dev.deltaforge.client;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -62,7 +64,7 @@ final class Uploads {
   }
 
   Accepted accept(NewBatch batch, List<String> receipts) {
-    String body = Json.MAPPER.valueToTree(Map.of("receipts", receipts)).toString();
+    String body = WIRE.mapper().valueToTree(Map.of("receipts", receipts)).toString();
     Request request = request("POST", batch).sending(BodyPublishers.ofString(body));
     return Json.read(servers.send(request, BodyHandlers.ofByteArray()), Accepted.class);
   }

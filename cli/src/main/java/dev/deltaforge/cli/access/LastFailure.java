@@ -1,5 +1,7 @@
 package dev.deltaforge.cli.access;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -27,7 +29,7 @@ final class LastFailure {
       long head = store.head().number();
       int attempts = find(store, head).map(note -> note.path("attempts").asInt()).orElse(0) + 1;
       byte[] note =
-          Json.bytes(new Note(Instant.now(), failure.code(), failure.getMessage(), attempts));
+          WIRE.write(new Note(Instant.now(), failure.code(), failure.getMessage(), attempts));
       forget(store);
       // A reader must know a file's size, so the name tells it.
       store.storage().putIfAbsent(PREFIX + head + "-" + note.length, note);
@@ -41,7 +43,7 @@ final class LastFailure {
       byte[] note = new byte[Integer.parseInt(name.substring(name.lastIndexOf('-') + 1))];
       try (var file = store.storage().open(name)) {
         file.read(0, note, 0, note.length);
-        return Optional.of(Json.read(note, JsonNode.class));
+        return Optional.of(WIRE.read(note, JsonNode.class));
       } catch (DeltaForgeException e) {
         LOG.debug("Another run has replaced the note.", e);
       }

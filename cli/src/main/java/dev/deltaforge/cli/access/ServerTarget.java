@@ -1,5 +1,7 @@
 package dev.deltaforge.cli.access;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Accepted;
 import dev.deltaforge.client.Client;
@@ -44,7 +46,7 @@ record ServerTarget(Client client) implements Target {
   @Override
   public RunReport run(Mode mode, Progress progress) {
     progress.stageBegins(0, 1, "waiting for the servers");
-    return Json.read(client.run(mode.toString()), RunReport.class);
+    return WIRE.read(client.run(mode.toString()), RunReport.class);
   }
 
   @Override
@@ -75,18 +77,18 @@ record ServerTarget(Client client) implements Target {
   @Override
   public Export export(long version, List<String> tables, Format format, String out) {
     return out.contains("://")
-        ? Json.read(client.export(version, tables, format.toString(), out), Export.class)
+        ? WIRE.read(client.export(version, tables, format.toString(), out), Export.class)
         : new Download(client, version, format).to(out, tables);
   }
 
   @Override
   public Verification verify(long version) {
-    return Json.read(client.verify(version), Verification.class);
+    return WIRE.read(client.verify(version), Verification.class);
   }
 
   @Override
   public Explanation explain() {
-    return Json.read(client.explain(), Explanation.class);
+    return WIRE.read(client.explain(), Explanation.class);
   }
 
   @Override
@@ -96,7 +98,7 @@ record ServerTarget(Client client) implements Target {
 
   @Override
   public CleanUp clean(int keepVersions) {
-    return Json.read(client.clean(keepVersions), CleanUp.class);
+    return WIRE.read(client.clean(keepVersions), CleanUp.class);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.deltaforge.cli.access;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Page;
 import dev.deltaforge.client.Query;
@@ -97,7 +99,7 @@ final class StoreTarget implements Target {
 
   @Override
   public JsonNode history(int limit) {
-    return Json.tree(
+    return WIRE.tree(
         Map.of("versions", store.history(limit).stream().map(VersionReport::of).toList()));
   }
 
@@ -107,7 +109,7 @@ final class StoreTarget implements Target {
         query.version() == null ? OptionalLong.empty() : OptionalLong.of(query.version());
     Optional<String> after = Optional.ofNullable(query.after());
     var asked = new RowQuery(query.table(), query.key(), version, after, query.limit());
-    return Json.read(tables().rows(asked).json(), Page.class);
+    return WIRE.read(tables().rows(asked).json(), Page.class);
   }
 
   @Override

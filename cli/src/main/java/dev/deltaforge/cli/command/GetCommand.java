@@ -1,7 +1,8 @@
 package dev.deltaforge.cli.command;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.cli.access.Json;
 import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.cli.text.RowText;
@@ -62,7 +63,7 @@ public final class GetCommand extends TargetCommand {
     while (true) {
       for (JsonNode row : page.rows()) {
         write(out, json && written > 0 ? "," : "");
-        out.write(Json.bytes(row));
+        out.write(WIRE.write(row));
         write(out, json ? "" : "\n");
         written++;
       }

@@ -1,6 +1,7 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.cli.access.Json;
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import dev.deltaforge.cli.terminal.Output;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
@@ -46,7 +47,7 @@ public abstract class Subcommand implements Callable<Integer> {
     out()
         .println(
             json
-                ? new String(Json.bytes(value), StandardCharsets.UTF_8)
+                ? new String(WIRE.write(value), StandardCharsets.UTF_8)
                 : text.get().stripTrailing());
     return DONE;
   }

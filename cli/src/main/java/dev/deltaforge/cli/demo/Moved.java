@@ -1,7 +1,8 @@
 package dev.deltaforge.cli.demo;
 
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.cli.access.Json;
 import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
@@ -55,7 +56,7 @@ record Moved(TextTable tables, TextTable domains, String leader) {
     Map<String, JsonNode> before = new HashMap<>();
     Map<String, JsonNode> after = new HashMap<>();
     for (String line : lines) {
-      JsonNode change = Json.read(line.getBytes(StandardCharsets.UTF_8), JsonNode.class);
+      JsonNode change = WIRE.read(line.getBytes(StandardCharsets.UTF_8), JsonNode.class);
       (change.path("op").asText().equals("-") ? before : after)
           .put(change.path("row").path("domain").asText(), change.path("row"));
     }

@@ -10,38 +10,31 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.store.json.Mapping;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 
 /** Writes and reads the records in log entries. Their names are part of the store's format. */
 public final class Json {
-  private static final ObjectMapper MAPPER =
-      new ObjectMapper()
-          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .addMixIn(Shape.class, ShapeKinds.class)
-          .registerModule(
-              new SimpleModule()
-                  .addSerializer(Instant.class, ToStringSerializer.instance)
-                  .addDeserializer(Instant.class, new InstantReader()));
+  private static final Mapping SAVED =
+      new Mapping(
+          new ObjectMapper()
+              .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+              .addMixIn(Shape.class, ShapeKinds.class)
+              .registerModule(
+                  new SimpleModule()
+                      .addSerializer(Instant.class, ToStringSerializer.instance)
+                      .addDeserializer(Instant.class, new InstantReader())));
 
   private Json() {}
 
   public static byte[] write(Object value) {
-    try {
-      return MAPPER.writeValueAsBytes(value);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return SAVED.write(value);
   }
 
   /** Reads bytes that have passed their checksum. */
   public static <T> T read(byte[] json, Class<T> type) {
-    try {
-      return MAPPER.readValue(json, type);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return SAVED.read(json, type);
   }
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
