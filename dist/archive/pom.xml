@@ -65,6 +65,7 @@
         <configuration>
           <systemPropertyVariables>
             <archive>${project.basedir}/../target/deltaforge-${project.version}.tar</archive>
+            <repository>${settings.localRepository}</repository>
           </systemPropertyVariables>
         </configuration>
         <executions>

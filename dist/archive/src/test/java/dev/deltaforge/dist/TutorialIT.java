@@ -1,0 +1,99 @@
+package dev.deltaforge.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows the tutorial: saves its files, runs its commands, and expects the output it shows. */
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
+class TutorialIT {
+  private static final Path ROOT = Path.of("../..").toAbsolutePath().normalize();
+  private static final Pattern BLOCK =
+      Pattern.compile(
+          "(?:as `(?<file>[^`]+)`:\n\n)?```(?<kind>\\w+)\n(?<text>.*?)```", Pattern.DOTALL);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  @Test
+  void everyStepWorksAsWritten() throws Exception {
+    Product product = new Product(folder);
+    Path work = Files.createDirectory(folder.resolve("empty"));
+    StringBuilder script = new StringBuilder();
+    List<String> shown = new ArrayList<>();
+    Matcher block = BLOCK.matcher(Files.readString(ROOT.resolve("docs/tutorial.md")));
+    while (block.find()) {
+      switch (block.group("kind")) {
+        case "sh" -> script.append(block.group("text"));
+        case "text" -> shown.addAll(block.group("text").lines().toList());
+        default -> save(work.resolve(block.group("file")), block.group("text"));
+      }
+    }
+
+    Path log = folder.resolve("log");
+    ProcessBuilder shell = new ProcessBuilder("bash", "-euxc", script.toString());
+    shell.directory(work.toFile()).redirectErrorStream(true).redirectOutput(log.toFile());
+    isolate(shell.environment());
+    try {
+      assertThat(shell.start().waitFor()).as(() -> contentOf(log.toFile())).isZero();
+    } finally {
+      product.run("cluster", "down", work.resolve("cluster"));
+    }
+
+    assertThat(shown).isNotEmpty();
+    assertThat(contentOf(log.toFile()).lines()).containsAll(shown);
+    assertThat(work.resolve("target/surefire-reports/com.example.TakingsTest.txt"))
+        .content()
+        .contains("Tests run: 3, Failures: 0, Errors: 0, Skipped: 0");
+  }
+
+  /**
+   * Gives the reader a checkout and a Maven repository of their own, and the product ready built.
+   */
+  private void isolate(Map<String, String> environment) throws IOException {
+    Path checkout = folder.resolve("checkout");
+    try (Stream<Path> files = Files.walk(ROOT)) {
+      for (Path file : files.filter(Files::isRegularFile).map(ROOT::relativize).toList()) {
+        if (file.toString().matches("(?!.*target/)(.*pom\\.xml|\\.mvn/.*|.*/src/main/.*)")) {
+          Files.createDirectories(checkout.resolve(file).getParent());
+          Files.copy(ROOT.resolve(file), checkout.resolve(file));
+        }
+      }
+    }
+    Files.createSymbolicLink(checkout.resolve("deltaforge"), folder.resolve("link"));
+    Path repository = folder.resolve("repository");
+    Path shared = Path.of(System.getProperty("repository"));
+    linkAllBut("dev", shared, repository);
+    linkAllBut("deltaforge", shared.resolve("dev"), repository.resolve("dev"));
+    environment.put("DELTAFORGE", checkout.toString());
+    environment.merge("MAVEN_OPTS", " -Dmaven.repo.local=" + repository, String::concat);
+  }
+
+  private static void linkAllBut(String name, Path from, Path to) throws IOException {
+    Files.createDirectories(to);
+    for (String entry : Stream.ofNullable(from.toFile().list()).flatMap(Stream::of).toList()) {
+      if (!entry.equals(name)) {
+        Files.createSymbolicLink(to.resolve(entry), from.resolve(entry));
+      }
+    }
+  }
+
+  private static void save(Path file, String text) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.writeString(file, text);
+  }
+}
