@@ -44,6 +44,7 @@ final class Loopback {
             null,
             null,
             null,
+            null,
             freePorts(ports),
             Map.of("control", HOST + "*3"),
             Map.of("spark.executor.memory", "1536m"),

@@ -69,7 +69,7 @@ public final class Node {
               .toList();
       description =
           description.with(
-              new Description(null, jars, null, null, null, null, null, null, null, null));
+              new Description(null, null, jars, null, null, null, null, null, null, null, null));
     }
     Descriptions.save(folder, description, Secret.read(Secret.beside(file)));
     for (Map.Entry<String, Path> place : elsewhere.entrySet()) {

@@ -51,6 +51,16 @@ final class DescriptionOptions {
     List<String> jarPaths =
         jars == null ? null : jars.stream().map(jar -> jar.toAbsolutePath().toString()).toList();
     return new Description(
-        pipeline, jarPaths, partitions, every, serveOptions, cores, null, null, settings, jvm);
+        null,
+        pipeline,
+        jarPaths,
+        partitions,
+        every,
+        serveOptions,
+        cores,
+        null,
+        null,
+        settings,
+        jvm);
   }
 }

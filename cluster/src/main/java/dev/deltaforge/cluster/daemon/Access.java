@@ -30,7 +30,7 @@ public final class Access {
     SparkSettings.writeForDriver(site, conf, host, topology.operatorPort());
     Map<String, String> variables = new LinkedHashMap<>();
     variables.put("DELTAFORGE_SERVERS", String.join(",", servers(site)));
-    variables.put("DELTAFORGE_STORE", Topology.STORE);
+    variables.put("DELTAFORGE_STORE", topology.storeUrl());
     variables.put("DELTAFORGE_SPARK", topology.sparkUrl());
     variables.put("HADOOP_CONF_DIR", conf.toString());
     variables.put("SPARK_CONF_DIR", conf.toString());

@@ -1,8 +1,6 @@
 package dev.deltaforge.cluster.daemon;
 
 import static dev.deltaforge.cluster.description.Topology.REPLICAS;
-import static dev.deltaforge.cluster.description.Topology.STORE;
-import static dev.deltaforge.cluster.description.Topology.STORE_PATH;
 
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
@@ -41,7 +39,7 @@ final class Server extends Program {
     }
     Folders.delete(site.scratch(daemon).resolve("shuffle"));
     Command serve =
-        deltaforge("serve", STORE)
+        deltaforge("serve", site.topology().storeUrl())
             .tuned("-XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExplicitGCInvokesConcurrent")
             .tuned("-Xms256m -XX:MaxRAMPercentage=40")
             .options(ZooKeeperSettings.writeLogin(site, daemon))
@@ -68,10 +66,10 @@ final class Server extends Program {
     return Probe.get(daemon, "/healthz").path("leader").asBoolean() ? ACTIVE : "follower";
   }
 
-  private static boolean hasStore(Daemon nameNode) throws IOException {
+  private boolean hasStore(Daemon nameNode) throws IOException {
     return Probe.answer(hdfs(nameNode, "GET", "/?op=LISTSTATUS"))
         .findValuesAsText("pathSuffix")
-        .contains(STORE_PATH.substring(1));
+        .contains(site.topology().storePath().substring(1));
   }
 
   /** The store is made under another name and then renamed, so one that exists is whole. */
@@ -82,10 +80,12 @@ final class Server extends Program {
     if (new NameNode(site, nameNode).liveDataNodes() < REPLICAS) {
       throw new IOException(REPLICAS + " DataNodes");
     }
-    Probe.answer(hdfs(nameNode, "DELETE", STORE_PATH + DRAFT + "?op=DELETE&recursive=true"));
+    String path = site.topology().storePath();
+    Probe.answer(hdfs(nameNode, "DELETE", path + DRAFT + "?op=DELETE&recursive=true"));
     Description description = site.description();
     Command init =
-        deltaforge("init", STORE + DRAFT).arguments("--pipeline", description.pipeline());
+        deltaforge("init", site.topology().storeUrl() + DRAFT)
+            .arguments("--pipeline", description.pipeline());
     description.jars().forEach(jar -> init.arguments("--jar", site.folder().resolve(jar)));
     if (description.partitions() != null) {
       init.arguments("--partitions", description.partitions());
@@ -98,8 +98,8 @@ final class Server extends Program {
     if (outcome != 0) {
       throw new IOException("'init' to succeed");
     }
-    String rename = "?op=RENAME&renameoptions=NONE&destination=" + STORE_PATH;
-    Probe.answer(hdfs(nameNode, "PUT", STORE_PATH + DRAFT + rename));
+    String rename = "?op=RENAME&renameoptions=NONE&destination=" + path;
+    Probe.answer(hdfs(nameNode, "PUT", path + DRAFT + rename));
   }
 
   private Command deltaforge(String command, String store) {

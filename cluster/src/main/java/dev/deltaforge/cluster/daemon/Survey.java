@@ -62,7 +62,7 @@ final class Survey {
         problems.isEmpty(),
         problems,
         Access.servers(site),
-        Topology.STORE,
+        topology.storeUrl(),
         topology.sparkUrl(),
         dataNodes,
         workers,

@@ -7,12 +7,14 @@ import java.util.TreeMap;
 /**
  * What {@code cluster.toml} says. Each part may be null, which means that it is not said.
  *
+ * @param store the name of the store's folder, at the top of HDFS
  * @param serveOptions further arguments of {@code serve}
  * @param hosts for each role, the list of hosts that run it
  * @param settings for Spark or ZooKeeper if the name starts with theirs, and otherwise for Hadoop
  * @param jvm for each role, and for {@code executor}, further JVM options
  */
 public record Description(
+    String store,
     String pipeline,
     List<String> jars,
     Integer partitions,
@@ -25,7 +27,8 @@ public record Description(
     Map<String, String> jvm) {
 
   static final Description DEFAULTS =
-      new Description("webindex", List.of(), null, "30m", List.of(), 1, 9000, null, null, null);
+      new Description(
+          "store", "webindex", List.of(), null, "30m", List.of(), 1, 9000, null, null, null);
 
   public Description {
     hosts = hosts == null ? Map.of() : hosts;
@@ -35,12 +38,13 @@ public record Description(
 
   /** Returns a description that says only where daemons run. */
   public static Description ofHosts(Integer firstPort, Map<String, String> hosts) {
-    return new Description(null, null, null, null, null, null, firstPort, hosts, null, null);
+    return new Description(null, null, null, null, null, null, null, firstPort, hosts, null, null);
   }
 
   /** Returns this description with all that {@code changes} says. */
   public Description with(Description changes) {
     return new Description(
+        last(store, changes.store),
         last(pipeline, changes.pipeline),
         last(jars, changes.jars),
         last(partitions, changes.partitions),

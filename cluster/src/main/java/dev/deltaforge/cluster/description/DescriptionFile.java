@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Reads and writes a {@link Description} as TOML. */
 public final class DescriptionFile {
@@ -31,10 +33,12 @@ public final class DescriptionFile {
     try {
       return TOML.readValue(Files.readString(file), Description.class);
     } catch (UnrecognizedPropertyException e) {
+      String name = e.getPropertyName();
+      List<String> real = e.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
       throw unreadable(
-          file, "'%s' is none of %s".formatted(e.getPropertyName(), e.getKnownPropertyIds()));
+          file, "there is no setting '%s'. %s".formatted(name, Names.hint(name, real)));
     } catch (JsonProcessingException e) {
-      throw unreadable(file, e.getOriginalMessage() + ". A name with dots needs quotes");
+      throw unreadable(file, e.getOriginalMessage() + ". A name with dots needs quotes.");
     }
   }
 
@@ -44,6 +48,6 @@ public final class DescriptionFile {
 
   private static DeltaForgeException unreadable(Path file, String problem) {
     return new DeltaForgeException(
-        ErrorCode.BAD_USAGE, "Cannot read %s: %s. Nothing was started.".formatted(file, problem));
+        ErrorCode.BAD_USAGE, "Cannot read %s: %s Nothing was started.".formatted(file, problem));
   }
 }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -24,8 +25,6 @@ public final class Topology {
   /** The name by which HDFS's clients know the pair of NameNodes. */
   public static final String NAME_SERVICE = "deltaforge";
 
-  public static final String STORE_PATH = "/store";
-  public static final String STORE = "hdfs://" + NAME_SERVICE + STORE_PATH;
   public static final int REPLICAS = 3;
 
   /** One daemon of each role fits in so many ports, after those of the machine itself. */
@@ -35,9 +34,15 @@ public final class Topology {
 
   private final Map<Role, List<Daemon>> daemons = new EnumMap<>(Role.class);
   private final int firstPort;
+  private final String store;
 
   public Topology(Description description) {
     firstPort = Description.DEFAULTS.with(description).firstPort();
+    store = Description.DEFAULTS.with(description).store();
+    if (!store.matches("[\\w-]+")) {
+      throw wrong(
+          "the store's name '%s' may have only letters, digits and dashes".formatted(store));
+    }
     requireRoles("hosts", description.hosts().keySet(), "control");
     requireRoles("jvm", description.jvm().keySet(), "executor");
     for (Role role : Role.values()) {
@@ -47,6 +52,15 @@ public final class Topology {
     requireCount(Role.JOURNAL, 3, 7);
     requireCount(Role.NAMENODE, 2, 5);
     requireCount(Role.DATANODE, REPLICAS, Integer.MAX_VALUE);
+  }
+
+  /** Returns the store's path within HDFS. */
+  public String storePath() {
+    return "/" + store;
+  }
+
+  public String storeUrl() {
+    return "hdfs://" + NAME_SERVICE + storePath();
   }
 
   public List<Daemon> all() {
@@ -133,7 +147,7 @@ public final class Topology {
         Stream.concat(Arrays.stream(Role.values()).map(Role::toString), Stream.of(other)).toList();
     for (String name : names) {
       if (!known.contains(name)) {
-        throw wrong("%s.%s is none of %s".formatted(table, name, known));
+        throw wrong("%s.%s is unknown. %s".formatted(table, name, Names.hint(name, known)));
       }
     }
   }
@@ -150,6 +164,7 @@ public final class Topology {
   private static DeltaForgeException wrong(String problem) {
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
-        "The cluster's description is wrong: %s. Nothing was started.".formatted(problem));
+        "The cluster's description is wrong: %s Nothing was started."
+            .formatted(problem.endsWith("?") || problem.endsWith(".") ? problem : problem + "."));
   }
 }

@@ -55,7 +55,7 @@ class TopologyTest {
     assertThatThrownBy(() -> DescriptionFile.read(file))
         .hasMessageContainingAll("'partition'", "partitions");
     assertThatThrownBy(() -> new Topology(Description.ofHosts(null, Map.of("workers", "w"))))
-        .hasMessageContaining("hosts.workers is none of");
+        .hasMessageContaining("hosts.workers is unknown. Did you mean 'worker'?");
   }
 
   @Test

@@ -52,6 +52,7 @@ class TutorialIT {
       assertThat(shell.start().waitFor()).as(() -> contentOf(log.toFile())).isZero();
     } finally {
       product.run("cluster", "down", work.resolve("cluster"));
+      Product.system("find", folder.resolve("repository"), "-type", "l", "-delete");
     }
 
     assertThat(shown).isNotEmpty();
