@@ -20,7 +20,7 @@ public record Page(String domain, List<String> terms, List<Link> links) {
   /** Reads the page at {@code url}, which must have a normal form. */
   public static Page parse(String url, String html) {
     String source = Surrogates.mend(url);
-    Document document = Jsoup.parse(html, source);
+    Document document = documentOf(html, source);
     String domain = Domains.of(source);
     Map<String, String> anchors = anchorsByTarget(document, source);
     List<Link> links = new ArrayList<>(anchors.size());
@@ -35,6 +35,15 @@ public record Page(String domain, List<String> terms, List<Link> links) {
                     anchor,
                     PAGE_WEIGHT / anchors.size())));
     return new Page(domain, Terms.of(document.text()), links);
+  }
+
+  private static Document documentOf(String html, String source) {
+    try {
+      return Jsoup.parse(html, source);
+    } catch (NullPointerException noPath) {
+      // jsoup trips over <base href=" jar:#x">. One hostile page must not stop every run.
+      return new Document(source);
+    }
   }
 
   private static Map<String, String> anchorsByTarget(Document document, String source) {

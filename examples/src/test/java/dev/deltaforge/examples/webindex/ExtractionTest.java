@@ -76,6 +76,15 @@ class ExtractionTest {
   }
 
   @Test
+  void pageThatBreaksJsoupIsEmpty() {
+    String html = "<base href=' jar:#x'>some words <a href='http://b.com/'>link</a>";
+
+    assertThat(breaksJsoup("http://a.com/", html)).isTrue();
+    assertThat(Page.parse("http://a.com/", html).links()).isEmpty();
+    assertThat(Page.parse("http://a.com/", html).terms()).isEmpty();
+  }
+
+  @Test
   void hugeVocabularyLosesNoTerm() {
     String text =
         IntStream.range(10, 50_000).mapToObj(n -> n + " " + n / 2).collect(Collectors.joining(" "));
