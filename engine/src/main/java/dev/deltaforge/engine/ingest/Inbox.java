@@ -51,7 +51,7 @@ final class Inbox {
     }
   }
 
-  /** Returns the answer to a try that comes after its batch was accepted and cleaned up. */
+  /** Returns the answer to a try whose files are gone, if that is because they were published. */
   Optional<Accepted> settled() {
     return paths.isEmpty() || paths.stream().anyMatch(path -> find(path).isPresent())
         ? Optional.empty()

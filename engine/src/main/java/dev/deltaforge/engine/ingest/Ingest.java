@@ -14,6 +14,7 @@ import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.model.Batch;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -73,16 +74,12 @@ public final class Ingest implements AutoCloseable {
   public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
     try (Intake intake = begin(submission)) {
       Inbox inbox = new Inbox(store, intake.upload(), submission.id(), locations);
-      Optional<Accepted> settled = inbox.settled();
-      if (settled.isPresent()) {
-        return Submitted.of(settled.get(), List.of());
+      List<Parsed> parsed;
+      try {
+        parsed = parse(intake, BatchFiles.at(locations, inbox), runner);
+      } catch (DeltaForgeException e) {
+        return Submitted.of(inbox.settled().orElseThrow(() -> e), List.of());
       }
-      List<FileSource> files = BatchFiles.at(locations, inbox);
-      Recipe recipe = intake.recipe(files);
-      List<Parsed> parsed =
-          runner.isPresent() && !files.isEmpty()
-              ? ParseTask.runAll(runner.get(), intake.job(), intake.input().name(), recipe, files)
-              : parser(intake, recipe).parse(files);
       Batch batch = intake.batch(parsed.stream().map(intake::staged).toList());
       return Submitted.of(inbox.takeOver(batch), parsed);
     }
@@ -123,6 +120,13 @@ public final class Ingest implements AutoCloseable {
     boolean fixed = hasBatches;
     JobCode now = job.get();
     return new Intake(store, now, fixed ? () -> now : job, submission);
+  }
+
+  private List<Parsed> parse(Intake intake, List<FileSource> files, Optional<Runner> runner) {
+    Recipe recipe = intake.recipe(files);
+    return runner.isPresent() && !files.isEmpty()
+        ? ParseTask.runAll(runner.get(), intake.job(), intake.input().name(), recipe, files)
+        : parser(intake, recipe).parse(files);
   }
 
   private Staged receive(Intake intake, String name, Packing stated, InputStream sent) {

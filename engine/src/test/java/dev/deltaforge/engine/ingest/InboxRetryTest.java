@@ -4,6 +4,8 @@ import static dev.deltaforge.engine.ingest.Site.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.io.Storage;
@@ -63,6 +65,15 @@ class InboxRetryTest extends SiteTest {
   }
 
   @Test
+  void retryIsADuplicateThoughCleanUpTakesTheFilesThatItReads() throws IOException {
+    dieAfter(3);
+    new Engine(site.store, site.runner).run(site.job, Mode.AUTO);
+
+    assertThat(submitPausing(Set.of("secure"), 1, () -> cleanAfter(0)).duplicate()).isTrue();
+    assertThat(site.uploads()).isEmpty();
+  }
+
+  @Test
   void filesThatWereNeverAcceptedComeBackToTheInbox() throws IOException {
     dieAfter(2);
     assertThat(inbox()).isEmpty();
@@ -97,11 +108,15 @@ class InboxRetryTest extends SiteTest {
   private void submitPausingAfter(int step, Runnable meanwhile) throws IOException {
     site.file("store/inbox/a/deep/0.jsonl", page(1, "from a") + page(2, "from a"));
     site.file("store/inbox/b.jsonl.gz", page(2, "from b"));
+    submitPausing(STEPS, step, meanwhile);
+  }
+
+  private Submitted submitPausing(Set<String> calls, int step, Runnable meanwhile) {
     AtomicInteger steps = new AtomicInteger();
     InvocationHandler pausing =
         (proxy, method, arguments) -> {
           Object result = method.invoke(site.store.storage(), arguments);
-          if (STEPS.contains(method.getName()) && steps.incrementAndGet() == step) {
+          if (calls.contains(method.getName()) && steps.incrementAndGet() == step) {
             meanwhile.run();
           }
           return result;
@@ -111,7 +126,7 @@ class InboxRetryTest extends SiteTest {
             getClass().getClassLoader(), new Class<?>[] {Storage.class}, pausing);
     try (Store store = Store.open((Storage) storage);
         Ingest ingest = new Ingest(store, site.job, 1)) {
-      ingest.submit(MONDAY, Stream.of(PATHS).map(site.folder::resolve).toList());
+      return ingest.submit(MONDAY, Stream.of(PATHS).map(site.folder::resolve).toList());
     }
   }
 }
