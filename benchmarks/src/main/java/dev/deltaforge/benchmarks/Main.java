@@ -1,6 +1,7 @@
 package dev.deltaforge.benchmarks;
 
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
+import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import picocli.CommandLine;
@@ -15,6 +16,7 @@ public final class Main {
         new CommandLine(new CompareCommand())
             .addSubcommand(new BaselineCommand())
             .addSubcommand(new GrowthCommand())
+            .addSubcommand(new ChurnCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)

@@ -5,7 +5,6 @@ import dev.deltaforge.benchmarks.meter.Cost;
 import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
-import dev.deltaforge.corpus.Load;
 import dev.deltaforge.store.sorted.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,9 +13,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ThreadLocalRandom;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The benchmark. It prints no result unless every answer was right. */
@@ -28,14 +26,7 @@ import picocli.CommandLine.Option;
     description =
         "Take a server through a crawl and its loads, in turns with a full rerun on Spark.")
 public final class CompareCommand implements Callable<Integer> {
-  @Option(names = "--pages", description = "In the first crawl.")
-  long pages = 1_000_000;
-
-  @Option(
-      names = "--seed",
-      showDefaultValue = Visibility.NEVER,
-      description = "Default: a fresh one.")
-  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+  @Mixin final Setup setup = new Setup();
 
   @Option(names = "--loads", description = "What follows the build, as for `generate`.")
   String loads = "tickx60,dayx3,recrawl";
@@ -45,12 +36,6 @@ public final class CompareCommand implements Callable<Integer> {
 
   @Option(names = "--rounds", description = "Each has a new store, a new server, and then Spark.")
   int rounds = 3;
-
-  @Option(names = "--cores", description = "Both sides are pinned to the same ones.")
-  int cores = 8;
-
-  @Option(names = "--heap", description = "Of both sides.")
-  String heap = "8g";
 
   @Option(names = "--partitions", description = "Default: as for `init`.")
   String partitions;
@@ -79,28 +64,16 @@ public final class CompareCommand implements Callable<Integer> {
       description = "With --servers: the processes to measure, with their descendants.")
   List<Long> pids = List.of();
 
-  @Option(
-      names = "--work",
-      paramLabel = "FOLDER",
-      description =
-          "Where to make a folder for the data, which is deleted, and the logs, which stay.")
-  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
-
   private final Report report = new Report();
   private Path logs;
   private Path data;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Corpus corpus = new Corpus(pages, seed, Load.parse(loads));
-    logs =
-        Files.createTempDirectory(
-            Files.createDirectories(parent.toAbsolutePath()), "deltaforge-benchmark-");
+    Corpus corpus = setup.corpus(loads);
+    logs = setup.newFolder();
     data = logs.resolve("data");
-    Machine machine = new Machine(cores, heap, logs.resolve("processes.log"));
-    System.out.println(
-        Report.format(
-            "%,d pages, seed %d, %d cores. Logs: %s", pages, seed, machine.cores(), logs));
+    Machine machine = setup.announce(logs);
     try {
       compare(new Workload(corpus, data.resolve("batches"), files, compression), machine);
     } finally {

@@ -1,0 +1,90 @@
+package dev.deltaforge.benchmarks.compare;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.benchmarks.baseline.Rerun;
+import dev.deltaforge.benchmarks.meter.Meter;
+import dev.deltaforge.corpus.Compression;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * Finds the crossover. Three servers, one for each mode, take turns with each batch on the same
+ * cores. After every batch all must have the same tables, and after the last, Spark's.
+ */
+@Command(
+    name = "churn",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Measure incremental, full and auto runs as more and more pages change.")
+public final class ChurnCommand implements Callable<Integer> {
+  private static final List<String> MODES = List.of("incremental", "full", "auto");
+  private static final String HEADER =
+      "load,changed,records,incremental,full,auto,auto_chose,auto_over_best";
+  private static final int FILES = 8;
+
+  @Mixin final Setup setup = new Setup();
+
+  @Option(names = "--loads", description = "What follows the build. Days only warm the JVMs up.")
+  String loads = "dayx2,storm:0.04,storm:2,storm:10,storm:25,storm:50,storm:75,storm:100,cosmetic";
+
+  private final List<String> table = new ArrayList<>(List.of(HEADER));
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path logs = setup.newFolder();
+    Path data = logs.resolve("data");
+    Machine machine = setup.announce(logs);
+    Workload workload =
+        new Workload(setup.corpus(loads), data.resolve("batches"), FILES, Compression.ZST);
+    List<Machine.Server> servers = new ArrayList<>();
+    try {
+      List<Contender> contenders = new ArrayList<>();
+      for (String mode : MODES) {
+        Machine.Server server = machine.serve(data.resolve(mode), List.of());
+        servers.add(server);
+        Meter meter = new Meter(List.of(server.process().toHandle()));
+        contenders.add(new Contender(server.url(), meter, mode));
+      }
+      workload.writeSteps(0).forEach(step -> compare(step, contenders));
+      Rerun rerun = machine.rerun(workload.writeFinalCrawl(), data.resolve("spark"));
+      Contender.check(
+          contenders.get(0).digests().equals(rerun.digests()), "Our tables are not Spark's.");
+      table.add(Report.format("%s,,,,%.2f,,,", Report.BASELINE, rerun.costs().get(0).coreS()));
+    } finally {
+      servers.forEach(Machine.Server::close);
+      Folders.delete(data);
+    }
+    Files.write(logs.resolve("churn.csv"), table);
+    table.forEach(System.out::println);
+    return 0;
+  }
+
+  private void compare(Workload.Step step, List<Contender> contenders) {
+    double[] coreS = contenders.stream().mapToDouble(each -> each.publish(step).coreS()).toArray();
+    Contender.check(
+        contenders.stream().map(Contender::digests).distinct().count() == 1,
+        "After %s the modes have different tables.",
+        step.load());
+    JsonNode auto = contenders.get(MODES.indexOf("auto")).lastRun();
+    System.err.println(step.load() + ": " + auto.path("reason").asText());
+    table.add(
+        Report.format(
+            "%s,%d,%d,%.2f,%.2f,%.2f,%s,%.2f",
+            step.load(),
+            step.changed(),
+            auto.path("records").asLong(),
+            coreS[0],
+            coreS[1],
+            coreS[2],
+            auto.path("mode").asText(),
+            coreS[2] / Math.min(coreS[0], coreS[1])));
+  }
+}
