@@ -16,15 +16,6 @@ public final class Sets {
     return "fingerprints/" + input;
   }
 
-  /** What each record mapped to: partition, key, then its rows with their channels. */
-  public static String outputs(String input) {
-    return "outputs/" + input;
-  }
-
-  static boolean isBulky(String set) {
-    return isPrecious(set) || set.startsWith(outputs(""));
-  }
-
   /** Returns whether the set is kept input, from which all others can be made again. */
   public static boolean isPrecious(String set) {
     return set.startsWith(INPUT);

@@ -35,7 +35,7 @@ public final class TaskFiles implements AutoCloseable {
                 folder.isPresent()
                     ? new SegmentFile(files, folder.get() + "/" + name)
                     : new SegmentFile(new Discarded(), name));
-    return new SetWriter(file, Sets.isBulky(set) ? Layout.BULKY : Layout.PROBED);
+    return new SetWriter(file, Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED);
   }
 
   /** Makes all finished segments durable. */

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.operator.input;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.operator.Outlet;
 import dev.deltaforge.store.sorted.Partitions;
@@ -28,7 +27,6 @@ final class MapOutput implements Outlet {
   private final Difference difference = new Difference();
   private final ByteBuffer held = ByteBuffer.allocate(MOST_HELD_BYTES);
   private final RowWriter released = new RowWriter();
-  private RowWriter tape;
   private boolean holding;
   private long hash;
   private long rows;
@@ -38,23 +36,8 @@ final class MapOutput implements Outlet {
     this.secretHash = Hashing.polymurHash2_0(0, salt);
   }
 
-  /** Takes back the rows that a tape has from {@code from} on. */
-  void takeBack(RowWriter saved, int from) {
-    begin(null);
-    for (RowReader in = new RowReader().reset(saved.bytes(), from);
-        in.position() < saved.length(); ) {
-      int channel = (int) in.readLong();
-      int via = (int) in.readLong();
-      int end = (int) in.readLong() + in.position();
-      released.truncate(0).writeBytes(saved.bytes(), in.position(), end);
-      in.reset(saved.bytes(), end);
-      send(channel, via, released, -1);
-    }
-  }
-
-  /** Starts on a record, whose rows are appended to the tape if there is one. */
-  void begin(RowWriter newTape) {
-    tape = newTape;
+  /** Starts on a record. */
+  void begin() {
     hash = 0;
     rows = 0;
   }
@@ -95,12 +78,6 @@ final class MapOutput implements Outlet {
       long rowHash = MIXER.hashLongLongToLong(content, channel);
       hash += rowHash;
       rows++;
-      if (tape != null) {
-        tape.writeLong(channel);
-        tape.writeLong(via);
-        tape.writeLong(length);
-        tape.writeBytes(row.bytes(), 0, length);
-      }
       difference.add(rowHash, weight);
     }
     if (holding && HEADER + length > held.remaining()) {

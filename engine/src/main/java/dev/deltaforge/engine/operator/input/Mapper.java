@@ -7,6 +7,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Outlet;
@@ -17,13 +18,14 @@ import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
- * with -1. What a record mapped to is saved, and the old is taken back from there. If the new
- * record gives the same {@link Trace}, nothing is sent. A full run maps every record that is left,
- * and takes nothing back.
+ * with -1. What a record mapped to is not saved, only a {@link Trace}, which the old record must
+ * give again. If the new record gives it, nothing is sent and the old is not mapped at all. A full
+ * run maps every record that is left, and takes nothing back.
  */
 public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T> output)
     implements Operator {
@@ -39,7 +41,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
   @Override
   public List<String> sets() {
-    return List.of(Sets.records(input), Sets.fingerprints(input), Sets.outputs(input));
+    return List.of(Sets.records(input), Sets.fingerprints(input));
   }
 
   @Override
@@ -72,10 +74,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final RowWriter oldRecord = new RowWriter();
     private final RowWriter newRecord = new RowWriter();
     private final RowWriter savedPrint = new RowWriter();
-    private final RowWriter oldTape = new RowWriter();
-    private final RowWriter newTape = new RowWriter();
-    private final SetCursor outputs;
-    private final SetWriter outputChanges;
+    private final RowWriter oldPrint = new RowWriter();
     private final RowWriter newPrint = new RowWriter();
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
@@ -88,8 +87,6 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       sink = output.open(step);
       records = step.saved(Sets.records(input));
       fingerprints = step.saved(Sets.fingerprints(input));
-      outputs = step.saved(Sets.outputs(input));
-      outputChanges = step.changes(Sets.outputs(input));
       recordChanges = step.changes(Sets.records(input));
       fingerprintChanges = step.changes(Sets.fingerprints(input));
     }
@@ -103,19 +100,13 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
         made.hold();
       }
       Volume fresh = map(newRecord, keyEnd, 1, newPrint);
-      if (existed
-          && fresh.bytes() > 0
-          && made.hash() == Trace.outputHash(savedPrint)
-          && made.tryToDrop()) {
+      if (existed && made.hash() == Trace.outputHash(savedPrint) && made.tryToDrop()) {
         made.takeChangedRows();
         count(new Work(new Volume(oldRecord.length(), fresh.rows()), fresh, fresh.bytes(), 0));
       } else {
         made.release();
-        copy(existed && change.in(outputs).next() ? outputs : null, oldTape);
-        made.takeBack(oldTape, keyEnd);
-        outputChanges.replace(oldTape, newTape);
-        Volume old = new Volume(oldRecord.length(), made.rows());
-        count(new Work(old, fresh, fresh.bytes(), made.takeChangedRows()));
+        Volume old = takeBack(keyEnd);
+        count(new Work(old, fresh, old.bytes() + fresh.bytes(), made.takeChangedRows()));
       }
       fingerprintChanges.replace(savedPrint, newPrint);
     }
@@ -127,8 +118,16 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
         copy(all.kept(), newRecord);
       }
       count(Work.atMost(Volume.NONE, map(newRecord, all.keyed().key().length(), 1, newPrint)));
-      outputChanges.replace(oldTape, newTape);
       fingerprintChanges.replace(savedPrint, newPrint);
+    }
+
+    private Volume takeBack(int keyEnd) {
+      Volume old = map(oldRecord, keyEnd, -1, oldPrint);
+      if (!Arrays.equals(
+          oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
+        throw Failures.mapsDifferently();
+      }
+      return old;
     }
 
     private void replaceRecord(Cursor kept, Group change) {
@@ -139,12 +138,11 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
     /** Maps the record, if there is one, and leaves its row of the fingerprints in the print. */
     private Volume map(RowWriter record, int keyEnd, int weight, RowWriter print) {
-      made.begin(newTape.truncate(0));
+      made.begin();
       print.truncate(0);
       if (record.length() == 0) {
         return Volume.NONE;
       }
-      newTape.writeBytes(record.bytes(), 0, keyEnd);
       int rest = keyEnd + Parts.FINGERPRINT;
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
       fields.writeBytes(record.bytes(), rest, record.length());
