@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,9 +36,15 @@ public final class ChurnCommand implements Callable<Integer> {
   @Mixin final Setup setup = new Setup();
 
   @Option(names = "--loads", description = "What follows the build. Days only warm the JVMs up.")
-  String loads = "dayx2,storm:0.04,storm:2,storm:10,storm:25,storm:50,storm:75,storm:100,cosmetic";
+  String loads =
+      "dayx2,storm:0.04x10,storm:2x3,storm:10,storm:25,storm:50,storm:65,storm:100,cosmetic";
 
+  /** One batch: its cost in each mode, and what auto made of it. */
+  private record Turn(double[] coreS, JsonNode auto) {}
+
+  private final Map<String, List<Turn>> turns = new LinkedHashMap<>();
   private final List<String> table = new ArrayList<>(List.of(HEADER));
+  private int batches;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -54,6 +63,7 @@ public final class ChurnCommand implements Callable<Integer> {
         contenders.add(new Contender(server.url(), meter, mode));
       }
       workload.writeSteps(0).forEach(step -> compare(step, contenders));
+      turns.forEach((load, all) -> table.add(line(load, all)));
       Rerun rerun = machine.rerun(workload.writeFinalCrawl(), data.resolve("spark"));
       Contender.check(
           contenders.get(0).digests().equals(rerun.digests()), "Our tables are not Spark's.");
@@ -68,23 +78,37 @@ public final class ChurnCommand implements Callable<Integer> {
   }
 
   private void compare(Workload.Step step, List<Contender> contenders) {
-    double[] coreS = contenders.stream().mapToDouble(each -> each.publish(step).coreS()).toArray();
+    double[] coreS = new double[MODES.size()];
+    // Each mode goes first in its turn, in case the order matters.
+    for (int i = 0; i < coreS.length; i++) {
+      int mode = (batches + i) % coreS.length;
+      coreS[mode] = contenders.get(mode).publish(step).coreS();
+    }
+    batches++;
     Contender.check(
         contenders.stream().map(Contender::digests).distinct().count() == 1,
         "After %s the modes have different tables.",
         step.load());
     JsonNode auto = contenders.get(MODES.indexOf("auto")).lastRun();
     System.err.println(step.load() + ": " + auto.path("reason").asText());
-    table.add(
-        Report.format(
-            "%s,%d,%d,%.2f,%.2f,%.2f,%s,%.2f",
-            step.load(),
-            step.changed(),
-            auto.path("records").asLong(),
-            coreS[0],
-            coreS[1],
-            coreS[2],
-            auto.path("mode").asText(),
-            coreS[2] / Math.min(coreS[0], coreS[1])));
+    turns.computeIfAbsent(step.load(), load -> new ArrayList<>()).add(new Turn(coreS, auto));
+  }
+
+  /** Returns the mean costs of a load's batches, with the account of the last. */
+  private static String line(String load, List<Turn> all) {
+    double[] coreS = new double[MODES.size()];
+    Arrays.setAll(
+        coreS, mode -> all.stream().mapToDouble(turn -> turn.coreS[mode]).sum() / all.size());
+    JsonNode auto = all.get(all.size() - 1).auto;
+    return Report.format(
+        "%s,%d,%d,%.3f,%.3f,%.3f,%s,%.2f",
+        load,
+        auto.path("changed_records").asLong(),
+        auto.path("records").asLong(),
+        coreS[0],
+        coreS[1],
+        coreS[2],
+        auto.path("mode").asText(),
+        coreS[2] / Math.min(coreS[0], coreS[1]));
   }
 }
