@@ -45,9 +45,10 @@ public final class Outages {
         longest(versionsUs, fromUs, toUs));
   }
 
-  /** Returns the longest silences from the first read on, when the first crawl is behind. */
+  /** Returns the longest silences once the first crawl is behind, and all clients are at work. */
   public Gaps overall() {
-    return around(readsUs.isEmpty() ? endUs : readsUs.first(), endUs);
+    Long fromUs = readsUs.isEmpty() ? null : acknowledgementsUs.higher(readsUs.first());
+    return around(fromUs == null ? endUs : fromUs, endUs);
   }
 
   private double longest(NavigableSet<Long> momentsUs, long fromUs, long toUs) {

@@ -117,7 +117,11 @@ public record Report(History history, Findings findings) {
         count(versions.stream(), Report::pathOf),
         versions.stream().mapToLong(version -> version.run().retried()).sum(),
         versions.stream().mapToLong(version -> version.run().speculated()).sum(),
-        history.all(Sighting.class).map(Sighting::head).distinct().count(),
+        Stream.concat(
+                history.all(Sighting.class).map(Sighting::head),
+                versions.stream().map(Description::head))
+            .distinct()
+            .count(),
         history.all(Changed.class).map(Changed::to).distinct().count(),
         history
             .all(Read.class)
