@@ -82,6 +82,7 @@ public final class Engine {
       next = nextAfter(store.head());
       budget = mergeBudget.getAndSet(0);
     }
+    runner.expect(store.state(store.head().number()));
     mergeBudget.addAndGet(next.merge(merger(job), budget));
   }
 
@@ -94,7 +95,8 @@ public final class Engine {
           "Version %d was computed by other code than the job's present one. Verify a later one."
               .formatted(number));
     }
-    Verifier verifier = new Verifier(newRun(job, Progress.IGNORED), merger(job));
+    Engine uncached = new Engine(store, runner.uncached());
+    Verifier verifier = new Verifier(uncached.newRun(job, Progress.IGNORED), uncached.merger(job));
     return store.reading(number, () -> verifier.verify(version, store.state(number)));
   }
 

@@ -31,7 +31,7 @@ record ParseTask(int lane, String input, Recipe recipe, List<FileSource> files)
   static List<Parsed> runAll(
       Runner runner, JobCode job, String input, Recipe recipe, List<FileSource> files) {
     long bytes = files.stream().mapToLong(FileSource::size).sum();
-    int lanes = runner.lanes(bytes, files.size());
+    int lanes = runner.roamingLanes(bytes, files.size());
     List<ParseTask> tasks = new ArrayList<>();
     long before = 0;
     for (FileSource file : files) {

@@ -30,7 +30,11 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
   private Outcome compute(
       State base, Pending pending, Choice wish, Destination destination, long expectedBytes) {
     Plan plan = Plan.of(job.graph());
-    Lanes lanes = new Lanes(runner.lanes(expectedBytes, partitions), partitions);
+    int count =
+        wish.isFull()
+            ? runner.roamingLanes(expectedBytes, partitions)
+            : runner.lanes(expectedBytes, partitions);
+    Lanes lanes = new Lanes(count, partitions);
     Ledger ledger = new Ledger(plan);
     Costs costs = costsOf(base);
     Tasks tasks = new Tasks(plan, lanes, pending, destination, base, salt, wish.isFull());

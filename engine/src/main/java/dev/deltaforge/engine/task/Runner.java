@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.task;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.store.model.State;
 import java.util.List;
 
 /** Runs tasks against one store. Thread-safe: several workflows may be open at once. */
@@ -10,6 +11,22 @@ public interface Runner extends AutoCloseable {
    * Lane i of n has the partitions p with {@code p * n / partitions == i}.
    */
   int lanes(long inputBytes, int partitions);
+
+  /**
+   * As {@link #lanes}, for work that probes no saved state, and so is about as quick on any
+   * machine.
+   */
+  default int roamingLanes(long inputBytes, int partitions) {
+    return lanes(inputBytes, partitions);
+  }
+
+  /** Returns a view of this runner whose tasks read the store itself, and no copy of it. */
+  default Runner uncached() {
+    return this;
+  }
+
+  /** Hints that the next run will probe this state. Returns at once. */
+  default void expect(State state) {}
 
   /** Starts a sequence of stages, whose tasks run {@code job}'s code. */
   Workflow open(JobCode job, int lanes);

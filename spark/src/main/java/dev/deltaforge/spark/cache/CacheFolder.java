@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.cache;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryStream;
@@ -26,7 +27,11 @@ public final class CacheFolder {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
   private static final String SUFFIX = ".copy";
   private static final int MAX_OPEN = 2048;
-  private static final long DISK_RESERVE_BYTES = 1L << 30;
+
+  /**
+   * The shuffle and the store need room too. They are left this much, or a tenth of a small disk.
+   */
+  private static final long DISK_RESERVE_BYTES = 4L << 30;
 
   private final Path folder;
   private final long capacityBytes;
@@ -63,6 +68,15 @@ public final class CacheFolder {
     return copy;
   }
 
+  /** Returns about how much the copy of that name holds. */
+  long heldBytes(String name) {
+    try {
+      return Copy.heldBytes(folder.resolve(name + SUFFIX));
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
   /** Makes room for a page, and puts it in {@code copy}. */
   void put(Copy copy, long page, byte[] bytes, int offset, int length) throws IOException {
     if (bytesSinceTrim.addAndGet(length) > slackBytes
@@ -70,6 +84,17 @@ public final class CacheFolder {
       trim();
     }
     copy.put(page, bytes, offset, length);
+  }
+
+  /** Drops copies if the disk's reserve is being used. */
+  void giveWay() {
+    try {
+      if (spareBytes() < 0) {
+        trim();
+      }
+    } catch (IOException e) {
+      complain(e);
+    }
   }
 
   /** Forgets all that is kept under that name. */
@@ -91,6 +116,12 @@ public final class CacheFolder {
     }
   }
 
+  /** Returns how much of the disk is free beyond the reserve. */
+  private long spareBytes() {
+    File disk = folder.toFile();
+    return disk.getUsableSpace() - Math.min(DISK_RESERVE_BYTES, disk.getTotalSpace() / 10);
+  }
+
   private void trim() throws IOException {
     record Held(String file, long bytes, FileTime used) {}
     List<Held> copies = new ArrayList<>();
@@ -106,8 +137,7 @@ public final class CacheFolder {
     }
     copies.sort(Comparator.comparing(Held::used));
     long held = copies.stream().mapToLong(Held::bytes).sum();
-    long room = held + Files.getFileStore(folder).getUsableSpace() - DISK_RESERVE_BYTES;
-    long limit = Math.min(capacityBytes, room) - slackBytes;
+    long limit = Math.min(capacityBytes, held + spareBytes()) - slackBytes;
     for (int i = 0; i < copies.size() && held > limit; i++) {
       delete(copies.get(i).file());
       held -= copies.get(i).bytes();

@@ -44,6 +44,16 @@ public final class CachedFiles implements FileSystem {
         : store.open(path);
   }
 
+  /** Returns whether about the first so many bytes of a file are in the cache. */
+  public boolean holds(String path, long length) {
+    return folder.heldBytes(name(path)) >= length;
+  }
+
+  /** Shrinks the cache if others have nearly filled its disk. */
+  public void giveWay() {
+    folder.giveWay();
+  }
+
   private String name(String path) {
     HashValue128 hash =
         Hashing.murmur3_128().hashBytesTo128Bits((storeId + "/" + path).getBytes(UTF_8));

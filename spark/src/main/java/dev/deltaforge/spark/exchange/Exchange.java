@@ -3,34 +3,39 @@ package dev.deltaforge.spark.exchange;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.spark.exchange.LaneRdd.Piece;
+import dev.deltaforge.spark.placement.Shuffles;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
-import org.apache.spark.TaskContext;
 
 /** The driver's account of one workflow's mail, from which it wires up each stage. One thread. */
 public final class Exchange implements AutoCloseable {
-  /** Dropping a shuffle is a call to every executor, so small ones wait until the end. */
-  private static final long WORTH_DROPPING_BYTES = 64 << 20;
+  /** Output that has been used is kept while the disks have room for so many times as much. */
+  private static final int ROOM_TO_KEEP = 4;
 
   /** How one stage's tasks get their parcels. */
-  private record Delivery(int stage, List<Route> routes, List<Output> sources, Frames[] carried) {}
+  private record Delivery(
+      int stage,
+      List<Route> routes,
+      List<Output> sources,
+      List<Output> relayed,
+      Frames[] carried) {}
 
   private final SparkContext spark;
   private final int lanes;
+  private final int lanesPerHome;
   private final Routing routing;
   private final IntFunction<List<String>> homes;
-  private final IntConsumer dropShuffle;
+  private final Shuffles shuffles;
   private final NavigableMap<Integer, List<Mail>> waiting = new TreeMap<>();
   private final List<Output> outputs = new ArrayList<>();
   private Delivery delivery;
@@ -39,14 +44,16 @@ public final class Exchange implements AutoCloseable {
   public Exchange(
       SparkContext spark,
       int lanes,
+      int lanesPerHome,
       Routing routing,
       IntFunction<List<String>> homes,
-      IntConsumer dropShuffle) {
+      Shuffles shuffles) {
     this.spark = spark;
     this.lanes = lanes;
+    this.lanesPerHome = lanesPerHome;
     this.routing = routing;
     this.homes = homes;
-    this.dropShuffle = dropShuffle;
+    this.shuffles = shuffles;
   }
 
   /** Returns the output of a stage whose tasks do {@code work} on what was sent to them. */
@@ -57,7 +64,7 @@ public final class Exchange implements AutoCloseable {
       dropUnneeded();
     }
     List<Piece<Task<R>>> pieces = new ArrayList<>();
-    for (Task<R> task : stage.tasks()) {
+    for (Task<R> task : inTurns(stage.tasks())) {
       byte[] carried = delivery.carried()[task.lane()].toByteArray();
       pieces.add(new Piece<>(pieces.size(), task.lane(), task, carried));
     }
@@ -83,9 +90,22 @@ public final class Exchange implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(outputs).forEach(this::drop);
+    for (Output output : outputs) {
+      drop(output);
+      spark.env().mapOutputTracker().unregisterShuffle(output.shuffle().shuffleId());
+    }
+    outputs.clear();
     waiting.clear();
     delivery = null;
+  }
+
+  /**
+   * Puts each home's first lane before any second, so that the idle help whoever is most behind.
+   */
+  private <T extends Task<?>> List<T> inTurns(List<T> tasks) {
+    return tasks.stream()
+        .sorted(Comparator.comparingInt(task -> task.lane() % lanesPerHome))
+        .toList();
   }
 
   private Delivery deliver(int stage) {
@@ -111,7 +131,8 @@ public final class Exchange implements AutoCloseable {
       routes.add(new Route.SecondHop(relay.shuffle(), groups));
       sources.add(relay);
     }
-    return new Delivery(stage, routes, sources, carried);
+    return new Delivery(
+        stage, routes, sources, relayed.stream().map(Mail::output).toList(), carried);
   }
 
   /** Returns the output of a task in each lane, which gathers a share of its group's parcels. */
@@ -125,41 +146,37 @@ public final class Exchange implements AutoCloseable {
         IntStream.range(0, lanes)
             .mapToObj(lane -> new Piece<Void>(lane, lane, null, new byte[0]))
             .toList();
-    LaneRdd<?> tasks = new LaneRdd<>(spark, new PassOn(), routes, pieces, homes);
+    LaneRdd<?> tasks = new LaneRdd<>(spark, new Relay(), routes, pieces, homes);
     Output relay = new Output(tasks, groups, mails.stream().map(Mail::output).toList());
     relay.bytes = mails.stream().mapToLong(Mail::bytes).sum();
     relayTasks += lanes;
     return keep(relay);
   }
 
+  /** Output that has been used is needed only to make again what a lost executor held. */
   private void dropUnneeded() {
-    Set<Output> needed = new HashSet<>();
-    delivery.sources().forEach(source -> source.addLineageTo(needed));
+    Set<Output> unread = new HashSet<>(delivery.sources());
     waiting.values().stream()
         .flatMap(List::stream)
         .filter(mail -> !mail.isWithDriver())
-        .forEach(mail -> mail.output().addLineageTo(needed));
-    for (Output output : List.copyOf(outputs)) {
-      if (!needed.contains(output) && output.bytes >= WORTH_DROPPING_BYTES) {
-        drop(output);
-      }
-    }
+        .forEach(mail -> unread.add(mail.output()));
+    unread.addAll(delivery.relayed());
+    Set<Output> lineage = new HashSet<>();
+    unread.forEach(output -> output.addLineageTo(lineage));
+    long bytes = lineage.stream().filter(Output::isKept).mapToLong(output -> output.bytes).sum();
+    Set<Output> needed = shuffles.haveRoomFor(ROOM_TO_KEEP * bytes) ? lineage : unread;
+    outputs.stream().filter(output -> !needed.contains(output)).forEach(this::drop);
   }
 
   private Output keep(Output output) {
     outputs.add(output);
+    shuffles.keep(output.shuffle().shuffleId());
     return output;
   }
 
+  /** Spark's scheduler still knows of it, and would die if it did not. */
   private void drop(Output output) {
-    outputs.remove(output);
-    dropShuffle.accept(output.shuffle().shuffleId());
-  }
-
-  private record PassOn() implements Work<Void> {
-    @Override
-    public Iterator<byte[]> run(Void none, Iterator<byte[]> parcels, TaskContext context) {
-      return parcels;
-    }
+    output.markDropped();
+    shuffles.drop(output.shuffle().shuffleId());
   }
 }

@@ -1,13 +1,16 @@
 package dev.deltaforge.spark.exchange;
 
+import dev.deltaforge.spark.placement.Unreachable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.apache.spark.Dependency;
+import org.apache.spark.FetchFailed;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.shuffle.FetchFailedException;
 import scala.Product2;
 import scala.Tuple2;
 import scala.collection.Iterator;
@@ -61,6 +64,22 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
   public Iterator<Product2<byte[], Object>> compute(Partition partition, TaskContext context) {
     @SuppressWarnings("unchecked") // It is one of this RDD's own.
     Piece<D> piece = (Piece<D>) partition;
+    try {
+      return run(piece, context);
+    } catch (Exception e) {
+      // Spark would blame the peer, and remake all that it holds. First let another executor try.
+      if (e instanceof FetchFailedException fetch
+          && context.attemptNumber() == 0
+          && ((FetchFailed) fetch.toTaskFailedReason()).bmAddress() != null) {
+        context.setFetchFailed(null);
+        throw new Unreachable(
+            ((FetchFailed) fetch.toTaskFailedReason()).bmAddress().executorId(), fetch);
+      }
+      throw e;
+    }
+  }
+
+  private Iterator<Product2<byte[], Object>> run(Piece<D> piece, TaskContext context) {
     List<byte[]> carried = new ArrayList<>();
     Frames.split(piece.carried(), 0, carried::add);
     Iterator<byte[]> parcels = CollectionConverters.asScala(carried.iterator());

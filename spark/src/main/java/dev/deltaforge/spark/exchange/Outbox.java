@@ -4,8 +4,11 @@ import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Gathers the blocks that one attempt sends, so that small ones share a parcel. Thread-safe. */
 public final class Outbox {
@@ -17,7 +20,7 @@ public final class Outbox {
   private final Spool spool;
   private final Frames[] open;
   private final BitSet reached = new BitSet();
-  private final List<List<Block>> parcelsByStage = new ArrayList<>();
+  private final NavigableMap<Integer, List<Block>> sealed = new TreeMap<>();
   private long blocks;
 
   public Outbox(List<Integer> stages, int lanes, Spool spool) {
@@ -26,7 +29,6 @@ public final class Outbox {
     this.spool = spool;
     addresses = new Addresses(stages, lanes);
     open = new Frames[addresses.numPartitions()];
-    stages.forEach(stage -> parcelsByStage.add(new ArrayList<>()));
   }
 
   public synchronized void send(int stage, int lane, byte[] block) {
@@ -56,37 +58,28 @@ public final class Outbox {
     reached.stream().filter(address -> open[address] != null).forEach(this::seal);
     List<Traffic> traffic = new ArrayList<>();
     for (int i = 0; i < stages.size(); i++) {
-      List<Block> parcels = parcelsByStage.get(i);
-      long bytes = parcels.stream().mapToLong(Block::size).sum();
-      int reachedLanes = reached.get(i * lanes, (i + 1) * lanes).cardinality();
-      traffic.add(new Traffic(reachedLanes, bytes, bytes <= copiedBytes ? join(parcels) : null));
+      Collection<List<Block>> byLane = sealed.subMap(i * lanes, (i + 1) * lanes).values();
+      long bytes = byLane.stream().flatMap(List::stream).mapToLong(Block::size).sum();
+      traffic.add(new Traffic(byLane.size(), bytes, bytes <= copiedBytes ? join(byLane) : null));
     }
     return traffic;
   }
 
   /** Returns all parcels of a finished outbox, which last as long as its spool. */
   public synchronized Iterator<byte[]> parcels() {
-    // Flattened first, or the stream would read a whole stage's parcels into memory at once.
-    List<Block> parcels = parcelsByStage.stream().flatMap(List::stream).toList();
-    return parcels.stream().map(Outbox::bytes).iterator();
+    return Parcels.read(sealed.values());
   }
 
   private void seal(int address) {
     int stage = address / lanes;
     byte[] parcel = Parcels.pack(stages.get(stage), address % lanes, open[address]);
-    parcelsByStage.get(stage).add(spool.add(parcel));
+    sealed.computeIfAbsent(address, first -> new ArrayList<>()).add(spool.add(parcel));
     open[address] = null;
   }
 
-  private static byte[] join(List<Block> parcels) {
+  private static byte[] join(Collection<List<Block>> parcels) {
     Frames frames = new Frames();
-    parcels.forEach(parcel -> frames.add(bytes(parcel)));
+    Parcels.read(parcels).forEachRemaining(frames::add);
     return frames.toByteArray();
-  }
-
-  private static byte[] bytes(Block block) {
-    byte[] bytes = new byte[block.size()];
-    block.read(0, bytes, 0, bytes.length);
-    return bytes;
   }
 }

@@ -2,9 +2,9 @@ package dev.deltaforge.spark.exchange;
 
 import java.util.List;
 import java.util.Set;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.shuffle.ShuffleWriteProcessor;
 import scala.Option;
 import scala.reflect.ClassTag;
 
@@ -16,6 +16,8 @@ public final class Output {
   /** How much its tasks sent, once that is known. */
   long bytes;
 
+  private boolean kept = true;
+
   Output(LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources) {
     this.sources = sources;
     shuffle =
@@ -26,7 +28,7 @@ public final class Output {
             Option.empty(),
             Option.empty(),
             false,
-            new ShuffleWriteProcessor(),
+            new ParcelWriter(),
             ClassTag.apply(byte[].class),
             ClassTag.Object(),
             ClassTag.Object());
@@ -39,6 +41,24 @@ public final class Output {
   /** Returns whether its tasks fetch anything from other executors. */
   public boolean fetches() {
     return !sources.isEmpty();
+  }
+
+  /** Returns whether all that its tasks read is there, or can be made again from what is. */
+  public boolean canBeMade(MapOutputTrackerMaster tracker) {
+    return sources.stream()
+        .allMatch(source -> source.kept && (source.isWhole(tracker) || source.canBeMade(tracker)));
+  }
+
+  boolean isKept() {
+    return kept;
+  }
+
+  void markDropped() {
+    kept = false;
+  }
+
+  private boolean isWhole(MapOutputTrackerMaster tracker) {
+    return tracker.getNumAvailableOutputs(shuffle.shuffleId()) == shuffle.rdd().getNumPartitions();
   }
 
   /** Adds this shuffle, and all that Spark would read to make a lost part of it again. */

@@ -1,7 +1,6 @@
 package dev.deltaforge.spark.exchange;
 
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,8 +13,8 @@ import org.apache.spark.serializer.SerializerInstance;
 import scala.reflect.ClassTag;
 
 /**
- * Writes a shuffle record as its size and its key, the parcel; there is no value. Unlike Kryo it
- * costs nothing to set up, and like Kryo it lets Spark sort and join records as bytes.
+ * Reads what {@link ParcelWriter} wrote: a shuffle record is a size and its key, the parcel, and
+ * has no value. Records may be joined as bytes, which lets Spark fetch neighbours in one piece.
  */
 @SuppressWarnings("unchecked") // Spark's interface is generic, and only parcels come this way.
 final class ParcelSerializer extends Serializer implements Serializable {
@@ -51,43 +50,12 @@ final class ParcelSerializer extends Serializer implements Serializable {
 
     @Override
     public SerializationStream serializeStream(OutputStream out) {
-      return new Writer(new DataOutputStream(out));
+      throw new UnsupportedOperationException("Only ParcelWriter writes parcels.");
     }
 
     @Override
     public DeserializationStream deserializeStream(InputStream in) {
       return new Reader(new DataInputStream(in));
-    }
-  }
-
-  private static final class Writer extends SerializationStream {
-    private final DataOutputStream out;
-
-    Writer(DataOutputStream out) {
-      this.out = out;
-    }
-
-    @Override
-    public <T> SerializationStream writeObject(T key, ClassTag<T> type) {
-      byte[] parcel = (byte[]) key;
-      io(() -> out.writeInt(parcel.length));
-      io(() -> out.write(parcel));
-      return this;
-    }
-
-    @Override
-    public <T> SerializationStream writeValue(T none, ClassTag<T> type) {
-      return this;
-    }
-
-    @Override
-    public void flush() {
-      io(out::flush);
-    }
-
-    @Override
-    public void close() {
-      io(out::close);
     }
   }
 
@@ -118,19 +86,11 @@ final class ParcelSerializer extends Serializer implements Serializable {
 
     @Override
     public void close() {
-      io(in::close);
-    }
-  }
-
-  private interface Io {
-    void run() throws IOException;
-  }
-
-  private static void io(Io action) {
-    try {
-      action.run();
-    } catch (IOException e) {
-      throw ParcelSerializer.<RuntimeException>asItIs(e);
+      try {
+        in.close();
+      } catch (IOException e) {
+        throw ParcelSerializer.<RuntimeException>asItIs(e);
+      }
     }
   }
 

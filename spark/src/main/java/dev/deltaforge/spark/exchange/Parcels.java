@@ -1,7 +1,11 @@
 package dev.deltaforge.spark.exchange;
 
+import dev.deltaforge.engine.task.Block;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
@@ -44,6 +48,19 @@ public final class Parcels {
 
   static int lane(byte[] parcel) {
     return ByteBuffer.wrap(parcel).getChar(1);
+  }
+
+  /** Returns spooled parcels, each read only when it is asked for. */
+  static Iterator<byte[]> read(Collection<List<Block>> spooled) {
+    // Flattened first, or the stream would read a whole list into memory at once.
+    List<Block> parcels = spooled.stream().flatMap(List::stream).toList();
+    return parcels.stream().map(Parcels::bytes).iterator();
+  }
+
+  private static byte[] bytes(Block block) {
+    byte[] bytes = new byte[block.size()];
+    block.read(0, bytes, 0, bytes.length);
+    return bytes;
   }
 
   /** Hands over each block in the parcel. */

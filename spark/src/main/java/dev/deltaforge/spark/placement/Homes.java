@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.engine.exchange.Lanes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -23,11 +24,14 @@ final class Homes {
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
   private final List<Worker> workers;
+  private final Lanes lanes;
   private final Worker[] byLane;
 
-  Homes(int lanes, int partitions, List<Worker> workers) {
+  Homes(int partitions, List<Worker> workers) {
     this.workers = workers;
-    byLane = new Worker[lanes];
+    int cores = workers.stream().mapToInt(Worker::cores).sum();
+    lanes = new Lanes(lanes(Math.max(1, cores), partitions), partitions);
+    byLane = new Worker[lanes.count()];
     long[] pairs = pairsByLiking(partitions);
     int[] loads = new int[workers.size()];
     match(pairs, loads, worker -> true);
@@ -43,6 +47,10 @@ final class Homes {
   static int lanes(int cores, int partitions) {
     int longest = (partitions + cores - 1) / cores;
     return (partitions + longest - 1) / longest;
+  }
+
+  Lanes lanes() {
+    return lanes;
   }
 
   /** Returns the executors that suit a lane best, or none if there are none at all. */

@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.spark.FetchFailed;
 import org.apache.spark.scheduler.SparkListener;
@@ -22,22 +23,30 @@ import org.apache.spark.scheduler.cluster.ExecutorInfo;
  */
 public final class Roster extends SparkListener {
   static final Duration GRACE = Duration.ofMinutes(5);
-  static final Duration SHUNNED = Duration.ofSeconds(30);
 
   /** Above this much input for each core, a stand-in's double share costs more than cold caches. */
   static final long BIG_RUN_BYTES = 64L << 20;
 
+  /**
+   * More lanes would even the work out little further, and the exchange grows with their square.
+   */
+  private static final int MOST_LANES_PER_HOME = 8;
+
+  private static final int MOST_ROAMING_LANES = 1024;
+
   private record Absence(int cores, Instant until) {}
 
-  private record Placement(int lanes, int partitions, List<Worker> workers) {}
-
   private final InstantSource clock;
+  private final int partitions;
   private final Silences silences = new Silences();
+  private final Stakes stakes = new Stakes();
+  private final Stock stock = new Stock();
+  private final Shuffles shuffles = new Shuffles();
+  private final Bench bench;
 
   // By executor. It takes part once Spark has added it and it has said where its cache is.
   private final Map<String, ExecutorInfo> executors = new TreeMap<>();
   private final Map<String, String> caches = new HashMap<>();
-  private final Map<String, Instant> shunnedUntil = new HashMap<>();
 
   private final Map<String, Absence> absent = new HashMap<>();
   private long losses;
@@ -45,11 +54,13 @@ public final class Roster extends SparkListener {
   // Derived from the above, and asked for once for each task.
   private boolean changed;
   private List<Worker> workers = List.of();
-  private Placement placement;
+  private Set<String> benched = Set.of();
   private Homes homes;
 
-  public Roster(InstantSource clock) {
+  public Roster(InstantSource clock, int partitions) {
     this.clock = clock;
+    this.partitions = partitions;
+    bench = new Bench(clock);
   }
 
   /** Notes that an executor is ready, and has its cache in that folder of its host. */
@@ -69,6 +80,8 @@ public final class Roster extends SparkListener {
     ExecutorInfo executor = executors.remove(event.executorId());
     String cache = caches.remove(event.executorId());
     silences.forget(event.executorId());
+    shuffles.forget(event.executorId());
+    bench.forget(event.executorId());
     changed = true;
     if (executor != null && cache != null) {
       losses++;
@@ -78,12 +91,13 @@ public final class Roster extends SparkListener {
     }
   }
 
-  /** Output that a peer could not fetch is made again elsewhere: the link may be at fault. */
   @Override
   public synchronized void onTaskEnd(SparkListenerTaskEnd event) {
-    if (event.reason() instanceof FetchFailed failure && failure.bmAddress() != null) {
-      shunnedUntil.put(failure.bmAddress().executorId(), clock.instant().plus(SHUNNED));
-      changed = true;
+    if (event.reason() instanceof FetchFailed) {
+      losses++;
+    }
+    if (executors.containsKey(event.taskInfo().executorId())) {
+      bench.judge(event.taskInfo(), event.reason(), executors.size());
     }
   }
 
@@ -91,7 +105,30 @@ public final class Roster extends SparkListener {
     return silences;
   }
 
-  /** Returns how many executors have left, each with the output that it held. */
+  public Stakes stakes() {
+    return stakes;
+  }
+
+  public Shuffles shuffles() {
+    return shuffles;
+  }
+
+  public Stock stock() {
+    return stock;
+  }
+
+  /** Returns the executors that are to get no tasks for now. */
+  public synchronized Set<String> benched() {
+    refresh();
+    return benched;
+  }
+
+  /** Returns the files that an executor should hold, or none if it has been told already. */
+  public synchronized List<HomeFile> newsFor(String executor) {
+    return stock.newsFor(executor, homes());
+  }
+
+  /** Returns how often output was lost, with its executor or as a fetch failed. */
   public synchronized long losses() {
     return losses;
   }
@@ -123,25 +160,53 @@ public final class Roster extends SparkListener {
     return Homes.lanes(Math.max(1, cores), partitions);
   }
 
+  /** Returns as {@link #lanes}, but cuts the lanes finer for big work, within the same homes. */
+  public synchronized int roamingLanes(long inputBytes, int partitions) {
+    int homes =
+        Homes.lanes(Math.max(1, workers().stream().mapToInt(Worker::cores).sum()), partitions);
+    long worthwhile = Math.min(MOST_LANES_PER_HOME, inputBytes / homes / BIG_RUN_BYTES);
+    long each = Math.min(worthwhile, Math.min(MOST_ROAMING_LANES, partitions) / homes);
+    return each > 1 ? homes * (int) each : lanes(inputBytes, partitions);
+  }
+
+  /** Returns how many of so many lanes share a home. */
+  public synchronized int lanesPerHome(int lanes) {
+    return Math.max(1, lanes / homes().lanes().count());
+  }
+
   /** Returns the locations where Spark should run a lane's task now. */
-  public synchronized List<String> home(int lane, int lanes, int partitions) {
-    Placement current = new Placement(lanes, partitions, workers());
-    if (!current.equals(placement)) {
-      homes = new Homes(lanes, partitions, current.workers());
+  public synchronized List<String> home(int lane, int lanes) {
+    int middle = (2 * lane + 1) * homes().lanes().count() / (2 * lanes);
+    return homes.executors(middle).stream()
+        .map(id -> "executor_" + executors.get(id).executorHost() + "_" + id)
+        .toList();
+  }
+
+  private Homes homes() {
+    refresh();
+    if (homes == null) {
+      homes = new Homes(partitions, workers);
     }
-    placement = current;
-    return homes.executors(lane);
+    return homes;
   }
 
   private List<Worker> workers() {
+    refresh();
+    return workers;
+  }
+
+  private void refresh() {
     Instant now = clock.instant();
     boolean forgotten = absent.values().removeIf(absence -> absence.until().isBefore(now));
-    boolean forgiven = shunnedUntil.values().removeIf(until -> until.isBefore(now));
-    if (changed || forgotten || forgiven) {
+    Set<String> seated = bench.executors();
+    // If all the others have left, a poor executor is better than none.
+    Set<String> benchedNow = seated.size() < executors.size() ? seated : Set.of();
+    if (changed || forgotten || !benchedNow.equals(benched)) {
+      benched = benchedNow;
       workers = listWorkers();
+      homes = null;
       changed = false;
     }
-    return workers;
   }
 
   private List<Worker> listWorkers() {
@@ -150,11 +215,8 @@ public final class Roster extends SparkListener {
         (id, executor) -> {
           if (caches.containsKey(id)) {
             String name = executor.executorHost() + caches.get(id);
-            List<String> location =
-                shunnedUntil.containsKey(id)
-                    ? List.of()
-                    : List.of("executor_" + executor.executorHost() + "_" + id);
-            byName.merge(name, new Worker(name, executor.totalCores(), location), Worker::plus);
+            List<String> ids = benched.contains(id) ? List.of() : List.of(id);
+            byName.merge(name, new Worker(name, executor.totalCores(), ids), Worker::plus);
           }
         });
     absent.keySet().removeAll(byName.keySet());

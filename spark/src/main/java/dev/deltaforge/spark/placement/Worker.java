@@ -7,7 +7,7 @@ import java.util.stream.Stream;
  * A cache, and the executors that share it.
  *
  * @param name outlasts restarts and applications
- * @param executors as Spark names locations; none while the worker is away
+ * @param executors their ids; none while the worker is away or on the bench
  */
 record Worker(String name, int cores, List<String> executors) {
   boolean isAway() {

@@ -6,12 +6,9 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
-import org.apache.spark.util.ThreadUtils;
 
 /** One Spark application, from when it has its executors until it is stopped or killed. */
 final class Application implements AutoCloseable {
@@ -26,15 +23,13 @@ final class Application implements AutoCloseable {
   private final SparkContext spark;
   private final Roster roster;
   private final Supervisor supervisor;
-
-  /** Ignores what comes after the application's end, which takes all files with it. */
-  private final ThreadPoolExecutor drops = ThreadUtils.newDaemonCachedThreadPool("drop-shuffle");
+  private final Roaming roaming;
 
   private Application(SparkContext spark) {
     this.spark = spark;
     roster = WorkerPlugin.roster(spark);
-    supervisor = new Supervisor(spark, roster.silences());
-    drops.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+    supervisor = new Supervisor(spark, roster);
+    roaming = new Roaming(spark.conf());
   }
 
   static Application start(SparkConf conf) {
@@ -65,13 +60,8 @@ final class Application implements AutoCloseable {
     return roster;
   }
 
-  Supervisor supervisor() {
-    return supervisor;
-  }
-
-  /** Deletes a shuffle's files from every executor, in the background. */
-  void dropShuffle(int id) {
-    drops.execute(() -> spark.cleaner().get().doCleanupShuffle(id, true));
+  Roaming roaming() {
+    return roaming;
   }
 
   DeltaForgeException noExecutors() {
@@ -86,15 +76,7 @@ final class Application implements AutoCloseable {
   @Override
   public void close() {
     supervisor.close();
-    drops.shutdown();
-    try {
-      // Or Spark prints a stack trace for each answer that comes too late.
-      drops.awaitTermination(1, TimeUnit.SECONDS);
-      spark.stop();
-    } catch (InterruptedException e) {
-      spark.stop();
-      Thread.currentThread().interrupt();
-    }
+    spark.stop();
   }
 
   /** The first run cuts its lanes for the executors that it sees, so let them all come. */

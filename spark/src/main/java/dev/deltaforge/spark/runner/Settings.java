@@ -45,7 +45,7 @@ final class Settings {
   /** Returns {@code settings}, completed for an application that works on {@code store}. */
   static SparkConf forApplication(SparkConf settings, String masterUrl, Store store) {
     SparkConf conf = settings.clone().setAppName("deltaforge-" + storeId(store));
-    WorkerPlugin.install(conf, store.storage().location(), storeId(store));
+    WorkerPlugin.install(conf, store.storage().location(), storeId(store), store.partitions());
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.
       String threads = masterUrl.equals("local") ? "1" : masterUrl.replaceAll("local\\[|]", "");

@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.apache.spark.MapOutputTracker;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.SparkContext;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
@@ -23,6 +25,8 @@ import scala.jdk.javaapi.FutureConverters;
 final class SparkJob {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration LONGEST_CANCEL = Duration.ofSeconds(10);
+
+  private static final int MOST_SUBMISSIONS = 50;
 
   private final Application application;
   private final String stage;
@@ -84,6 +88,15 @@ final class SparkJob {
 
   private void submit() {
     lossesBefore = application.roster().losses();
+    MapOutputTracker tracker = application.spark().env().mapOutputTracker();
+    if (submissions == MOST_SUBMISSIONS || !output.canBeMade((MapOutputTrackerMaster) tracker)) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          """
+          Stage '%s' lost its input with a worker, too often or with too little disk to keep what \
+          it was made from. Nothing was published; run again."""
+              .formatted(stage));
+    }
     try {
       action = application.spark().submitMapStage(output.shuffle());
     } catch (IllegalStateException e) {

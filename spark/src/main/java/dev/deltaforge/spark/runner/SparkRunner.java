@@ -3,22 +3,23 @@ package dev.deltaforge.spark.runner;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.placement.HomeFile;
+import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.State;
 import java.util.List;
 import org.apache.spark.SparkConf;
 
 /** Runs a store's tasks in one Spark application, and starts another if that one dies. */
 final class SparkRunner implements Runner {
   private final SparkConf conf;
-  private final int partitions;
   private volatile Application application;
   private boolean closed;
 
   SparkRunner(String masterUrl, Store store, SparkConf settings) {
     conf = Settings.forApplication(settings, masterUrl, store);
-    partitions = store.partitions();
     application = Application.start(conf);
   }
 
@@ -34,8 +35,41 @@ final class SparkRunner implements Runner {
   }
 
   @Override
+  public int roamingLanes(long inputBytes, int partitions) {
+    return application().roster().roamingLanes(inputBytes, partitions);
+  }
+
+  @Override
   public Workflow open(JobCode job, int lanes) {
-    return new SparkWorkflow(application(), job, lanes, partitions);
+    return new SparkWorkflow(application(), job, lanes, Reads.CACHED);
+  }
+
+  @Override
+  public Runner uncached() {
+    return new Runner() {
+      @Override
+      public int lanes(long inputBytes, int partitions) {
+        return SparkRunner.this.lanes(inputBytes, partitions);
+      }
+
+      @Override
+      public int roamingLanes(long inputBytes, int partitions) {
+        return SparkRunner.this.roamingLanes(inputBytes, partitions);
+      }
+
+      @Override
+      public Workflow open(JobCode job, int lanes) {
+        return new SparkWorkflow(application(), job, lanes, Reads.ORIGINALS);
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public void expect(State state) {
+    application.roster().stock().want(HomeFile.of(state.sets().values()));
   }
 
   /** Only work may start an application, which would end that of whoever leads by now. */

@@ -9,14 +9,15 @@ import dev.deltaforge.spark.exchange.Output;
 import dev.deltaforge.spark.exchange.Routing;
 import dev.deltaforge.spark.worker.JobName;
 import dev.deltaforge.spark.worker.Outcome;
+import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.spark.worker.StageWork;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import org.apache.spark.SparkContext;
@@ -34,6 +35,7 @@ final class SparkWorkflow implements Workflow {
   private final SparkContext spark;
   private final JobName job;
   private final int lanes;
+  private final Reads reads;
   private final Routing routing;
   private final Exchange exchange;
   private final String group = UUID.randomUUID().toString();
@@ -47,21 +49,27 @@ final class SparkWorkflow implements Workflow {
   private long blocks;
   private volatile boolean abandoned;
 
-  SparkWorkflow(Application application, JobCode job, int lanes, int partitions) {
+  SparkWorkflow(Application application, JobCode job, int lanes, Reads reads) {
     this.application = application;
     this.job = JobName.of(job);
     this.lanes = lanes;
+    this.reads = reads;
     spark = application.spark();
     routing = Settings.routing(spark.conf());
+    int lanesPerHome = application.roster().lanesPerHome(lanes);
     exchange =
         new Exchange(
             spark,
             lanes,
+            lanesPerHome,
             routing,
-            lane -> application.roster().home(lane, lanes, partitions),
-            application::dropShuffle);
+            lane -> application.roster().home(lane, lanes),
+            application.roster().shuffles());
     spark.addSparkListener(launches);
-    application.supervisor().began(this);
+    application.roster().stakes().began(this);
+    if (lanesPerHome > 1) {
+      application.roaming().began(this);
+    }
   }
 
   @Override
@@ -95,10 +103,10 @@ final class SparkWorkflow implements Workflow {
     jobs += running.submissions();
     finished.add(outcomes);
 
-    Map<Integer, Outcome.Done<R>> firsts = new TreeMap<>();
+    Map<Integer, Outcome.Done<R>> firsts = new HashMap<>();
     for (Outcome<R> outcome : outcomes.value()) {
       if (outcome instanceof Outcome.Done<R> done) {
-        firsts.putIfAbsent(done.task(), done);
+        firsts.putIfAbsent(done.lane(), done);
       }
     }
     if (firsts.size() != stage.tasks().size()) {
@@ -110,7 +118,7 @@ final class SparkWorkflow implements Workflow {
     blocks += firsts.values().stream().mapToLong(Outcome.Done::blocks).sum();
     exchange.sent(
         output, stage.sendsTo(), firsts.values().stream().map(Outcome.Done::traffic).toList());
-    return firsts.values().stream().map(Outcome.Done::result).toList();
+    return stage.tasks().stream().map(task -> firsts.get(task.lane()).result()).toList();
   }
 
   @Override
@@ -127,7 +135,8 @@ final class SparkWorkflow implements Workflow {
 
   @Override
   public void close() {
-    application.supervisor().ended(this);
+    application.roster().stakes().ended(this);
+    application.roaming().ended(this);
     spark.removeSparkListener(launches);
     exchange.close();
   }
@@ -140,6 +149,7 @@ final class SparkWorkflow implements Workflow {
         List.copyOf(stage.sendsTo()),
         routing.driverBytesOfEach(stage.tasks().size()),
         application.roster().tasksPerHeap(),
+        reads,
         Settings.faults(spark.conf()),
         outcomes);
   }

@@ -1,14 +1,16 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.spark.placement.Roster;
 import dev.deltaforge.spark.placement.Silences;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.ExecutorProcessLost;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import org.apache.spark.util.ThreadUtils;
@@ -18,35 +20,36 @@ import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * Gives up silent executors. Spark would too, but after one fixed time, which is either too long
- * for a tick or too short for a build. Thread-safe.
+ * Keeps tasks from benched executors, and gives up silent ones. Spark would give them up too, but
+ * after one fixed time, which is either too long for a tick or too short for a build.
  */
 final class Supervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration ROUND = Duration.ofMillis(250);
 
-  private final Silences silences;
-  private final Map<Object, Long> startNanosOfWork = new ConcurrentHashMap<>();
+  private final Roster roster;
+  private Set<String> benched = Set.of();
   private final ScheduledExecutorService rounds =
       ThreadUtils.newDaemonSingleThreadScheduledExecutor("supervisor");
 
-  Supervisor(SparkContext spark, Silences silences) {
-    this.silences = silences;
+  Supervisor(SparkContext spark, Roster roster) {
+    this.roster = roster;
     if (spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend backend) {
+      spark.addSparkListener(
+          new SparkListener() {
+            /** A task that fails at once would use up its retries before the next round. */
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd task) {
+              if (!task.taskInfo().successful()) {
+                bench(backend);
+              }
+            }
+          });
       long millis = ROUND.toMillis();
       var unused =
           rounds.scheduleWithFixedDelay(
               () -> makeRound(backend), millis, millis, TimeUnit.MILLISECONDS);
     }
-  }
-
-  /** Notes that from now on the loss of an executor would set {@code work} back. */
-  void began(Object work) {
-    startNanosOfWork.put(work, System.nanoTime());
-  }
-
-  void ended(Object work) {
-    startNanosOfWork.remove(work);
   }
 
   @Override
@@ -55,13 +58,26 @@ final class Supervisor implements AutoCloseable {
   }
 
   private void makeRound(CoarseGrainedSchedulerBackend backend) {
+    Silences silences = roster.silences();
     silences.listened(ROUND);
-    long now = System.nanoTime();
-    long oldest = startNanosOfWork.values().stream().reduce(now, Math::min);
-    for (String executor : silences.overdue(Duration.ofNanos(now - oldest))) {
+    for (String executor : silences.overdue(roster.stakes().oldest())) {
       LOG.warn("Executor {} has been silent for too long. Others will do its work.", executor);
       silences.forget(executor);
       replace(executor, backend);
+    }
+    bench(backend);
+  }
+
+  /** Spark offers no task to an executor that it thinks may be lost, and yet keeps its output. */
+  private synchronized void bench(CoarseGrainedSchedulerBackend backend) {
+    Set<String> now = roster.benched();
+    if (!now.equals(benched)) {
+      LOG.warn("Executors that get no tasks for a while, as theirs failed or stalled: {}", now);
+      synchronized (backend) {
+        benched.forEach(backend.executorsPendingLossReason()::remove);
+        now.forEach(backend.executorsPendingLossReason()::add);
+      }
+      benched = now;
     }
   }
 

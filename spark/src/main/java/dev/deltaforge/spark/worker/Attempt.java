@@ -11,6 +11,7 @@ import java.util.List;
 /** What an engine's task sees of its executor. */
 record Attempt(
     Site site,
+    Reads reads,
     JobName job,
     int tasksPerHeap,
     List<Block> inbox,
@@ -20,7 +21,7 @@ record Attempt(
 
   @Override
   public FileSystem files() {
-    return site.files();
+    return reads == Reads.CACHED ? site.files() : site.storage();
   }
 
   @Override

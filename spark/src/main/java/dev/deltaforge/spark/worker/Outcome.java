@@ -10,10 +10,9 @@ public sealed interface Outcome<R> extends Serializable {
   /**
    * The attempt finished.
    *
-   * @param task its index within the stage
    * @param traffic to each stage that it may send to
    */
-  record Done<R>(int task, R result, long blocks, List<Traffic> traffic) implements Outcome<R> {}
+  record Done<R>(int lane, R result, long blocks, List<Traffic> traffic) implements Outcome<R> {}
 
   /** Every attempt would fail in this way. */
   record Failed<R>(DeltaForgeException failure) implements Outcome<R> {}

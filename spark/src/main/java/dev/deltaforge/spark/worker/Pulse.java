@@ -1,26 +1,44 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.spark.placement.HomeFile;
 import java.io.Serializable;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.util.ThreadUtils;
+import org.apache.spark.util.Utils;
 import org.slf4j.LoggerFactory;
 
-/** An executor's sign of life, which is far lighter than Spark's heartbeat. */
+/** An executor's sign of life, far lighter than Spark's heartbeat, and the driver's answer. */
 final class Pulse implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  /** What the driver hears. */
-  record Beat(String executor) implements Serializable {}
+  /** What the driver hears: how much of the disk is free, and which shuffles are on it. */
+  record Beat(String executor, long freeBytes, List<Integer> shuffles) implements Serializable {}
+
+  /**
+   * What the driver answers, as bytes, since Spark's own class loader may lack our jars.
+   *
+   * @param patience how long a peer may be silent in the middle of a fetch
+   * @param files those that the cache should hold, or none if they are as before
+   */
+  record Answer(Duration patience, List<HomeFile> files, List<Integer> droppedShuffles)
+      implements Serializable {}
 
   private final PluginContext driver;
+  private final Links links;
+  private final Warmer warmer;
+  private final Sweeper sweeper;
   private final ScheduledExecutorService beats =
       ThreadUtils.newDaemonSingleThreadScheduledExecutor("pulse");
 
-  Pulse(PluginContext driver) {
+  Pulse(PluginContext driver, Site site, Warmer warmer, Links links) {
+    this.links = links;
+    sweeper = new Sweeper(site);
     this.driver = driver;
+    this.warmer = warmer;
     var unused =
         beats.scheduleWithFixedDelay(this::beat, 0, PERIOD.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -28,11 +46,18 @@ final class Pulse implements AutoCloseable {
   @Override
   public void close() {
     beats.shutdownNow();
+    sweeper.close();
   }
 
   private void beat() {
     try {
-      driver.send(new Beat(driver.executorID()));
+      Beat beat = new Beat(driver.executorID(), sweeper.freeBytes(), sweeper.shuffles());
+      Answer answer = Utils.deserialize((byte[]) driver.ask(beat), Pulse.class.getClassLoader());
+      sweeper.sweep(answer.droppedShuffles());
+      links.listened(PERIOD, answer.patience());
+      if (!answer.files().isEmpty()) {
+        warmer.want(answer.files());
+      }
     } catch (Exception e) {
       LoggerFactory.getLogger(Pulse.class).debug("The driver did not hear a beat", e);
     }

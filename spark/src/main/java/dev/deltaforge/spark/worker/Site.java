@@ -2,9 +2,11 @@ package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Storage;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.SparkEnv;
 
@@ -21,7 +23,7 @@ final class Site {
   private final CacheSettings cache;
   private final AtomicLong spoolBudget = new AtomicLong(SPOOLS_BYTES);
   private Storage storage;
-  private FileSystem files;
+  private volatile FileSystem files;
 
   private Site(String location, String storeId, CacheSettings cache) {
     this.location = location;
@@ -45,6 +47,16 @@ final class Site {
       files = cache.wrap(storage, storeId);
     }
     return files;
+  }
+
+  /** Returns the cache, if there is one and the store is open by now. */
+  Optional<CachedFiles> cache() {
+    return files instanceof CachedFiles cached ? Optional.of(cached) : Optional.empty();
+  }
+
+  synchronized Storage storage() {
+    files();
+    return storage;
   }
 
   /** Returns a folder that Spark deletes when the executor ends. */

@@ -31,6 +31,7 @@ public record StageWork<R extends Serializable>(
     List<Integer> sendsTo,
     long driverBytes,
     int tasksPerHeap,
+    Reads reads,
     Faults faults,
     CollectionAccumulator<Outcome<R>> outcomes)
     implements Work<Task<R>> {
@@ -46,11 +47,10 @@ public record StageWork<R extends Serializable>(
       parcels.forEachRemaining(
           parcel -> Parcels.unpack(parcel, block -> inbox.add(received.add(block))));
       Outbox outbox = new Outbox(sendsTo, lanes, sent);
-      R result = task.run(new Attempt(site, job, tasksPerHeap, inbox, outbox, spark));
+      R result = task.run(new Attempt(site, reads, job, tasksPerHeap, inbox, outbox, spark));
       faults.strike(Faults.Moment.AFTER_WORK, spark);
       outcomes.add(
-          new Outcome.Done<>(
-              spark.partitionId(), result, outbox.blocks(), outbox.finish(driverBytes)));
+          new Outcome.Done<>(task.lane(), result, outbox.blocks(), outbox.finish(driverBytes)));
       return outbox.parcels();
     } catch (DeltaForgeException e) {
       // To kill an attempt, Spark interrupts it, and what it throws then means nothing.

@@ -2,32 +2,37 @@ package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.placement.Roster;
+import dev.deltaforge.spark.placement.Silences;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
+import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.api.plugin.SparkPlugin;
+import org.apache.spark.util.Utils;
 import scala.reflect.ClassTag;
 
 /** Sets up each executor as it starts, and tells the driver's roster whose cache it has. */
 public final class WorkerPlugin implements SparkPlugin {
   private static final String STORE = "spark.deltaforge.store";
   private static final String STORE_ID = "spark.deltaforge.store.id";
+  private static final String PARTITIONS = "spark.deltaforge.store.partitions";
 
   private record Introduction(String executor, String cache) implements Serializable {}
 
   /** Makes the application of {@code conf} work on that store. */
-  public static void install(SparkConf conf, String location, String storeId) {
+  public static void install(SparkConf conf, String location, String storeId, int partitions) {
     String others = conf.contains("spark.plugins") ? "," + conf.get("spark.plugins") : "";
     conf.set("spark.plugins", WorkerPlugin.class.getName() + others);
-    conf.set(STORE, location).set(STORE_ID, storeId);
+    conf.set(STORE, location).set(STORE_ID, storeId).set(PARTITIONS, partitions + "");
   }
 
   /** Returns the roster of an application in which this is installed. */
@@ -37,10 +42,13 @@ public final class WorkerPlugin implements SparkPlugin {
 
   @Override
   public DriverPlugin driverPlugin() {
-    Roster roster = new Roster(InstantSource.system());
     return new DriverPlugin() {
+      private Roster roster;
+
       @Override
       public Map<String, String> init(SparkContext spark, PluginContext context) {
+        roster =
+            new Roster(InstantSource.system(), Integer.parseInt(context.conf().get(PARTITIONS)));
         spark.addSparkListener(roster);
         return Map.of();
       }
@@ -49,10 +57,17 @@ public final class WorkerPlugin implements SparkPlugin {
       public Object receive(Object message) {
         if (message instanceof Introduction first) {
           roster.introduce(first.executor(), first.cache());
-        } else {
-          roster.silences().heard(((Pulse.Beat) message).executor());
+          return null;
         }
-        return null;
+        Pulse.Beat beat = (Pulse.Beat) message;
+        String executor = beat.executor();
+        roster.shuffles().hasFree(executor, beat.freeBytes());
+        roster.silences().heard(executor);
+        // Twice the driver's, whose verdict on a frozen peer should come first.
+        Duration patience = Silences.patience(roster.stakes().oldest()).multipliedBy(2);
+        return Utils.serialize(
+            new Pulse.Answer(
+                patience, roster.newsFor(executor), roster.shuffles().dropped(beat.shuffles())));
       }
     };
   }
@@ -61,12 +76,15 @@ public final class WorkerPlugin implements SparkPlugin {
   public ExecutorPlugin executorPlugin() {
     return new ExecutorPlugin() {
       private Site site;
+      private Warmer warmer;
       private Pulse pulse;
 
       @Override
       public void init(PluginContext context, Map<String, String> fromDriver) {
         SparkConf conf = context.conf();
+        Links links = new Links();
         if (!context.executorID().equals("driver")) {
+          links.install();
           OptimizingCompiler.skip(conf.get("spark.deltaforge.unoptimized"));
         }
         CacheSettings cache = CacheSettings.of(conf);
@@ -78,12 +96,29 @@ public final class WorkerPlugin implements SparkPlugin {
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
-        pulse = new Pulse(context);
+        warmer = new Warmer(site);
+        pulse = new Pulse(context, site, warmer, links);
+      }
+
+      @Override
+      public void onTaskStart() {
+        warmer.taskStarted();
+      }
+
+      @Override
+      public void onTaskSucceeded() {
+        warmer.taskEnded();
+      }
+
+      @Override
+      public void onTaskFailed(TaskFailedReason reason) {
+        warmer.taskEnded();
       }
 
       @Override
       public void shutdown() {
         pulse.close();
+        warmer.close();
         site.close();
       }
     };

@@ -2,17 +2,26 @@ package dev.deltaforge.spark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.ExceptionFailure;
 import org.apache.spark.FetchFailed;
+import org.apache.spark.Success$;
+import org.apache.spark.TaskEndReason;
+import org.apache.spark.TaskState;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.scheduler.TaskInfo;
+import org.apache.spark.scheduler.TaskLocality;
 import org.apache.spark.scheduler.cluster.ExecutorInfo;
 import org.apache.spark.storage.BlockManagerId;
 import org.junit.jupiter.api.Test;
 import scala.Option;
+import scala.collection.immutable.List$;
 import scala.collection.immutable.Map$;
 
 class RosterTest {
@@ -21,7 +30,7 @@ class RosterTest {
   private static final long BUILD = 1L << 40;
 
   private Instant now = Instant.EPOCH;
-  private Roster roster = new Roster(() -> now);
+  private Roster roster = new Roster(() -> now, PARTITIONS);
 
   @Test
   void eachCoreGetsAtMostOneLaneAndLanesAreNoMoreThanHelp() {
@@ -45,7 +54,7 @@ class RosterTest {
     join(250);
     List<String> before = homes(250);
 
-    roster = new Roster(() -> now);
+    roster = new Roster(() -> now, PARTITIONS);
     IntStream.range(0, 250).forEach(i -> join("" + i, "host" + (249 - i), 1));
 
     assertThat(homes(250)).isEqualTo(before);
@@ -66,11 +75,11 @@ class RosterTest {
   }
 
   @Test
-  void nobodyDoesTwoSharesInABigRunOrForLong() {
+  void lanesDoNotOutnumberCoresInABigRunOrForLong() {
     join(250);
     leave("17");
 
-    assertThat(homes(roster.lanes(BUILD, PARTITIONS))).hasSize(223).doesNotHaveDuplicates();
+    assertThat(roster.lanes(BUILD, PARTITIONS)).isEqualTo(223);
     now = now.plus(Roster.GRACE).plusSeconds(1);
     assertThat(homes(roster.lanes(TICK, PARTITIONS))).hasSize(223).doesNotHaveDuplicates();
   }
@@ -87,16 +96,65 @@ class RosterTest {
   }
 
   @Test
-  void outputThatCouldNotBeFetchedIsMadeElsewhere() {
+  void aBuildsLanesAreFinerAndHaveTheHomesOfTheirPartitions() {
+    join(255);
+    List<String> coarse = homes(250);
+
+    assertThat(roster.roamingLanes(TICK, PARTITIONS)).isEqualTo(250);
+    assertThat(roster.roamingLanes(BUILD, PARTITIONS)).isEqualTo(1000);
+    assertThat(homes(1000))
+        .isEqualTo(IntStream.range(0, 1000).mapToObj(lane -> coarse.get(lane / 4)).toList());
+  }
+
+  @Test
+  void whoeverCannotReachAPeerIsBenchedUntilAnotherCannotEither() {
     join(4);
+
+    end("1", failure(new Unreachable("2", new IOException("no route"))));
+    assertThat(roster.benched()).containsExactly("1");
+
     BlockManagerId source = BlockManagerId.apply("2", "host2", 7, Option.empty());
-    FetchFailed failure = new FetchFailed(source, 0, 0, 0, 0, "no route");
+    end("3", new FetchFailed(source, 0, 0, 0, 0, "no route"));
+    assertThat(homes(4)).contains("host1").doesNotContain("host2");
 
-    roster.onTaskEnd(new SparkListenerTaskEnd(0, 0, "", failure, null, null, null));
-
-    assertThat(homes(4)).doesNotContain("host2");
-    now = now.plus(Roster.SHUNNED).plusSeconds(1);
+    now = now.plus(Bench.FIRST_TERM).plusSeconds(1);
     assertThat(homes(4)).contains("host2");
+  }
+
+  @Test
+  void failuresInARowBenchAnExecutorButNeverMany() {
+    join(20);
+    TaskEndReason failure = failure(new IOException("disk full"));
+
+    Stream.of(failure, failure, Success$.MODULE$, failure, failure).forEach(end -> end("0", end));
+    assertThat(roster.benched()).isEmpty();
+
+    IntStream.range(0, 60).forEach(i -> end("" + i % 20, failure));
+    assertThat(roster.benched()).contains("0").hasSize(3);
+  }
+
+  @Test
+  void aHomeIsToldOfItsFilesOnceAndSoIsItsStandIn() {
+    join(4);
+    HomeFile file = new HomeFile("state/a", 1 << 30, 500, 749);
+    roster.stock().want(List.of(file));
+    String home = homes(4).get(1).replace("host", "");
+
+    assertThat(roster.newsFor(home)).containsExactly(file);
+    assertThat(Stream.of("0", "1", "2", "3").map(roster::newsFor)).allMatch(List::isEmpty);
+
+    leave(home);
+    assertThat(roster.newsFor(homes(4).get(1).replace("host", ""))).containsExactly(file);
+  }
+
+  private static TaskEndReason failure(Exception cause) {
+    return new ExceptionFailure(cause, List$.MODULE$.empty());
+  }
+
+  private void end(String executor, TaskEndReason reason) {
+    TaskInfo attempt = new TaskInfo(0, 0, 0, 0, 0, executor, "", TaskLocality.ANY(), false);
+    attempt.markFinished(reason instanceof Success$ ? TaskState.FINISHED() : TaskState.FAILED(), 1);
+    roster.onTaskEnd(new SparkListenerTaskEnd(0, 0, "", reason, attempt, null, null));
   }
 
   private void join(int workers) {
@@ -116,7 +174,7 @@ class RosterTest {
   /** Returns each lane's host. */
   private List<String> homes(int lanes) {
     return IntStream.range(0, lanes)
-        .mapToObj(lane -> roster.home(lane, lanes, PARTITIONS).get(0).split("_", -1)[1])
+        .mapToObj(lane -> roster.home(lane, lanes).get(0).split("_", -1)[1])
         .toList();
   }
 

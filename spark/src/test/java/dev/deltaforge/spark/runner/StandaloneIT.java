@@ -16,17 +16,31 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.runner.Couriers.Load;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Segment;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -145,6 +159,73 @@ class StandaloneIT {
     assertThat(tasks.speculated()).isPositive();
     for (int worker = 0; worker < WORKERS; worker++) {
       assertThat(cluster.cacheOf(worker)).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void anExecutorWhoseTasksKeepFailingGetsNoMore() {
+    connect();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      String sick = workflow.run(namingStage("nobody")).get(0);
+
+      assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+      long retried = workflow.counts().retried();
+      assertThat(workflow.run(namingStage(sick))).doesNotContain(sick);
+
+      assertThat(workflow.counts().retried()).isPositive().isEqualTo(retried);
+    }
+  }
+
+  @Test
+  void emptyCachesFillInTheQuietAndVerifyLooksPastThem() throws Exception {
+    connect();
+    Engine engine = new Engine(store, runner);
+    Stream<String> notes =
+        new Random(0)
+            .longs(200_000)
+            .mapToObj(id -> "{\"id\":%d,\"text\":\"all %x\"}".formatted(id, id * id));
+    JobCode job = submit(store, Files.write(folder.resolve("notes.jsonl"), notes.toList()));
+    engine.run(job, Mode.AUTO);
+    for (int worker = 0; worker < WORKERS; worker++) {
+      Utils.deleteRecursively(cluster.cacheOf(worker).toFile());
+    }
+
+    engine.prepare(job);
+    long wanted =
+        HomeFile.of(store.state(1).sets().values()).stream().mapToLong(HomeFile::length).sum();
+    assertThat(wanted).isPositive();
+    while (cachedBytes() < wanted) {
+      Thread.sleep(100);
+    }
+
+    assertThat(engine.verify(job, 1).ok()).isTrue();
+    Segment rows = store.state(1).segments(Table.setOf("counts")).get(0);
+    Files.delete(folder.resolve("store").resolve(rows.file()));
+    assertThat(engine.verify(job, 1).damage()).singleElement().asString().contains(rows.file());
+  }
+
+  private static long cachedBytes() {
+    return IntStream.range(0, WORKERS)
+        .mapToObj(worker -> cluster.cacheOf(worker).toFile())
+        .filter(File::exists)
+        .mapToLong(FileUtils::sizeOfDirectory)
+        .sum();
+  }
+
+  private static Stage<String> namingStage(String sickExecutor) {
+    List<Naming> tasks =
+        IntStream.range(0, WORKERS).mapToObj(lane -> new Naming(lane, sickExecutor)).toList();
+    return new Stage<>(0, "name", List.of(), tasks);
+  }
+
+  /** Names its executor. */
+  private record Naming(int lane, String sickExecutor) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      if (SparkEnv.get().executorId().equals(sickExecutor)) {
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "No space left on device");
+      }
+      return SparkEnv.get().executorId();
     }
   }
 
