@@ -52,7 +52,12 @@ final class SharedFiles implements FileSystem, AutoCloseable {
 
   private Counted acquire(String path) {
     while (true) {
-      Counted counted = open.get(path);
+      Counted counted = open.getIfPresent(path);
+      if (counted == null) {
+        counted = open.get(path);
+        // Under contention the cache puts off evictions, and the bound would hold only roughly.
+        open.cleanUp();
+      }
       if (counted.retain()) {
         return counted;
       }
