@@ -46,8 +46,8 @@ final class Bench {
     return Set.copyOf(terms.keySet());
   }
 
-  /** Notes how an attempt ended, on one of so many executors. */
-  void judge(TaskInfo attempt, TaskEndReason end, int executors) {
+  /** Notes how an attempt ended, on one of these executors. */
+  void judge(TaskInfo attempt, TaskEndReason end, Set<String> executors) {
     String executor = attempt.executorId();
     if (end instanceof FetchFailed failure && failure.bmAddress() != null) {
       String peer = failure.bmAddress().executorId();
@@ -55,7 +55,9 @@ final class Bench {
       seat(peer, peer, executors);
     } else if (end instanceof ExceptionFailure failure
         && failure.exception().getOrElse(() -> null) instanceof Unreachable link) {
-      seat(executor, link.peer(), executors);
+      if (!terms.containsKey(link.peer())) {
+        seat(executor, link.peer(), executors);
+      }
     } else if (end instanceof ExceptionFailure || lostToItsTwin(attempt, end)) {
       if (strikes.merge(executor, 1, Integer::sum) >= STRIKES) {
         seat(executor, executor, executors);
@@ -79,14 +81,17 @@ final class Bench {
   }
 
   private void pardonAccusersOf(String peer) {
-    terms
-        .entrySet()
-        .removeIf(term -> term.getValue().suspect().equals(peer) && !term.getKey().equals(peer));
+    for (String executor : executors()) {
+      if (terms.get(executor).suspect().equals(peer) && !executor.equals(peer)) {
+        terms.remove(executor);
+        termsServed.merge(executor, -1, Integer::sum);
+      }
+    }
   }
 
-  private void seat(String executor, String suspect, int executors) {
-    int seats = Math.min(executors - 1, 1 + executors / EXECUTORS_PER_SEAT);
-    if (executors().size() < seats && !terms.containsKey(executor)) {
+  private void seat(String executor, String suspect, Set<String> executors) {
+    int seats = 1 + executors.size() / EXECUTORS_PER_SEAT;
+    if (executors.contains(suspect) && executors().size() < seats && !terms.containsKey(executor)) {
       int doublings = Math.min(MOST_DOUBLINGS, termsServed.merge(executor, 1, Integer::sum) - 1);
       Duration term = FIRST_TERM.multipliedBy(1L << doublings);
       terms.put(executor, new Term(clock.instant().plus(term), suspect));

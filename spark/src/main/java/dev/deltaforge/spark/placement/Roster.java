@@ -97,7 +97,7 @@ public final class Roster extends SparkListener {
       losses++;
     }
     if (executors.containsKey(event.taskInfo().executorId())) {
-      bench.judge(event.taskInfo(), event.reason(), executors.size());
+      bench.judge(event.taskInfo(), event.reason(), executors.keySet());
     }
   }
 
@@ -125,7 +125,8 @@ public final class Roster extends SparkListener {
 
   /** Returns the files that an executor should hold, or none if it has been told already. */
   public synchronized List<HomeFile> newsFor(String executor) {
-    return stock.newsFor(executor, homes());
+    // Or the homes would be worked out again for each executor that joins a new application.
+    return stock.isEmpty() ? List.of() : stock.newsFor(executor, homes());
   }
 
   /** Returns how often output was lost, with its executor or as a fetch failed. */
@@ -199,7 +200,7 @@ public final class Roster extends SparkListener {
     Instant now = clock.instant();
     boolean forgotten = absent.values().removeIf(absence -> absence.until().isBefore(now));
     Set<String> seated = bench.executors();
-    // If all the others have left, a poor executor is better than none.
+    // If there are no others, a poor executor is better than none.
     Set<String> benchedNow = seated.size() < executors.size() ? seated : Set.of();
     if (changed || forgotten || !benchedNow.equals(benched)) {
       benched = benchedNow;

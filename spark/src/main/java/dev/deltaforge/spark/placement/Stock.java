@@ -21,6 +21,10 @@ public final class Stock {
     dealtTo = null;
   }
 
+  synchronized boolean isEmpty() {
+    return files.isEmpty();
+  }
+
   /** Returns all of an executor's files if they may have changed since it last asked, else none. */
   synchronized List<HomeFile> newsFor(String executor, Homes homes) {
     if (dealtTo != homes) {

@@ -122,6 +122,18 @@ class RosterTest {
   }
 
   @Test
+  void nobodyIsBlamedForNotReachingAnExecutorThatHasLeft() {
+    join(40);
+    TaskEndReason refused = failure(new Unreachable("2", new IOException("refused")));
+
+    end("0", refused);
+    leave("2");
+    end("1", refused);
+
+    assertThat(roster.benched()).isEmpty();
+  }
+
+  @Test
   void failuresInARowBenchAnExecutorButNeverMany() {
     join(20);
     TaskEndReason failure = failure(new IOException("disk full"));

@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
@@ -23,6 +24,7 @@ import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.runner.Couriers.Load;
+import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -39,6 +41,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
+import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.AfterAll;
@@ -159,6 +162,25 @@ class StandaloneIT {
     assertThat(tasks.speculated()).isPositive();
     for (int worker = 0; worker < WORKERS; worker++) {
       assertThat(cluster.cacheOf(worker)).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void onFullDisksUsedOutputGoesEarlyAndALossThenFailsOnlyThatWorkflow() throws Exception {
+    connect("exchange.driverBytes=0");
+    WorkerPlugin.roster(SparkContext.getOrCreate()).shuffles().hasFree("a full disk", 0);
+    try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
+      couriers.run(0, 1);
+      couriers.run(1, 2);
+      Standalone.signal("KILL", couriers.run(2, 3).get(0).process());
+
+      assertThatThrownBy(() -> couriers.run(3))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+          .hasMessageContaining("lost its input");
+    }
+    try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
+      couriers.run(0, 1);
+      assertThat(couriers.run(1)).hasSize(WORKERS);
     }
   }
 
