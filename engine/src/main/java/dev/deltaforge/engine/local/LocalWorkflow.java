@@ -160,6 +160,9 @@ final class LocalWorkflow implements Workflow {
     public void checkWanted() {
       if (abandoned) {
         throw new CancellationException("The workflow was abandoned.");
+      } else if (pool.isShutdown()) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE, "The runner was closed. The batches stay pending.");
       }
     }
 

@@ -6,7 +6,9 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.io.FileSystem;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs tasks in this process, within a share of its heap. */
@@ -44,13 +46,14 @@ public final class ThreadRunner implements Runner {
             new AtomicLong(threads * taskMemory / 3),
             Path.of(System.getProperty("java.io.tmpdir")));
     this.pool =
-        Executors.newFixedThreadPool(
+        new ThreadPoolExecutor(
             threads,
-            work -> {
-              Thread thread = new Thread(work, "deltaforge-task");
-              thread.setDaemon(true);
-              return thread;
-            });
+            threads,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            ThreadRunner::daemon,
+            (tooLate, closed) -> tooLate.run());
   }
 
   @Override
@@ -67,9 +70,16 @@ public final class ThreadRunner implements Runner {
     return new LocalWorkflow(pool, resources, job.graph());
   }
 
+  /** Tasks that have not begun, or come later, are still run: they fail at once, and say why. */
   @Override
   public void close() {
-    pool.shutdownNow();
+    pool.shutdownNow().forEach(Runnable::run);
+  }
+
+  private static Thread daemon(Runnable work) {
+    Thread thread = new Thread(work, "deltaforge-task");
+    thread.setDaemon(true);
+    return thread;
   }
 
   private static long taskShareOfHeap() {
