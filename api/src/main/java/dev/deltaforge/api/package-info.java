@@ -3,6 +3,8 @@
  * pipeline over records, and the engine keeps its output tables exact while the input changes.
  *
  * <p>Every function in a job must be deterministic and safe to call from many threads: the engine
- * calls it again on an old record to learn what to take back.
+ * calls it again on an old record to learn what to take back. A function that is handed a consumer
+ * or a group may use it only in its own thread and before it returns; what they throw fails the
+ * run, even if it is caught.
  */
 package dev.deltaforge.api;

@@ -1,8 +1,6 @@
 package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.engine.task.TaskContext;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
@@ -30,7 +28,6 @@ public final class Outbox {
   private final BlockWriter block = new BlockWriter();
   private final Map<Integer, Sent> sent = new HashMap<>();
   private long held;
-  private boolean flushing;
 
   public Outbox(TaskContext context, List<? extends Channel> channels, Lanes lanes) {
     this.context = context;
@@ -59,19 +56,12 @@ public final class Outbox {
   }
 
   private void flush() {
-    // A flush runs inside the job's code, which might swallow its failure, and so lose rows.
-    if (flushing) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE, "The job's code caught a failure to send its rows, and went on.");
-    }
-    flushing = true;
     for (int channel = 0; channel < buffers.length; channel++) {
       if (buffers[channel] != null) {
         send(channel, channels.get(channel).combine(buffers[channel].drain(sorter)));
       }
     }
     held = 0;
-    flushing = false;
   }
 
   private void send(int channel, Cursor rows) {

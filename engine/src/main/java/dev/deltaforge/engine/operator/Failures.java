@@ -38,7 +38,8 @@ public final class Failures {
           inconsistent.code,
           """
           The run stopped in step '%s', at key %s: %s. Nothing was published, and the batches \
-          stay pending. A job's functions must depend on their arguments alone."""
+          stay pending. A job's functions must depend on their arguments alone. \
+          A full run (run --mode full) takes nothing back, and so gets past this."""
               .formatted(step, key, thrown.getMessage()));
     }
     Throwable cause = thrown instanceof MapFailed ? thrown.getCause() : thrown;

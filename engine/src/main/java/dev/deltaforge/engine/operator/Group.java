@@ -110,7 +110,7 @@ public final class Group extends Cursor {
   public void withKey(String operator, Runnable work) {
     try {
       work.run();
-    } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
+    } catch (Exception | StackOverflowError | AssertionError | LinkageError e) {
       throw Failures.explain(e, operator, keyText());
     }
   }

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Guard;
 import dev.deltaforge.engine.operator.Sink;
 import java.util.function.Consumer;
 
@@ -9,6 +10,7 @@ import java.util.function.Consumer;
 final class MapSink<S, T> implements Sink<S>, Consumer<T> {
   private final Node.FlatMap<S, T> map;
   private final Sink<T> next;
+  private final Guard guard = new Guard();
   private long weight;
 
   MapSink(Node.FlatMap<S, T> map, Sink<T> next) {
@@ -20,7 +22,7 @@ final class MapSink<S, T> implements Sink<S>, Consumer<T> {
   public void accept(S row, long rowWeight) {
     weight = rowWeight;
     try {
-      map.function().accept(row, this);
+      call(row);
     } catch (RuntimeException e) {
       throw Failures.inMap(map.name(), e);
     }
@@ -28,6 +30,14 @@ final class MapSink<S, T> implements Sink<S>, Consumer<T> {
 
   @Override
   public void accept(T made) {
-    next.accept(made, weight);
+    guard.pass(next, made, weight);
+  }
+
+  private void call(S row) {
+    try {
+      map.function().accept(row, this);
+    } finally {
+      guard.check();
+    }
   }
 }

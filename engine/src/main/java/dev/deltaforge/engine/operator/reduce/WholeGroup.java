@@ -5,6 +5,7 @@ import dev.deltaforge.api.reduce.GroupReducer;
 import dev.deltaforge.engine.exchange.SpooledRows;
 import dev.deltaforge.engine.operator.BeforeAfter;
 import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Guard;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
@@ -41,6 +42,10 @@ public record WholeGroup<K, V, R>(
   }
 
   private final class Pass {
+    /** The cursors of further walks are left to the garbage collector: there may be one a row. */
+    private static final int MOST_KEPT_CURSORS = 32;
+
+    private final Guard guard = new Guard();
     private final Group group;
     private final Step step;
     private final Sink<R> sink;
@@ -67,11 +72,24 @@ public record WholeGroup<K, V, R>(
 
     private void reduce(ToLongFunction<BeforeAfter> copies, int weight) {
       cursorsInUse = 0;
-      Iterable<V> rows = () -> new Values(copies);
-      if (rows.iterator().hasNext()) {
+      if (new Values(copies).hasNext()) {
         cursorsInUse = 0;
-        reducer.reduce(keys.read(group.readKey()), rows, row -> sink.accept(row, weight));
+        Iterable<V> rows = () -> guard.read(() -> new Values(copies));
+        try {
+          reducer.reduce(keys.read(group.readKey()), rows, row -> guard.pass(sink, row, weight));
+        } finally {
+          guard.check();
+        }
       }
+    }
+
+    private SetCursor freeCursor() {
+      if (cursorsInUse == MOST_KEPT_CURSORS) {
+        return step.saved(set());
+      } else if (cursorsInUse == cursors.size()) {
+        cursors.add(step.saved(set()));
+      }
+      return cursors.get(cursorsInUse++);
     }
 
     private final class Values implements Iterator<V> {
@@ -80,16 +98,13 @@ public record WholeGroup<K, V, R>(
       private long copiesLeft;
 
       Values(ToLongFunction<BeforeAfter> copies) {
-        if (cursorsInUse == cursors.size()) {
-          cursors.add(step.saved(set()));
-        }
         this.copies = copies;
-        this.rows = new BeforeAfter(group.in(cursors.get(cursorsInUse++)), change.cursor());
+        this.rows = new BeforeAfter(group.in(freeCursor()), change.cursor());
       }
 
       @Override
       public boolean hasNext() {
-        while (copiesLeft == 0 && rows.next()) {
+        while (copiesLeft == 0 && guard.read(rows::next)) {
           copiesLeft = copies.applyAsLong(rows);
         }
         return copiesLeft > 0;
@@ -102,7 +117,7 @@ public record WholeGroup<K, V, R>(
         }
         copiesLeft--;
         rowsRead++;
-        return values.read(group.readValue(rows.row()));
+        return guard.read(() -> values.read(group.readValue(rows.row())));
       }
     }
   }
