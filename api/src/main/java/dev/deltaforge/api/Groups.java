@@ -27,6 +27,10 @@ public final class Groups<K, T> {
 
   /** Reduces each group to one result. A key with no rows has no result. */
   public <R> Keyed<K, R> reduce(String name, Reducer<? super T, R> reducer) {
+    if (reducer instanceof Reducer.Ordered<?, ?, ?> ordered && ordered.limit() < 1) {
+      throw new IllegalArgumentException(
+          "The reducer '%s' needs a positive limit, not %d.".formatted(name, ordered.limit()));
+    }
     return new Keyed<>(new Node.Reduce<>(name, grouped(), reducer), keyCodec, reducer.results());
   }
 

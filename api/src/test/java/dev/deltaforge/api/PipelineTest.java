@@ -80,7 +80,12 @@ class PipelineTest {
 
   @Test
   void stepsRefuseArgumentsThatMeanNothing() {
-    assertRefused(job -> Reducers.top(0, Long.class, Sale::cents), "positive k");
+    assertRefused(
+        job ->
+            job.input(SALES)
+                .groupBy(String.class, Sale::shop)
+                .reduce("best", Reducers.top(0, Long.class, Sale::cents)),
+        "'best' needs a positive limit");
     assertRefused(job -> Keyed.zip("all", List.of(), Sale.class, (k, v) -> null), "zip 'all'");
   }
 

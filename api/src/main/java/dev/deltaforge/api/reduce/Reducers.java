@@ -83,9 +83,7 @@ public final class Reducers {
    */
   public static <T, V> Reducer.Ordered<T, V, List<V>> top(
       int k, Class<V> type, Function<? super T, ? extends V> value) {
-    if (k < 1) {
-      throw new IllegalArgumentException("A top-k needs a positive k, not " + k + ".");
-    }
+
     Codec<V> codec = Codec.of(type);
     return new First<T, V, List<V>>(codec, value, k, codec.list(), List::copyOf);
   }

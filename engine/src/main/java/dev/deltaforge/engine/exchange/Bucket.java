@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.exchange;
 
+import dev.deltaforge.store.sorted.Weights;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -56,7 +57,7 @@ final class Bucket {
         || !Arrays.equals(arena, offset, offset + lengthAt(arena, offset), row, 0, length)) {
       return false;
     }
-    LONGS.set(arena, offset - HEADER, weightAt(arena, offset) + weight);
+    LONGS.set(arena, offset - HEADER, Weights.plus(weightAt(arena, offset), weight));
     return true;
   }
 

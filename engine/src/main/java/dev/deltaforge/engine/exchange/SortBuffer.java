@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Weights;
 import java.util.Arrays;
 
 /**
@@ -80,7 +81,7 @@ final class SortBuffer {
         extend(kept, arena, offset + kept, end - offset - kept);
         weight = Bucket.weightAt(arena, offset);
         for (next++; next < count && offsets[next] < 0; next++) {
-          weight += Bucket.weightAt(arena, ~offsets[next]);
+          weight = Weights.plus(weight, Bucket.weightAt(arena, ~offsets[next]));
         }
         if (weight != 0) {
           return true;

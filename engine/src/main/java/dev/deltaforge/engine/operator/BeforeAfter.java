@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Weights;
 import java.util.Arrays;
 
 /** Walks saved rows and a change to them together: each row with its old and its new weight. */
@@ -46,6 +47,6 @@ public final class BeforeAfter {
   }
 
   public long after() {
-    return before() + (order >= 0 ? delta.weight() : 0);
+    return Weights.plus(before(), order >= 0 ? delta.weight() : 0);
   }
 }

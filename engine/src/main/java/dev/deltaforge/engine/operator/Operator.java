@@ -16,9 +16,9 @@ public interface Operator {
     return List.of(set());
   }
 
-  /** Returns the name of the set that is its own. */
+  /** Returns the name of the set that is its own. Any others are named after it and a slash. */
   default String set() {
-    return "step/" + name();
+    return "step/" + name().replace("%", "%25").replace("/", "%2F");
   }
 
   /** Returns the sets, if any, to whose sum it adds exactly the rows that it receives and keeps. */

@@ -1,5 +1,8 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import java.util.ArrayList;
@@ -8,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The lines that a run takes in.
@@ -27,6 +31,20 @@ public record Pending(Map<String, List<Part>> parts, Set<String> replaced) {
       parts.computeIfAbsent(batch.input(), input -> new ArrayList<>()).addAll(batch.parts());
     }
     return new Pending(parts, replaced);
+  }
+
+  /** Refuses a job that would count lines as done without a place to keep them. */
+  void checkDeclaredIn(Graph graph) {
+    Set<String> strays = new TreeSet<>(parts.keySet());
+    graph.inputs().forEach(input -> strays.remove(input.name()));
+    if (!strays.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          Batches are pending for the input '%s', which the job does not declare. They stay pending. \
+          Deploy a job that declares it, even without using it; after one run it may be dropped."""
+              .formatted(String.join("' and '", strays)));
+    }
   }
 
   public long lines() {

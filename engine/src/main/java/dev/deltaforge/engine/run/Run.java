@@ -22,6 +22,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
 
   /** Returns the audited outcome, whose files are durable. */
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {
+    pending.checkDeclaredIn(job.graph());
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
     long bytes = pending.bytes() + (readsAll ? costsOf(base).kept().bytes() : 0);
     return compute(base, pending, wish, destination, bytes);

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.SetCursor;
+import dev.deltaforge.store.sorted.Weights;
 import java.util.List;
 
 /**
@@ -142,7 +143,7 @@ public record Join<K, L, R, T>(
       long growth = noticed(Tags.notice(side, true)) - noticed(Tags.notice(side, false));
       for (Cursor rows : rowsHere(pairing.sides().get(side), before)) {
         while (rows.next()) {
-          growth += rows.weight();
+          growth = Weights.plus(growth, rows.weight());
         }
       }
       return growth;

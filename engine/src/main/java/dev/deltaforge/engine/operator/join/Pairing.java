@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Weights;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -66,7 +67,7 @@ final class Pairing<L, R, T> {
   }
 
   private void emitPair(Side.Row<L> left, Side.Row<R> right) {
-    long weight = left.after() * right.after() - left.before() * right.before();
+    long weight = Weights.times(left.after(), right.after()) - left.before() * right.before();
     if (weight != 0) {
       sink.accept(join.pair().apply(Optional.of(left.value()), Optional.of(right.value())), weight);
     }

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
+import dev.deltaforge.store.sorted.Weights;
 import java.util.List;
 import java.util.function.LongFunction;
 
@@ -37,7 +38,7 @@ public record Count<K, R>(
         name,
         () -> {
           long before = group.in(saved).next() ? saved.weight() : 0;
-          long after = before + (group.next() ? group.weight() : 0);
+          long after = Weights.plus(before, group.next() ? group.weight() : 0);
           results.replace(group, resultOf(before), resultOf(after));
         });
   }

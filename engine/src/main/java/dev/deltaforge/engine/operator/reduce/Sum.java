@@ -13,6 +13,7 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
+import dev.deltaforge.store.sorted.Weights;
 
 /**
  * An invertible reducer. A row, sent or saved, is a key, a count of rows and the sum of their
@@ -96,7 +97,8 @@ public record Sum<K, V, R>(
 
     Total add(Cursor more) {
       while (more.next()) {
-        rows += more.weight() * in.reset(more.row(), group.key().length()).readLong();
+        long count = in.reset(more.row(), group.key().length()).readLong();
+        rows = Weights.plus(rows, Weights.times(more.weight(), count));
         V value = reducer.values().read(in);
         V signed = more.weight() < 0 ? reducer.negate(value) : value;
         sum = reducer.add(sum, Repeat.times(Math.abs(more.weight()), signed, reducer::add));
