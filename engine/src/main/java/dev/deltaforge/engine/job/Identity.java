@@ -6,11 +6,18 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * What makes a job the job it is, as one line: its class, Java's feature version, and its jars'
- * hashes in order, as in {@code com.example.Count java17 count.jar=5f0c…}.
+ * What makes a job the job it is, as one line: its class, Java's feature version, the format of
+ * saved state, and its jars' hashes in order, as in {@code com.example.Count java17 state1
+ * count.jar=5f0c…}.
  */
 public final class Identity {
-  private static final int FIRST_JAR = 2;
+  /**
+   * Must be raised whenever the engine plans a job or lays out its derived sets differently, so
+   * that the first run after an upgrade is a full one.
+   */
+  private static final String STATE_FORMAT = "state1";
+
+  private static final int FIRST_JAR = 3;
   private static final int HASH_DIGITS = 16;
 
   private Identity() {}
@@ -18,7 +25,9 @@ public final class Identity {
   static String of(String className, List<StoredJar> jars) {
     return jars.stream()
         .map(jar -> " " + jar.name() + "=" + jar.hash().substring(0, HASH_DIGITS))
-        .collect(Collectors.joining("", className + " java" + Runtime.version().feature(), ""));
+        .collect(
+            Collectors.joining(
+                "", className + " java" + Runtime.version().feature() + " " + STATE_FORMAT, ""));
   }
 
   /** Says how two identities differ, as in "jsoup.jar changed, and java17 became java21". */

@@ -168,7 +168,9 @@ class JobsTest {
 
   @Test
   void differenceSaysWhatChanged() {
-    assertThat(Identity.difference("A java17 a.jar=1 b.jar=2", "B java21 a.jar=1 c.jar=2"))
+    assertThat(
+            Identity.difference(
+                "A java17 state1 a.jar=1 b.jar=2", "B java21 state1 a.jar=1 c.jar=2"))
         .isEqualTo(
             "A became B, and java17 became java21, and c.jar was added, and b.jar was removed");
   }
