@@ -28,3 +28,11 @@ for a join breaks that, as it adds and takes back pairs of a new row with a dele
 new product less the old, which also keeps a job's code from ever seeing a pair that never existed.
 
 Sums and counts need none of this: they combine at the sender, and are partitioned by their whole key.
+
+## A mistake: one lane does not always speak for all
+
+A sender's threshold was the number of rows that make a key hot, divided by the number of lanes, as if every lane had as
+many. That is false for a key that a single record feeds, such as a page's own links grouped by the page. An independent
+review showed it on 128 lanes: a record with 1,000 values under a key of its own made that key hot. On 1,024
+lanes the threshold is under 100 rows, and every such key would be listed in each version and shipped with each task. Now
+a sender multiplies by the lanes only once it has seen the key from four different records, or keys of its own input.

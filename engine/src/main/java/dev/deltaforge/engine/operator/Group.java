@@ -99,13 +99,6 @@ public final class Group extends Cursor {
     return KeyText.of(keyShape, readKey());
   }
 
-  /** Runs {@code work} for each key, as {@link #withKey} does. */
-  public void forEachKey(String operator, Runnable work) {
-    while (nextKey()) {
-      withKey(operator, work);
-    }
-  }
-
   /** Runs {@code work}. If the job's code throws, says in which operator and at which key. */
   public void withKey(String operator, Runnable work) {
     try {

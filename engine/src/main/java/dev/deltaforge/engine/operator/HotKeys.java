@@ -23,23 +23,35 @@ public final class HotKeys {
   /** But any key is spread whose rows, at this size each, would fill the memory of a task. */
   private static final long ROW_BYTES = 256;
 
+  /**
+   * Other lanes are taken to have as many rows of a key only if these came from so many records, or
+   * keys of the sender's. What one of them makes, no other lane has.
+   */
+  private static final int FEWEST_SOURCES = 4;
+
   private static final int CELLS = 1 << 12;
   private static final Hasher64 HASH = Hashing.komihash5_0(3);
 
   private final long[] spread;
+  private final Step step;
   private final int lanes;
-  private final long threshold;
+  private final long fewestRows;
+  private final long fewestRowsALane;
   private long rows;
 
   // Each cell holds the key that leads there, and by how many rows it leads all its rivals.
   private final long[] leaders = new long[CELLS];
   private final int[] leads = new int[CELLS];
+  private final byte[] sources = new byte[CELLS];
+  private final long[] lastSources = new long[CELLS];
 
   /** Takes the sorted hashes of the keys that are spread already. */
   public HotKeys(long[] spread, Step step, int mostSurvivors) {
     this.spread = spread;
+    this.step = step;
     this.lanes = step.assignment().lanes().count();
-    this.threshold = fewestRows(step, mostSurvivors) / lanes;
+    this.fewestRows = fewestRows(step, mostSurvivors);
+    this.fewestRowsALane = fewestRows / lanes;
   }
 
   /** Returns how many rows, over all lanes, make a key worth spreading. */
@@ -52,18 +64,28 @@ public final class HotKeys {
   /** Counts one more row, whose key ends there, and returns whether it is to be spread. */
   public boolean spreads(RowWriter row, int keyEnd) {
     long hash = hash(row, keyEnd);
+    return countsAsHot(hash) || Arrays.binarySearch(spread, hash) >= 0;
+  }
+
+  private boolean countsAsHot(long hash) {
     int cell = (int) hash & CELLS - 1;
     rows++;
-    if (leaders[cell] != hash && --leads[cell] < 0) {
+    if (leaders[cell] != hash) {
+      if (--leads[cell] >= 0) {
+        return false;
+      }
       leaders[cell] = hash;
       leads[cell] = 0;
+      sources[cell] = 0;
     }
-    if (leaders[cell] == hash
-        && ++leads[cell] >= threshold
-        && TOLERATED_SKEW * lanes * leads[cell] >= rows) {
-      return true;
+    if (sources[cell] < FEWEST_SOURCES
+        && (sources[cell] == 0 || lastSources[cell] != step.source())) {
+      sources[cell]++;
+      lastSources[cell] = step.source();
     }
-    return Arrays.binarySearch(spread, hash) >= 0;
+    long lead = ++leads[cell];
+    return lead >= (sources[cell] < FEWEST_SOURCES ? fewestRows : fewestRowsALane)
+        && TOLERATED_SKEW * lanes * lead >= rows;
   }
 
   static long hash(RowWriter row, int keyEnd) {

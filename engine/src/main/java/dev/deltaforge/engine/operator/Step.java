@@ -15,6 +15,7 @@ import java.util.Map;
 
 /** One operator's work in one task: what it may read, write and send, and what it found. */
 public final class Step {
+  private final String operator;
   private final Assignment assignment;
   private final SegmentReader reader;
   private final TaskFiles files;
@@ -23,14 +24,17 @@ public final class Step {
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
   private Outlet outlet;
+  private long source;
 
   public Step(
+      String operator,
       Assignment assignment,
       SegmentReader reader,
       TaskFiles files,
       Outbox outbox,
       Spool spool,
       long memoryBytes) {
+    this.operator = operator;
     this.assignment = assignment;
     this.reader = reader;
     this.files = files;
@@ -62,6 +66,28 @@ public final class Step {
 
   public Findings findings() {
     return findings;
+  }
+
+  /** Runs {@code work} for each of the group's keys, as {@link #withKey} does. */
+  public void forEachKey(Group group, Runnable work) {
+    while (group.nextKey()) {
+      withKey(group, work);
+    }
+  }
+
+  /** Runs {@code work} for the group's current key, which is a source of its own. */
+  public void withKey(Group group, Runnable work) {
+    nextSource();
+    group.withKey(operator, work);
+  }
+
+  /** Says that the rows to come owe their being in this lane to another hash than the last did. */
+  public void nextSource() {
+    source++;
+  }
+
+  long source() {
+    return source;
   }
 
   /** Returns a new cursor on the set as it was before the run. */

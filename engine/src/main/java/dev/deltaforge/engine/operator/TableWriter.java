@@ -32,8 +32,8 @@ public record TableWriter(String table, Shape firstField) implements Operator {
   public void run(Cursor delta, Step step) {
     SetCursor saved = step.saved(set());
     Group rows = new Group(delta, firstField).savedTo(step.changes(set()));
-    rows.forEachKey(
-        name(),
+    step.forEachKey(
+        rows,
         () -> {
           while (rows.next()) {
             if (rows.weight() < 0 && saved.weightOf(rows.row(), rows.length()) < -rows.weight()) {

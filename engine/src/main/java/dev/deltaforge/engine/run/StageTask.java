@@ -41,7 +41,15 @@ record StageTask(int stage, Assignment assignment, Destination destination)
       Outbox outbox = new Outbox(context, plan.stations(), assignment.lanes());
       List<TaskResult.OfStep> steps = new ArrayList<>();
       for (Plan.Station station : plan.inStage(stage)) {
-        Step step = new Step(assignment, reader, files, outbox, spool, context.memoryBytes());
+        Step step =
+            new Step(
+                station.operator().name(),
+                assignment,
+                reader,
+                files,
+                outbox,
+                spool,
+                context.memoryBytes());
         steps.add(run(station, inbox, step));
       }
       Map<Integer, Sent> sent = outbox.finish();

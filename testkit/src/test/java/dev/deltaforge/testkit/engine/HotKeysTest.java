@@ -7,10 +7,13 @@ import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
@@ -67,6 +70,23 @@ class HotKeysTest {
     }
   }
 
+  record EveryLane(Runner runner) implements Runner {
+    @Override
+    public int lanes(long inputBytes, int partitions) {
+      return partitions;
+    }
+
+    @Override
+    public Workflow open(JobCode job, int lanes) {
+      return runner.open(job, lanes);
+    }
+
+    @Override
+    public void close() {
+      runner.close();
+    }
+  }
+
   private JobDriver driver;
 
   @BeforeEach
@@ -106,6 +126,21 @@ class HotKeysTest {
     RunReport report = publish(blocks(0, 1, Change::delete), Mode.INCREMENTAL);
 
     assertThat(report.bytesWritten()).isLessThan(saved / 20);
+  }
+
+  /** Else a build on many lanes would spread, and remember, every key that a big record has. */
+  @Test
+  void aKeyThatOnlyOneRecordFeedsIsNotTakenToBeAsFrequentInEveryLane(@TempDir Path folder) {
+    driver.close();
+    Store store = Store.create(new LocalStorage(folder.resolve("wide")), 128);
+    driver =
+        new JobDriver(new Summaries(), store, new EveryLane(new ThreadRunner(store.storage(), 4)));
+
+    publish(
+        IntStream.range(0, 20).mapToObj(id -> Change.upsert(new Block(id, "own " + id))).toList(),
+        Mode.FULL);
+
+    assertThat(hotKeys()).isEmpty();
   }
 
   private RunReport publish(List<Change> changes, Mode mode) {

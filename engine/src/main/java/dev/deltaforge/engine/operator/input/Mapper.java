@@ -51,14 +51,14 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     if (step.assignment().full()) {
       KeptAndPending all = new KeptAndPending(step, Sets.records(input), changes, key);
       while (all.next()) {
-        all.keyed().withKey(name(), () -> pass.rebuild(all, changes));
+        step.withKey(all.keyed(), () -> pass.rebuild(all, changes));
       }
       return;
     }
     int stride = Math.max(1, step.assignment().sampleEvery());
     for (long seen = 0; changes.nextKey(); seen++) {
       if (seen % stride == 0) {
-        changes.withKey(name(), () -> pass.update(changes));
+        step.withKey(changes, () -> pass.update(changes));
       }
     }
   }

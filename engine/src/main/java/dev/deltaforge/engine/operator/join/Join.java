@@ -43,7 +43,7 @@ public record Join<K, L, R, T>(
   public void run(Cursor delta, Step step) {
     Group group = new Group(delta, join.left().keys().shape());
     Pass pass = new Pass(group, step);
-    group.forEachKey(name, pass::joinKey);
+    step.forEachKey(group, pass::joinKey);
     step.findings().passedOn = pass.passedOn.digest();
   }
 

@@ -31,8 +31,8 @@ public record Relay(String name, Shape key, String shardSet, int channel) implem
     Group group = new Group(delta, key);
     Shards shards = new Shards(step);
     Tags.Words verdict = new Tags.Words();
-    group.forEachKey(
-        name,
+    step.forEachKey(
+        group,
         () -> {
           boolean standing = verdict.read(group);
           int big = verdict.weightOf(Tags.big(Tags.LEFT)) > 0 ? Tags.LEFT : Tags.RIGHT;

@@ -27,10 +27,17 @@ public record ShardJoin<K, L, R, T>(String name, Node.Join<K, L, R, T> join, Sin
   @Override
   public void run(Cursor delta, Step step) {
     Group group = new Group(delta, join.left().keys().shape()).savedTo(step.changes(set()));
-    Pairing<L, R, T> pairing = new Pairing<>(join, group, step, set(), output.open(step));
+    Sink<T> sink = output.open(step);
+    // The rows of the big side came here each by its own hash.
+    Sink<T> eachASource =
+        (row, weight) -> {
+          step.nextSource();
+          sink.accept(row, weight);
+        };
+    Pairing<L, R, T> pairing = new Pairing<>(join, group, step, set(), eachASource);
     Tags.Words words = new Tags.Words();
-    group.forEachKey(
-        name,
+    step.forEachKey(
+        group,
         () -> {
           pairing.take(words.read(group));
           pairing.sides().forEach(side -> side.hearOfRowsElsewhere(words));

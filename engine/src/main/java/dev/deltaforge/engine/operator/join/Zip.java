@@ -32,8 +32,8 @@ public record Zip<K, T>(String name, Node.Zip<K, T> zip, Sink.Factory<T> output)
     SetCursor saved = step.saved(set());
     Sink<T> sink = output.open(step);
     Group group = new Group(delta, zip.keys().shape()).savedTo(step.changes(set()));
-    group.forEachKey(
-        name,
+    step.forEachKey(
+        group,
         () -> {
           Object[] before = new Object[zip.columns().size()];
           Object[] after = new Object[before.length];

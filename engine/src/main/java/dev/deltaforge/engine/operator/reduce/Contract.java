@@ -33,8 +33,8 @@ public record Contract<K, V, R>(
     Results<K, R> results = new Results<>(keys, output.open(step));
     Group group = new Group(delta, keys.shape());
     Contraction.Pass<V> pass = contraction.open(step, set(), group);
-    group.forEachKey(
-        name,
+    step.forEachKey(
+        group,
         () -> {
           Contraction.Change<V> change = pass.apply(group);
           if (change != null) {

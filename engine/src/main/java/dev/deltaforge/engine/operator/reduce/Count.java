@@ -34,8 +34,8 @@ public record Count<K, R>(
     SetCursor saved = step.saved(set());
     Results<K, R> results = new Results<>(keys, output.open(step));
     Group group = new Group(delta, keys.shape()).savedTo(step.changes(set()));
-    group.forEachKey(
-        name,
+    step.forEachKey(
+        group,
         () -> {
           long before = group.in(saved).next() ? saved.weight() : 0;
           long after = Weights.plus(before, group.next() ? group.weight() : 0);

@@ -34,8 +34,8 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
     Contraction.Pass<V> pass = contraction.open(step, set(), group);
     Matched matched = new Matched(group, step);
     RowWriter row = new RowWriter();
-    group.forEachKey(
-        name,
+    step.forEachKey(
+        group,
         () -> {
           matched.values = 0;
           Contraction.Change<V> change = pass.apply(matched);

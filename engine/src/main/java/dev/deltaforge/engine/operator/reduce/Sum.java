@@ -47,8 +47,8 @@ public record Sum<K, V, R>(
     Total total = new Total(group);
     RowWriter oldRow = new RowWriter();
     RowWriter newRow = new RowWriter();
-    group.forEachKey(
-        name,
+    step.forEachKey(
+        group,
         () -> {
           R before = total.reset().add(group.in(saved)).settle(oldRow);
           R after = total.add(group).settle(newRow);

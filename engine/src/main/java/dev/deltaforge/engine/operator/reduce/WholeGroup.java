@@ -38,7 +38,7 @@ public record WholeGroup<K, V, R>(
   @Override
   public void run(Cursor delta, Step step) {
     Group group = new Group(delta, keys.shape()).savedTo(step.changes(set()));
-    group.forEachKey(name, new Pass(group, step)::reduceKey);
+    step.forEachKey(group, new Pass(group, step)::reduceKey);
   }
 
   private final class Pass {
