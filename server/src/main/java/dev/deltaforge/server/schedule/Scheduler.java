@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Its threads are never interrupted, since that would close files that readers share. A run that
  * outlasts the term is harmless, and its result is not reported.
+ *
+ * <p>Work may throw anything, since Spark does not declare its checked exceptions.
  */
 public final class Scheduler implements Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
@@ -92,15 +94,10 @@ public final class Scheduler implements Leader {
     work.close();
   }
 
+  /** However this ends, the office is given up: nobody else would start a run. */
   private void lead() {
-    timetable = new Timetable(schedule, Instant.now());
-    announce(null);
     try {
-      work.connect().ifPresent(last -> timetable = new Timetable(schedule, last));
-    } catch (RuntimeException | LinkageError e) {
-      fail(explain(e));
-    }
-    try {
+      connect();
       while (!threads.isShutdown()) {
         long heard = news.rings();
         if (!runNext()) {
@@ -108,7 +105,19 @@ public final class Scheduler implements Leader {
         }
       }
     } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
       resignation.complete(null);
+    }
+  }
+
+  private void connect() {
+    timetable = new Timetable(schedule, Instant.now());
+    announce(null);
+    try {
+      work.connect().ifPresent(last -> timetable = new Timetable(schedule, last));
+    } catch (Throwable e) {
+      fail(explain(e));
     }
   }
 
@@ -127,7 +136,7 @@ public final class Scheduler implements Leader {
       lastFailure = null;
       announce(null);
       result.complete(report);
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       DeltaForgeException failure = explain(e);
       fail(failure);
       result.completeExceptionally(failure);
@@ -138,17 +147,21 @@ public final class Scheduler implements Leader {
   private JsonNode run(Order order) {
     Instant started = Instant.now();
     upkeep.runStarted();
-    JsonNode report =
-        work.carryOut(
-            order, (stage, stages, name) -> announce(new Running(started, stage, stages, name)));
-    upkeep.runSucceeded();
-    return report;
+    try {
+      JsonNode report =
+          work.carryOut(
+              order, (stage, stages, name) -> announce(new Running(started, stage, stages, name)));
+      upkeep.mergeSoon();
+      return report;
+    } finally {
+      upkeep.cleanSoon();
+    }
   }
 
   private void errand(Order order, CompletableFuture<JsonNode> result) {
     try {
       result.complete(work.carryOut(order, Progress.IGNORED));
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       result.completeExceptionally(explain(e));
     }
   }

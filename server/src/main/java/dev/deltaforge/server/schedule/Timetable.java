@@ -4,7 +4,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 
-/** Decides when a run that nobody asked for is due. It reads no clock, and is for one thread. */
+/**
+ * Decides when a run that nobody asked for is due. It reads no clock, and is for one thread.
+ *
+ * <p>A time that it was given may be far ahead, from a clock that was wrong. No wait grows by that.
+ */
 final class Timetable {
   private static final Duration FIRST_BACK_OFF = Duration.ofMillis(500);
   private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(30);
@@ -23,8 +27,9 @@ final class Timetable {
   /** Asks {@code pending} only if its answer matters. */
   boolean isDue(Instant now, LongSupplier pending) {
     if (retry != null && !schedule.equals(Schedule.OFF)) {
-      return !now.isBefore(retry);
+      return !now.isBefore(retry) || retry.isAfter(now.plus(LONGEST_BACK_OFF));
     }
+    nextTick = schedule.period().map(now::plus).filter(nextTick::isAfter).orElse(nextTick);
     if (now.isBefore(nextTick)) {
       return schedule.equals(Schedule.NOW) && burst.isOver(now, pending.getAsLong());
     }

@@ -50,11 +50,16 @@ final class Upkeep implements AutoCloseable {
     startedNanos = System.nanoTime();
   }
 
-  void runSucceeded() {
+  void mergeSoon() {
     long run = runs.get();
     long quiet = (System.nanoTime() - startedNanos) / RUN_TIME_TO_QUIET;
     thread.schedule(
         () -> mergeIfLast(run), Math.min(quiet, LONGEST_QUIET_TO_MERGE.toNanos()), NANOSECONDS);
+  }
+
+  /** A run that failed needs this most: the disk may be full of what has expired since. */
+  void cleanSoon() {
+    long run = runs.get();
     thread.schedule(() -> cleanIfLastOrOverdue(run), QUIET_TO_CLEAN.toMillis(), MILLISECONDS);
   }
 
@@ -83,7 +88,7 @@ final class Upkeep implements AutoCloseable {
   private void attempt(String name, Runnable chore) {
     try {
       chore.run();
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       if (!thread.isShutdown()) {
         LOG.warn("{} failed, and will be tried again: {}", name, e.toString());
       }

@@ -41,6 +41,22 @@ class TimetableTest {
   }
 
   @Test
+  void clockThatWasAheadDelaysNoTickByMoreThanAPeriod() {
+    var timetable = new Timetable(Schedule.parse("1m"), EPOCH.plus(Duration.ofDays(365)));
+
+    assertThat(IntStream.of(0, 59, 60, 119, 120).filter(s -> isDue(timetable, s)))
+        .containsExactly(60, 120);
+  }
+
+  @Test
+  void clockThatIsSetBackEndsTheBackOff() {
+    var timetable = new Timetable(Schedule.NOW, EPOCH);
+    timetable.failed(EPOCH.plus(Duration.ofDays(365)), 1);
+
+    assertThat(isDue(timetable, 0)).isTrue();
+  }
+
+  @Test
   void offDoesNotEvenRetry() {
     var timetable = new Timetable(Schedule.OFF, EPOCH);
     timetable.failed(EPOCH, 1);

@@ -1,0 +1,110 @@
+package dev.deltaforge.server.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.server.election.Order;
+import dev.deltaforge.server.election.SoleCouncil;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.DiskFullException;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The time limit only turns a hang into a failure. */
+@Timeout(60)
+class SchedulerTest {
+  private static final Order RUN = new Order.Run(Mode.AUTO);
+
+  private final Cluster cluster = new Cluster();
+
+  @Test
+  void leaderOutlivesCheckedExceptionsThatScalaNeverDeclares() throws Exception {
+    cluster.trouble = new Exception("Spark has stopped");
+    try (Scheduler leader = lead()) {
+      assertFails(leader, RUN, "Spark has stopped");
+      assertFails(leader, new Order.Explain(), "Spark has stopped");
+      cluster.trouble = null;
+
+      assertThat(leader.obey(RUN).get().asText()).isEqualTo("done");
+    }
+  }
+
+  /** Such a leader soon resigns, so it never lasts until the clean-up of an idle store. */
+  @Test
+  void runThatFailsOnAFullDiskIsFollowedByACleanUp() throws Exception {
+    cluster.trouble = new DiskFullException("The disk is full.", new IOException());
+    try (Scheduler leader = lead()) {
+      assertFails(leader, RUN, "The disk is full");
+
+      cluster.cleaned.get();
+    }
+  }
+
+  private Scheduler lead() {
+    return new Scheduler(cluster, Schedule.OFF, new SoleCouncil(), new Bell());
+  }
+
+  private static void assertFails(Scheduler leader, Order order, String message) {
+    assertThatThrownBy(() -> leader.obey(order).get())
+        .isInstanceOf(ExecutionException.class)
+        .cause()
+        .isInstanceOf(DeltaForgeException.class)
+        .hasMessageContaining(message);
+  }
+
+  /** Fails at all that needs a runner, for as long as it has trouble. */
+  private static final class Cluster implements Work {
+    final CompletableFuture<Void> cleaned = new CompletableFuture<>();
+    volatile Exception trouble;
+
+    @Override
+    public Optional<Instant> connect() {
+      throwUndeclared(trouble);
+      return Optional.empty();
+    }
+
+    @Override
+    public long seemsPending() {
+      return 0;
+    }
+
+    @Override
+    public JsonNode carryOut(Order order, Progress progress) {
+      throwUndeclared(trouble);
+      return TextNode.valueOf("done");
+    }
+
+    @Override
+    public Optional<Duration> lastFreshness() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void merge() {}
+
+    @Override
+    public void clean() {
+      cleaned.complete(null);
+    }
+
+    @Override
+    public void close() {}
+
+    @SuppressWarnings("unchecked")
+    private static <E extends Exception> void throwUndeclared(Exception trouble) throws E {
+      if (trouble != null) {
+        throw (E) trouble;
+      }
+    }
+  }
+}
