@@ -150,6 +150,21 @@ class ElectionTest extends ServerCase {
     }
   }
 
+  /** ZooKeeper would hang up on each leader in turn, for as long as the asker waited. */
+  @Test
+  void answerTooLongForZooKeeperSendsTheClientToTheLeader() throws Exception {
+    first.close();
+    rig.step = "count".repeat(300_000);
+    Council thirdCouncil = council(zookeeper.getConnectString());
+    Server third = rig.start(thirdCouncil);
+    second.close();
+    await(thirdCouncil::leads);
+    Server fourth = rig.start(council(zookeeper.getConnectString()));
+
+    assertThat(Rig.raw(fourth, "GET /v1/explanation").status()).isEqualTo(503);
+    assertThat(Rig.client(fourth, third).explain().toString()).contains(rig.step);
+  }
+
   @Test
   void strangersCannotReadOrGiveOrders() {
     try (var stranger =

@@ -55,9 +55,9 @@ final class Rig implements AutoCloseable {
   Optional<Address.Tls> tls = Optional.empty();
   Optional<String> exportRoot = Optional.empty();
   int keep = 48;
+  String step = "count words";
 
   private final Path folder;
-  private final JobCode job = JobCode.of("words", this::define);
   private final Deque<Runnable> closers = new ArrayDeque<>();
 
   Rig(Path folder) {
@@ -71,6 +71,7 @@ final class Rig implements AutoCloseable {
 
   Server start(Council council) {
     Store store = Store.open(hooked(new LocalStorage(folder)));
+    JobCode job = JobCode.of("words", this::define);
     var ingest = new Ingest(store, job, 2);
     var server =
         new Server(
@@ -142,7 +143,7 @@ final class Rig implements AutoCloseable {
                   Arrays.stream(document.text().split(" ")).forEach(out);
                 })
             .groupBy(String.class, word -> word)
-            .reduce("count words", Reducers.count())
+            .reduce(step, Reducers.count())
             .map(Word.class, Word::new);
     pipeline.output("words", counts, "word");
   }

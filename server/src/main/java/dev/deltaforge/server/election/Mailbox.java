@@ -27,7 +27,12 @@ final class Mailbox {
   private static final Logger LOG = LoggerFactory.getLogger(Mailbox.class);
   private static final String FOLDER = "/orders";
   private static final int UNANSWERED = 0;
-  private static final int LONGEST_ORDER_BYTES = 512 << 10;
+
+  /** ZooKeeper hangs up on whoever sends it a megabyte. */
+  private static final int LONGEST_NODE_BYTES = 512 << 10;
+
+  private static final Reply TOO_LONG =
+      new Reply(null, ErrorCode.UNAVAILABLE, "The answer is too long to pass on. Ask the leader.");
 
   /** Either a result, or a code and a message. */
   private record Reply(JsonNode result, ErrorCode code, String message) {}
@@ -40,7 +45,7 @@ final class Mailbox {
 
   JsonNode ask(Order order) throws Exception {
     byte[] written = Json.write(order);
-    if (written.length > LONGEST_ORDER_BYTES) {
+    if (written.length > LONGEST_NODE_BYTES) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "The request is too long to pass on. Name a folder, not its files.");
     }
@@ -108,8 +113,10 @@ final class Mailbox {
   }
 
   private void reply(ChildData node, Reply reply, Leader leader) {
+    byte[] whole = Json.write(reply);
+    byte[] written = whole.length > LONGEST_NODE_BYTES ? Json.write(TOO_LONG) : whole;
     try {
-      zookeeper.setData().withVersion(UNANSWERED).forPath(node.getPath(), Json.write(reply));
+      zookeeper.setData().withVersion(UNANSWERED).forPath(node.getPath(), written);
     } catch (KeeperException.NoNodeException | KeeperException.BadVersionException e) {
       LOG.debug("{} was withdrawn, or answered by another leader.", node.getPath());
     } catch (Exception e) {
