@@ -1,7 +1,9 @@
 package dev.deltaforge.server;
 
 import static dev.deltaforge.server.Rig.raw;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Client;
@@ -11,6 +13,8 @@ import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.http.Tokens;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -79,6 +83,33 @@ class AccessTest extends ServerCase {
 
     assertRefused(ErrorCode.BAD_USAGE, () -> client.submit(Rig.BATCH, new byte[64 << 20]))
         .hasMessageContaining("DELTAFORGE_TOKEN");
+  }
+
+  /** A head is read before its token is seen, and may have megabytes. */
+  @Test
+  void strangersCannotFillTheHeapWithHeadsThatNeverEnd() throws Exception {
+    rig.environment = TOKENS;
+    Server server = rig.start();
+    URI url = URI.create(server.url());
+    byte[] unfinished = ("GET /healthz?" + "x".repeat(7 << 20)).getBytes(UTF_8);
+    List<Socket> strangers = new ArrayList<>();
+    try {
+      assertThatThrownBy(
+              () -> {
+                while (strangers.size() < 64) {
+                  Socket stranger = new Socket(url.getHost(), url.getPort());
+                  strangers.add(stranger);
+                  stranger.setSendBufferSize(1 << 16);
+                  stranger.getOutputStream().write(unfinished);
+                }
+              })
+          .isInstanceOf(SocketException.class);
+      assertThat(raw(server, "GET /healthz").status()).isEqualTo(200);
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
+    }
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
-import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -25,9 +24,6 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 public final class Listener implements AutoCloseable {
   private static final int SPARE_THREADS = 128;
   private static final int BACKLOG = 4096;
-
-  /** Keys may be URLs of 1 MiB, which grow threefold in a query. */
-  private static final int LONGEST_HEAD_BYTES = 8 << 20;
 
   private static final Duration IDLE_CONNECTION = Duration.ofSeconds(60);
   private static final Duration GRACE = Duration.ofSeconds(5);
@@ -116,10 +112,9 @@ public final class Listener implements AutoCloseable {
   }
 
   private ServerConnector connector(Server server, HttpConfiguration http) {
-    http.setRequestHeaderSize(LONGEST_HEAD_BYTES);
     // A path is only ever split into names, and never names a file, so an id may hold a slash.
     http.setUriCompliance(UriCompliance.LEGACY);
-    var plain = new HttpConnectionFactory(http);
+    var plain = new Connections(http);
     ServerConnector connector;
     if (address.tls().isPresent()) {
       var tls = new SslContextFactory.Server();
