@@ -62,7 +62,8 @@ record Intake(
     Input<?> now = inputOf(later.get(), Optional.of(input.name()));
     files.forEach(file -> file.checkFits(now));
     Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
-    if (submission.kind() == Kind.SNAPSHOT) {
+    // A repeat deletes nothing, and must not be told that it was refused.
+    if (submission.kind() == Kind.SNAPSHOT && store.acceptedAs(submission.id()).isEmpty()) {
       new SnapshotGuard(store, now).check(lines.parts());
     }
     return new Batch(

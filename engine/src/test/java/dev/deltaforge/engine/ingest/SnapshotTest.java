@@ -47,6 +47,17 @@ class SnapshotTest extends SiteTest {
   }
 
   @Test
+  void repeatIsADuplicateThoughTheInputHasGrownSince() throws IOException {
+    site.file("two", pages(0, 2, ""));
+    site.file("ten", pages(0, 10, ""));
+    Submission snapshot = Submission.fresh().withKind(Kind.SNAPSHOT);
+    site.submit(snapshot, "two");
+    site.submit("ten");
+
+    assertThat(site.submit(snapshot, "two").duplicate()).isTrue();
+  }
+
+  @Test
   void guardOutlivesTheLossOfDerivedState() throws IOException {
     site.file("two", pages(0, 2, ""));
     site.file("ten", pages(0, 10, ""));
