@@ -165,10 +165,12 @@ class VersionsTest {
   @Test
   void fullDiskFailsTheWriteAndLeavesTheStoreIntact() {
     int failures = 0;
+    List<String> acknowledged = new ArrayList<>();
     for (int room = 0; room < 3000; room += 50) {
       disk.leaveRoomFor(room);
       try {
         submit(store, "b" + room);
+        acknowledged.add("b" + room);
         run(store);
       } catch (DeltaForgeException e) {
         assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE);
@@ -177,6 +179,15 @@ class VersionsTest {
       assertThat(wordsOf(other, other.head().number())).hasSize((int) other.head().inputVersion());
     }
     assertThat(failures).isBetween(10, 59);
+    assertThat(acknowledged)
+        .as("some were accepted, but not run")
+        .hasSizeGreaterThan(60 - failures);
+
+    disk.leaveRoomFor(1 << 20);
+    assertThat(wordsOf(other, run(store).number())).isEqualTo(acknowledged);
+    store.clean(1);
+    Fixtures.openLater(disk).clean(1);
+    Fixtures.assertNoGarbage(store, disk);
   }
 
   @Test
