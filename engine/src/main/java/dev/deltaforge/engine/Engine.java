@@ -58,17 +58,7 @@ public final class Engine {
   /** Returns once a version that reflects every batch accepted before the call is published. */
   public synchronized RunReport run(JobCode job, Mode mode, Progress progress) {
     long start = System.nanoTime();
-    while (true) {
-      Version head = store.head();
-      try {
-        return advance(head, job, mode, progress, start);
-      } catch (DeltaForgeException e) {
-        // Whatever failed a run that was overtaken, such as its files being cleaned up, is moot.
-        if (e.code() != ErrorCode.LOST_RACE && store.head().number() == head.number()) {
-          throw e;
-        }
-      }
-    }
+    return store.atHead(head -> advance(head, job, mode, progress, start));
   }
 
   /**
@@ -97,11 +87,19 @@ public final class Engine {
     }
     Engine uncached = new Engine(store, runner.uncached());
     Verifier verifier = new Verifier(uncached.newRun(job, Progress.IGNORED), uncached.merger(job));
-    return store.reading(number, () -> verifier.verify(version, store.state(number)));
+    Verification found = store.holding(number, () -> verifier.verify(version, store.state(number)));
+    if (!found.ok()) {
+      // Where no pin held, files that are missing may only have expired.
+      store.requireKept(number);
+    }
+    return found;
   }
 
   public Explanation explain(JobCode job) {
-    Version head = store.head();
+    return store.atHead(head -> explain(head, job));
+  }
+
+  private Explanation explain(Version head, JobCode job) {
     List<Batch> batches = store.batches(head.inputVersion(), store.accepted());
     Choice next = choose(head, batches, job, Mode.AUTO);
     Explainer explainer = new Explainer(Plan.of(job.graph()), head, store.state(head.number()));

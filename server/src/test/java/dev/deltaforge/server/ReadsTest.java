@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,6 +42,13 @@ class ReadsTest extends ServerCase {
     publish("2", key);
 
     assertThat(client.rows(Query.of("words", key)).rows()).hasSize(1);
+  }
+
+  @Test
+  void longRequestThatIsAnsweredLeavesRoomForTheNext() {
+    for (int clients = 0; clients < 10; clients++) {
+      assertThat(Rig.client(server).rows(Query.of("words", "x".repeat(1 << 20))).rows()).isEmpty();
+    }
   }
 
   @Test
@@ -157,6 +165,25 @@ class ReadsTest extends ServerCase {
   }
 
   @Test
+  void latestIsNeverGoneThoughItExpiresDuringTheRead() {
+    Client reader = Rig.client(rig.start());
+    reader.status();
+    overtakeAtTheNextOpen(1);
+
+    assertThat(reader.rows(Query.of("words", "b")).version()).isEqualTo(2);
+  }
+
+  @Test
+  void statusIsNeverGoneThoughItsBatchesAreCleanedUpMeanwhile() {
+    Client reader = Rig.client(rig.start());
+    reader.status();
+    submit(client, "2", "d");
+    overtakeAtTheNextOpen(32);
+
+    assertThat(reader.status().version()).isEqualTo(2);
+  }
+
+  @Test
   void everyRefusalIsAProblemDocument() throws IOException {
     for (String request :
         List.of(
@@ -182,6 +209,19 @@ class ReadsTest extends ServerCase {
     }
     assertRefused(ErrorCode.NOT_FOUND, () -> client.rows(Query.of("wrods")))
         .hasMessageContaining("Did you mean 'words'?");
+  }
+
+  /** Has whoever next opens a file sleep through so many batches, a run and a clean-up. */
+  private void overtakeAtTheNextOpen(int batches) {
+    var overtaken = new AtomicBoolean();
+    rig.onStorage =
+        method -> {
+          if (method.equals("open") && !overtaken.getAndSet(true)) {
+            IntStream.range(0, batches).forEach(i -> submit(client, "3", "e" + i));
+            client.run("full");
+            client.clean(1);
+          }
+        };
   }
 
   private void publish(String id, String text) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +95,26 @@ class RunsTest extends ServerCase {
 
     await(() -> Rig.raw(server, "GET /v1/versions/1").status() == 410);
     assertThat(words(client)).isEqualTo(Map.of("a", 2L));
+  }
+
+  @Test
+  void verificationKeepsItsVersionFromCleanUpUntilItEnds() {
+    Client client = Rig.client(rig.start());
+    Client other = Rig.client(rig.start());
+    submit(client, "1", "a");
+    client.run("auto");
+    var overtaken = new AtomicBoolean();
+    rig.onMap =
+        text -> {
+          if (!overtaken.getAndSet(true)) {
+            other.run("full");
+            other.clean(1);
+          }
+        };
+
+    assertThat(client.verify(1).get("damage")).isEmpty();
+    assertThat(overtaken).isTrue();
+    assertThat(other.clean(1).get("oldest_kept").asLong()).isEqualTo(2);
   }
 
   @Test

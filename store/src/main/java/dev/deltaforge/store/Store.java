@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
@@ -162,6 +163,33 @@ public final class Store implements AutoCloseable {
     } catch (DamagedFileException e) {
       requireKept(version);
       throw e;
+    }
+  }
+
+  /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
+  public <T> T holding(long version, Supplier<T> read) {
+    checkPublished(version);
+    try (Hold unused = new Hold(new Pin(ledger.upkeep(), clock, version))) {
+      return reading(version, read);
+    }
+  }
+
+  /**
+   * Runs {@code work} on the confirmed newest version. If it fails while another is published,
+   * clean-up may have taken its files or batches, so it runs again on that one.
+   */
+  public <T> T atHead(Function<Version, T> work) {
+    Version head = head();
+    while (true) {
+      try {
+        return work.apply(head);
+      } catch (DeltaForgeException e) {
+        long tried = head.number();
+        head = head();
+        if (head.number() == tried) {
+          throw e;
+        }
+      }
     }
   }
 

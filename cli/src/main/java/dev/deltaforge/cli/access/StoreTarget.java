@@ -132,8 +132,7 @@ final class StoreTarget implements Target {
   @Override
   public Verification verify(long version) {
     try (Runner runner = runner()) {
-      Engine engine = new Engine(store, runner);
-      return store.reading(version, () -> engine.verify(Jobs.current(store), version));
+      return new Engine(store, runner).verify(Jobs.current(store), version);
     }
   }
 

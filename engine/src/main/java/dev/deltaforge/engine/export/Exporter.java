@@ -5,7 +5,6 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
-import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -14,20 +13,12 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Exports versions with a runner, all of whose machines must reach the folder. */
 public final class Exporter {
-  private static final Logger LOG = LoggerFactory.getLogger(Exporter.class);
-
-  /** How long an export keeps its version from clean-up, should it never say that it is done. */
-  private static final Duration LEASE = Duration.ofHours(6);
-
   /** About how much larger rows are as they are written than as they are saved. */
   private static final int EXPANSION = 4;
 
@@ -48,26 +39,12 @@ public final class Exporter {
     List<String> all = version.tables().stream().map(Table::name).toList();
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
     List<Table> tables = chosen.stream().map(version::table).toList();
-    try (Pin unused = pinIfPossible(number);
-        ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
+    try (ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
       Staging staging = folder.begin();
-      List<Written> files = store.reading(number, () -> write(chosen, staging));
+      List<Written> files = store.holding(number, () -> write(chosen, staging));
       List<Export.Written> audited = tables.stream().map(table -> audit(table, files)).toList();
       folder.publish(files.stream().map(Written::path).collect(Collectors.toSet()));
       return new Export(number, version.inputVersion(), format, staging.location(), audited);
-    }
-  }
-
-  /** A store that is full or read-only can still be exported: at worst the version expires. */
-  private Pin pinIfPossible(long version) {
-    try {
-      return store.pin(version, LEASE);
-    } catch (DeltaForgeException e) {
-      if (e.code() != ErrorCode.UNAVAILABLE) {
-        throw e;
-      }
-      LOG.warn("Exporting version {} without a pin. {}", version, e.getMessage());
-      return null;
     }
   }
 

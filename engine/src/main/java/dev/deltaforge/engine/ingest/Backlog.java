@@ -1,9 +1,7 @@
 package dev.deltaforge.engine.ingest;
 
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.function.Function;
 
@@ -11,20 +9,14 @@ import java.util.function.Function;
 record Backlog(long head, List<Batch> batches) {
   /** Runs {@code reader}, and again if it failed while a run and clean-up took the files away. */
   static <T> T read(Store store, String input, Function<Backlog, T> reader) {
-    while (true) {
-      Version head = store.head();
-      try {
-        List<Batch> batches =
-            store.batches(head.inputVersion(), store.accepted()).stream()
-                .filter(batch -> batch.input().equals(input))
-                .toList();
-        return reader.apply(new Backlog(head.number(), batches));
-      } catch (DeltaForgeException e) {
-        if (store.head().number() == head.number()) {
-          throw e;
-        }
-      }
-    }
+    return store.atHead(
+        head -> {
+          List<Batch> batches =
+              store.batches(head.inputVersion(), store.accepted()).stream()
+                  .filter(batch -> batch.input().equals(input))
+                  .toList();
+          return reader.apply(new Backlog(head.number(), batches));
+        });
   }
 
   boolean hasSnapshot() {

@@ -62,10 +62,12 @@ public final class Head implements AutoCloseable {
 
   /** Reads the version first, so that it never reflects more than was accepted. */
   private Ends readEnds() {
-    Version head = store.head();
-    long accepted = store.accepted();
-    long next = head.inputVersion() + 1;
-    return new Ends(
-        head, accepted, accepted < next ? null : store.batches(next - 1, next).get(0).received());
+    return store.atHead(
+        head -> {
+          long accepted = store.accepted();
+          long next = head.inputVersion() + 1;
+          Instant since = accepted < next ? null : store.batches(next - 1, next).get(0).received();
+          return new Ends(head, accepted, since);
+        });
   }
 }

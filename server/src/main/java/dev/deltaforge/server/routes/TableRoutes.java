@@ -9,6 +9,7 @@ import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.read.Changes;
 import dev.deltaforge.store.read.RowQuery;
@@ -59,11 +60,20 @@ public final class TableRoutes implements AutoCloseable {
     OptionalLong version = given.number("version");
     Optional<String> after = given.text("after");
     int limit = given.count("limit", USUAL_ROWS, Integer.MAX_VALUE);
-    if (version.isEmpty() && after.isEmpty()) {
-      version = OptionalLong.of(head.version().number());
+    boolean latest = version.isEmpty() && after.isEmpty();
+    while (true) {
+      OptionalLong at = latest ? OptionalLong.of(head.version().number()) : version;
+      var query = new RowQuery(request.pathParam("table"), given.all("key"), at, after, limit);
+      try {
+        Answers.bytes(request, ContentType.JSON, tables.rows(query).json());
+        return;
+      } catch (DeltaForgeException e) {
+        // The latest version expires only once there is a later one.
+        if (!latest || e.code() != ErrorCode.EXPIRED) {
+          throw e;
+        }
+      }
     }
-    var query = new RowQuery(request.pathParam("table"), given.all("key"), version, after, limit);
-    Answers.bytes(request, ContentType.JSON, tables.rows(query).json());
   }
 
   private void changes(Context request) throws IOException {
