@@ -1,11 +1,10 @@
 package dev.deltaforge.engine.cost;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.RowReader;
-import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.store.model.State;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * What a store has learned from its runs. Either kind of run costs the bytes that it maps, plus its
@@ -13,8 +12,7 @@ import java.util.Locale;
  * a cold JVM is on both sides of the ratio.
  */
 public final class Costs {
-  private static final String NOTE = StateEdit.LASTING + "costs";
-  private static final Codec<Saved> CODEC = Codec.of(Saved.class);
+  private static final Note<Saved> NOTE = Note.lasting("costs", Codec.of(Saved.class));
 
   /** With nothing measured, rewriting this share of the records costs what a full run does. */
   private static final double FIRST_CROSSOVER = 0.25;
@@ -42,22 +40,16 @@ public final class Costs {
 
   /** Returns what the state knows about this job. Other code's timings are forgotten. */
   public static Costs of(State state, String jobIdentity) {
-    byte[] note = state.notes().get(NOTE);
-    Saved last = note == null ? null : CODEC.read(new RowReader().reset(note, 0));
     long job = jobIdentity.hashCode();
-    if (last != null && last.job == job) {
-      return new Costs(last);
-    }
+    Optional<Saved> last = NOTE.readFrom(state);
+    Volume kept = last.map(Saved::kept).orElse(Volume.NONE);
     return new Costs(
-        new Saved(job, last == null ? Volume.NONE : last.kept, Estimate.NONE, Estimate.NONE));
+        last.filter(saved -> saved.job == job)
+            .orElse(new Saved(job, kept, Estimate.NONE, Estimate.NONE)));
   }
 
   public State savedIn(State state) {
-    RowWriter note = new RowWriter();
-    CODEC.write(note, saved);
-    StateEdit edit = new StateEdit(state);
-    edit.note(NOTE, note.toArray());
-    return edit.finish();
+    return NOTE.savedIn(state, saved);
   }
 
   /** Returns the size of all kept input. */

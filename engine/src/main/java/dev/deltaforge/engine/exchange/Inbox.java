@@ -16,12 +16,12 @@ import java.util.Map;
 
 /** Merges the blocks that a task was sent into one sorted sum for each channel. */
 public final class Inbox {
-  private final Map<Integer, Deque<Run>> runs = new HashMap<>();
+  private final Map<Integer, Deque<Stretch>> stretches = new HashMap<>();
   private final long budget;
   private final Spool spool;
 
   /** Sorted rows, and the length of the longest. */
-  private record Run(SpooledRows rows, int longestRow) {
+  private record Stretch(SpooledRows rows, int longestRow) {
     long memoryToRead() {
       return BlockCursor.WINDOW + 2L * longestRow;
     }
@@ -38,28 +38,31 @@ public final class Inbox {
             "Lane %d was given a block for lane %d. Nothing was published."
                 .formatted(lane, header.lane()));
       }
-      runs.computeIfAbsent(header.channel(), channel -> new ArrayDeque<>())
-          .add(new Run(new SpooledRows(List.of(block)), header.longestRow()));
+      stretches
+          .computeIfAbsent(header.channel(), channel -> new ArrayDeque<>())
+          .add(new Stretch(new SpooledRows(List.of(block)), header.longestRow()));
     }
   }
 
-  /** Returns a channel's rows, once. Runs too many to read at once are first merged into fewer. */
+  /**
+   * Returns a channel's rows, once. Stretches too many to read at once are first merged into fewer.
+   */
   public Received open(int channel) {
-    Deque<Run> waiting = runs.getOrDefault(channel, new ArrayDeque<>());
+    Deque<Stretch> waiting = stretches.getOrDefault(channel, new ArrayDeque<>());
     while (true) {
       List<Cursor> cursors = new ArrayList<>();
       int longestRow = 0;
       for (long memory = 0; !waiting.isEmpty() && (memory < budget || cursors.size() < 2); ) {
-        Run run = waiting.remove();
-        cursors.add(run.rows().cursor());
-        longestRow = Math.max(longestRow, run.longestRow());
-        memory += run.memoryToRead();
+        Stretch stretch = waiting.remove();
+        cursors.add(stretch.rows().cursor());
+        longestRow = Math.max(longestRow, stretch.longestRow());
+        memory += stretch.memoryToRead();
       }
       Merge sum = Merge.of(cursors);
       if (waiting.isEmpty()) {
         return new Received(sum);
       }
-      waiting.add(new Run(SpooledRows.of(sum, spool), longestRow));
+      waiting.add(new Stretch(SpooledRows.of(sum, spool), longestRow));
     }
   }
 }

@@ -68,22 +68,17 @@ public final class Outbox {
     int stage = channels.get(channel).stage();
     Digest.Sum digest = new Digest.Sum();
     BitSet reached = new BitSet();
-    long count = 0;
-    long bytes = 0;
     for (boolean more = rows.next(); more; ) {
       int lane = lanes.of(Partitions.of(rows.row()));
       int last = lanes.last(lane);
       do {
         block.add(rows);
         digest.add(rows.row(), rows.length(), rows.weight());
-        count++;
         more = rows.next();
       } while (more && Partitions.of(rows.row()) <= last && !block.isFull());
-      byte[] packed = block.finish(channel, lane);
-      context.send(stage, lane, packed);
-      bytes += packed.length;
+      context.send(stage, lane, block.finish(channel, lane));
       reached.set(lane);
     }
-    sent.merge(channel, new Sent(digest.digest(), count, bytes, reached), Sent::plus);
+    sent.merge(channel, new Sent(digest.digest(), reached), Sent::plus);
   }
 }

@@ -5,12 +5,12 @@ import java.io.Serializable;
 import java.util.BitSet;
 
 /** What went into one channel, and the lanes that it went to. */
-public record Sent(Digest digest, long rows, long bytes, BitSet lanes) implements Serializable {
-  public static final Sent NOTHING = new Sent(Digest.EMPTY, 0, 0, new BitSet());
+public record Sent(Digest digest, BitSet lanes) implements Serializable {
+  public static final Sent NOTHING = new Sent(Digest.EMPTY, new BitSet());
 
   public Sent plus(Sent other) {
     BitSet both = (BitSet) lanes.clone();
     both.or(other.lanes);
-    return new Sent(digest.plus(other.digest), rows + other.rows, bytes + other.bytes, both);
+    return new Sent(digest.plus(other.digest), both);
   }
 }

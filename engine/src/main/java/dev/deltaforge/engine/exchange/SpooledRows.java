@@ -32,10 +32,6 @@ public final class SpooledRows {
     return new SpooledRows(blocks);
   }
 
-  public boolean isEmpty() {
-    return blocks.isEmpty();
-  }
-
   public Cursor cursor() {
     return new BlockCursor(blocks);
   }

@@ -37,7 +37,7 @@ final class LocalWorkflow implements Workflow {
   /** The blocks for one stage. */
   private record Mailbox(Spool spool, Map<Integer, List<Block>> byLane) {}
 
-  private record Sent(int stage, int lane, Block block) {}
+  private record Letter(int stage, int lane, Block block) {}
 
   LocalWorkflow(ExecutorService pool, ThreadRunner.Resources resources, Graph graph) {
     this.pool = pool;
@@ -105,12 +105,12 @@ final class LocalWorkflow implements Workflow {
     return null;
   }
 
-  private synchronized void deliver(List<Sent> blocks) {
-    for (Sent sent : blocks) {
-      mailbox(sent.stage())
+  private synchronized void deliver(List<Letter> letters) {
+    for (Letter letter : letters) {
+      mailbox(letter.stage())
           .byLane()
-          .computeIfAbsent(sent.lane(), lane -> new ArrayList<>())
-          .add(sent.block());
+          .computeIfAbsent(letter.lane(), lane -> new ArrayList<>())
+          .add(letter.block());
     }
   }
 
@@ -124,7 +124,7 @@ final class LocalWorkflow implements Workflow {
   private final class Context implements TaskContext {
     private final int stage;
     private final int lane;
-    private final List<Sent> sent = new ArrayList<>();
+    private final List<Letter> sent = new ArrayList<>();
 
     Context(int stage, int lane) {
       this.stage = stage;
@@ -168,7 +168,7 @@ final class LocalWorkflow implements Workflow {
 
     @Override
     public void send(int toStage, int toLane, byte[] block) {
-      sent.add(new Sent(toStage, toLane, mailbox(toStage).spool().add(block)));
+      sent.add(new Letter(toStage, toLane, mailbox(toStage).spool().add(block)));
     }
   }
 }

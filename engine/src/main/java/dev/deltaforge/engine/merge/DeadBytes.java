@@ -1,9 +1,7 @@
 package dev.deltaforge.engine.merge;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.RowReader;
-import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.Comparator;
@@ -18,8 +16,8 @@ import java.util.Set;
  * small one can keep a big file on disk. This is committed with the state that it describes.
  */
 final class DeadBytes {
-  private static final String NOTE = StateEdit.LASTING + "dead bytes";
-  private static final Codec<List<Entry>> CODEC = Codec.of(Entry.class).list();
+  private static final Note<List<Entry>> NOTE =
+      Note.lasting("dead bytes", Codec.of(Entry.class).list());
 
   /** To free a byte, at most so many are copied. */
   private static final int MOST_COST = 3;
@@ -29,10 +27,7 @@ final class DeadBytes {
   record Entry(String file, long bytes) {}
 
   DeadBytes(State state) {
-    byte[] note = state.notes().get(NOTE);
-    if (note != null) {
-      CODEC.read(new RowReader().reset(note, 0)).forEach(e -> byFile.put(e.file(), e.bytes()));
-    }
+    NOTE.readFrom(state).orElse(List.of()).forEach(e -> byFile.put(e.file(), e.bytes()));
   }
 
   void add(List<Segment> merged) {
@@ -46,7 +41,7 @@ final class DeadBytes {
   Set<String> worthEmptying(State state, double toleratedShare) {
     long excess =
         byFile.values().stream().mapToLong(Long::longValue).sum()
-            - (long) (toleratedShare * StateEdit.bytesOf(state));
+            - (long) (toleratedShare * state.bytes());
     if (excess <= 0) {
       return Set.of();
     }
@@ -71,11 +66,7 @@ final class DeadBytes {
   /** Returns the state with these counts, for those files that it still names. */
   State notedIn(State state) {
     byFile.keySet().retainAll(state.files());
-    RowWriter note = new RowWriter();
-    CODEC.write(
-        note, byFile.entrySet().stream().map(e -> new Entry(e.getKey(), e.getValue())).toList());
-    Map<String, byte[]> notes = new HashMap<>(state.notes());
-    notes.put(NOTE, note.toArray());
-    return new State(state.sets(), Map.copyOf(notes));
+    return NOTE.savedIn(
+        state, byFile.entrySet().stream().map(e -> new Entry(e.getKey(), e.getValue())).toList());
   }
 }

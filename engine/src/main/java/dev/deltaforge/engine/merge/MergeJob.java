@@ -8,7 +8,7 @@ import java.util.List;
 /** Segments of one set that are to be written again as their sum. */
 record MergeJob(String set, List<Segment> segments) implements Serializable {
   long bytes() {
-    return segments.stream().mapToLong(Segment::bytes).sum();
+    return Segment.bytesOf(segments);
   }
 
   /** Returns a partition that the job's rows lie around. */

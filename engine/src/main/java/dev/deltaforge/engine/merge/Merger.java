@@ -112,7 +112,7 @@ public final class Merger {
   }
 
   private Lanes finestLanes(State state) {
-    return new Lanes(runner.lanes(StateEdit.bytesOf(state), partitions), partitions);
+    return new Lanes(runner.lanes(state.bytes(), partitions), partitions);
   }
 
   private static long bytesOf(List<MergeJob> jobs) {
@@ -120,8 +120,8 @@ public final class Merger {
   }
 
   private static void replace(MergeJob merge, List<Segment> made, StateEdit edit) {
-    Digest read = StateEdit.digestOf(merge.segments());
-    Digest written = StateEdit.digestOf(made);
+    Digest read = Segment.digestOf(merge.segments());
+    Digest written = Segment.digestOf(made);
     if (!read.equals(written)) {
       throw new DeltaForgeException(
           ErrorCode.AUDIT_FAILED,

@@ -43,7 +43,7 @@ final class Selection {
     int first = chosen.stream().mapToInt(Segment::firstPartition).min().orElseThrow();
     int last = chosen.stream().mapToInt(Segment::lastPartition).max().orElseThrow();
     double heaviest = Stack.density(chosen.get(chosen.size() - 1));
-    long room = Math.min(ENOUGH_BYTES, budgetBytes) - new MergeJob(set, chosen).bytes();
+    long room = Math.min(ENOUGH_BYTES, budgetBytes) - Segment.bytesOf(chosen);
     List<Segment> all = new ArrayList<>();
     for (Segment segment : state.segments(set)) {
       if (first <= segment.firstPartition()

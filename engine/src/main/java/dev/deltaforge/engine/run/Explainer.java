@@ -70,10 +70,8 @@ public record Explainer(Plan plan, Version version, State state) {
             .map(next -> plan.stations().get(next).operator().name())
             .toList(),
         operator.kind().costOfChange(),
-        ownsItsSets ? operator.sets().stream().mapToLong(this::bytesOf).sum() : 0);
-  }
-
-  private long bytesOf(String set) {
-    return state.segments(set).stream().mapToLong(Segment::bytes).sum();
+        ownsItsSets
+            ? operator.sets().stream().map(state::segments).mapToLong(Segment::bytesOf).sum()
+            : 0);
   }
 }

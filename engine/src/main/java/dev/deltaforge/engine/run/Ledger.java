@@ -118,8 +118,7 @@ final class Ledger {
       of(station.channel()).written.forEach(edit::add);
       spread.add(station.operator().name(), of(station.channel()).findings.spread);
     }
-    spread.saveTo(edit);
-    return edit.finish();
+    return spread.savedIn(edit.finish());
   }
 
   List<Segment> written() {

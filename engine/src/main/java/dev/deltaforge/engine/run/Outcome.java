@@ -5,7 +5,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.Destination;
-import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
@@ -36,7 +36,7 @@ public final class Outcome {
 
   /** Returns the same sets, after those merges that can wait no longer for a quiet time. */
   public Outcome withOverdueMerges(Merger merger, Destination destination) {
-    long written = ledger.written().stream().mapToLong(Segment::bytes).sum();
+    long written = Segment.bytesOf(ledger.written());
     State merged = merger.overdue(kept, state, Merger.budgetFor(written), destination);
     return new Outcome(State.EMPTY, merged, choice, ledger, tasks);
   }
@@ -62,20 +62,14 @@ public final class Outcome {
         choice.mode(),
         choice.reason(),
         ledger.changes().changedRecords(),
-        recordsOf(state),
+        Sets.recordsIn(state),
         Ledger.seconds(wall.toNanos()),
         Ledger.seconds(Math.round(cpuS * 1e9)),
         tasks,
         ledger.bytesRead(),
-        written.stream().mapToLong(Segment::bytes).sum(),
+        Segment.bytesOf(written),
         written.stream().map(Segment::file).distinct().count(),
         state.sets().values().stream().mapToLong(List::size).sum(),
         ledger.stages());
-  }
-
-  static long recordsOf(State state) {
-    return StateEdit.inputOf(state).sets().keySet().stream()
-        .mapToLong(set -> state.digest(set).rows())
-        .sum();
   }
 }

@@ -1,10 +1,8 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.RowReader;
-import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.operator.Findings.SpreadKey;
-import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,8 +11,8 @@ import java.util.Map;
 
 /** The keys that have values saved away from home. It is committed with the state it describes. */
 final class SpreadKeys {
-  private static final String NOTE = "spread keys";
-  private static final Codec<List<Entry>> CODEC = Codec.of(Entry.class).list();
+  private static final Note<List<Entry>> NOTE =
+      new Note<>("spread keys", Codec.of(Entry.class).list());
 
   private final Map<String, Map<SpreadKey, Long>> byOperator = new HashMap<>();
 
@@ -23,11 +21,8 @@ final class SpreadKeys {
 
   static SpreadKeys of(State state) {
     SpreadKeys keys = new SpreadKeys();
-    byte[] note = state.notes().get(NOTE);
-    if (note != null) {
-      for (Entry entry : CODEC.read(new RowReader().reset(note, 0))) {
-        keys.add(entry.operator(), Map.of(entry.key(), entry.values()));
-      }
+    for (Entry entry : NOTE.readFrom(state).orElse(List.of())) {
+      keys.add(entry.operator(), Map.of(entry.key(), entry.values()));
     }
     return keys;
   }
@@ -59,9 +54,7 @@ final class SpreadKeys {
     return entries;
   }
 
-  void saveTo(StateEdit edit) {
-    RowWriter note = new RowWriter();
-    CODEC.write(note, entries());
-    edit.note(NOTE, note.toArray());
+  State savedIn(State state) {
+    return NOTE.savedIn(state, entries());
   }
 }

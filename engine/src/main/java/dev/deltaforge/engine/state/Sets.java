@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.model.State;
+
 /** Names the sets that have a meaning beyond one step. */
 public final class Sets {
   private static final String INPUT = "input/";
@@ -19,5 +21,13 @@ public final class Sets {
   /** Returns whether the set is kept input, from which all others can be made again. */
   public static boolean isPrecious(String set) {
     return set.startsWith(INPUT);
+  }
+
+  /** Returns how many records all inputs keep. */
+  public static long recordsIn(State state) {
+    return state.sets().keySet().stream()
+        .filter(Sets::isPrecious)
+        .mapToLong(set -> state.digest(set).rows())
+        .sum();
   }
 }

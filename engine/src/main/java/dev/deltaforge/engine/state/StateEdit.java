@@ -1,9 +1,7 @@
 package dev.deltaforge.engine.state;
 
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,17 +9,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Makes one state from another. */
+/** Makes one state from another, by adding and removing segments. */
 public final class StateEdit {
-  /** Starts the name of a note that describes no derived set, and so outlives a full run. */
-  public static final String LASTING = "lasting/";
-
   private final Map<String, Set<Segment>> sets = new HashMap<>();
   private final Map<String, byte[]> notes;
 
   public StateEdit(State state) {
     state.sets().forEach(this::add);
-    notes = new HashMap<>(state.notes());
+    notes = state.notes();
   }
 
   /** Returns the state's kept input and lasting notes: what a full run starts from. */
@@ -29,16 +24,8 @@ public final class StateEdit {
     Map<String, List<Segment>> sets = new HashMap<>(state.sets());
     sets.keySet().removeIf(set -> !Sets.isPrecious(set));
     Map<String, byte[]> notes = new HashMap<>(state.notes());
-    notes.keySet().removeIf(name -> !name.startsWith(LASTING));
+    notes.keySet().removeIf(name -> !Note.isLasting(name));
     return new State(sets, notes);
-  }
-
-  public static long bytesOf(State state) {
-    return state.sets().values().stream().flatMap(List::stream).mapToLong(Segment::bytes).sum();
-  }
-
-  public static Digest digestOf(Collection<Segment> segments) {
-    return segments.stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
   }
 
   public void add(String set, List<Segment> segments) {
@@ -49,14 +36,10 @@ public final class StateEdit {
     segments.forEach(sets.get(set)::remove);
   }
 
-  public void note(String name, byte[] note) {
-    notes.put(name, note);
-  }
-
   public State finish() {
     Map<String, List<Segment>> done = new TreeMap<>();
     sets.forEach((set, segments) -> done.put(set, List.copyOf(segments)));
     done.values().removeIf(List::isEmpty);
-    return new State(done, Map.copyOf(notes));
+    return new State(done, notes);
   }
 }

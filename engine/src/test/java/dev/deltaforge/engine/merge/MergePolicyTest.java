@@ -4,7 +4,6 @@ import static dev.deltaforge.engine.merge.MergePolicy.OVERDUE;
 import static dev.deltaforge.engine.merge.MergePolicy.WORTHWHILE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.engine.state.StateEdit;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -61,7 +60,7 @@ class MergePolicyTest {
 
     long merged = store.merge(OVERDUE, Merger.budgetFor(store.tick(1)));
 
-    assertThat(merged).isPositive().isLessThan(StateEdit.bytesOf(store.state()) / 100);
+    assertThat(merged).isPositive().isLessThan(store.state().bytes() / 100);
   }
 
   private static long mergeInQuiet(SimulatedStore store, long bytesWritten) {

@@ -115,7 +115,7 @@ final class SimulatedStore {
   }
 
   private long run(double built, double deleted, double ticks) {
-    long before = StateEdit.bytesOf(state);
+    long before = state.bytes();
     StateEdit edit = new StateEdit(state);
     Lanes now = new Lanes(lanes.getAsInt(), partitions);
     jobs++;
@@ -138,7 +138,7 @@ final class SimulatedStore {
     if (keptFiles.size() > KEPT_VERSIONS) {
       keptFiles.remove();
     }
-    return StateEdit.bytesOf(state) - before;
+    return state.bytes() - before;
   }
 
   /** Retractions cancel only against the oldest rows, which is the worst case. */

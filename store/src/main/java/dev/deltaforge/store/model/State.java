@@ -28,6 +28,10 @@ public record State(Map<String, List<Segment>> sets, Map<String, byte[]> notes) 
   }
 
   public Digest digest(String set) {
-    return segments(set).stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
+    return Segment.digestOf(segments(set));
+  }
+
+  public long bytes() {
+    return sets.values().stream().mapToLong(Segment::bytesOf).sum();
   }
 }

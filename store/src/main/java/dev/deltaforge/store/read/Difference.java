@@ -2,6 +2,7 @@ package dev.deltaforge.store.read;
 
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Merge;
+import dev.deltaforge.store.sorted.Negated;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
@@ -27,23 +28,5 @@ final class Difference {
   private static List<Segment> without(List<Segment> segments, List<Segment> others) {
     Set<Segment> shared = new HashSet<>(others);
     return segments.stream().filter(segment -> !shared.contains(segment)).toList();
-  }
-
-  private static final class Negated extends Cursor {
-    private final Cursor source;
-
-    Negated(Cursor source) {
-      this.source = source;
-    }
-
-    @Override
-    public boolean next() {
-      boolean found = source.next();
-      row = source.row();
-      length = source.length();
-      shared = source.shared();
-      weight = -source.weight();
-      return found;
-    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.sorted;
 
 import java.io.Serializable;
+import java.util.Collection;
 
 /**
  * Names a sorted run of different rows within a file.
@@ -21,6 +22,14 @@ public record Segment(
     long bytes,
     Digest digest)
     implements Serializable {
+
+  public static long bytesOf(Collection<Segment> segments) {
+    return segments.stream().mapToLong(Segment::bytes).sum();
+  }
+
+  public static Digest digestOf(Collection<Segment> segments) {
+    return segments.stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
+  }
 
   /** Returns whether it may hold rows of a partition from {@code first} to {@code last}. */
   public boolean overlaps(int first, int last) {

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Negated;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.function.Consumer;
 
@@ -116,24 +117,6 @@ final class Side<V> {
 
   private V decode(Cursor row) {
     return codec.read(in.reset(row.row(), prefix.length()));
-  }
-
-  private static final class Negated extends Cursor {
-    private final Cursor rows;
-
-    Negated(Cursor rows) {
-      this.rows = rows;
-    }
-
-    @Override
-    public boolean next() {
-      if (!rows.next()) {
-        return false;
-      }
-      standOn(rows);
-      weight = -weight;
-      return true;
-    }
   }
 
   /** The group's rows for as long as they carry this side's tag. */

@@ -26,11 +26,4 @@ final class Saving extends Cursor {
     writer.add(rows);
     return true;
   }
-
-  /** Saves the rows that nobody asked for. */
-  void drain() {
-    while (rows.next()) {
-      writer.add(rows);
-    }
-  }
 }

@@ -1,0 +1,79 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.cost.Costs;
+import dev.deltaforge.engine.cost.Work;
+import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.model.State;
+import java.util.List;
+
+/** Takes one workflow through a plan's stages, and audits each before the next builds on it. */
+final class Stages implements AutoCloseable {
+  private final Plan plan;
+  private final Workflow workflow;
+  private final Progress progress;
+  private final Ledger ledger;
+  private Tasks tasks;
+
+  Stages(Tasks tasks, Workflow workflow, Progress progress) {
+    this.plan = tasks.plan();
+    this.tasks = tasks;
+    this.workflow = workflow;
+    this.progress = progress;
+    this.ledger = new Ledger(plan);
+  }
+
+  /** Runs the stages before the maps, which write no file. */
+  Findings findDelta() {
+    run(Plan.SCAN, Plan.FETCH);
+    return ledger.changes();
+  }
+
+  /** Maps a few of the changed records, to no effect. */
+  Work sample() {
+    return Sample.take(workflow, tasksOf(Plan.MAP), ledger.changes().changedRecords());
+  }
+
+  /** Runs the maps and all later stages. The new state has the costs, and what they learned. */
+  Outcome apply(Choice choice, Costs costs) {
+    tasks = tasks.following(choice);
+    run(Plan.MAP, plan.lastStage());
+    State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
+    State next = ledger.applyTo(start);
+    Audit.checkState(plan, ledger, start, next);
+    State taught = ledger.teach(costs, choice).savedIn(next);
+    return new Outcome(start, taught, choice, ledger, workflow.counts());
+  }
+
+  @Override
+  public void close() {
+    workflow.close();
+  }
+
+  private void run(int first, int last) {
+    for (int stage = first; stage <= last; stage++) {
+      List<StageTask> busy = tasksOf(stage);
+      if (!busy.isEmpty()) {
+        run(stage, busy);
+      }
+      Audit.checkExchange(plan, stage, ledger);
+    }
+  }
+
+  private void run(int stage, List<StageTask> busy) {
+    progress.stageBegins(stage, plan.lastStage() + 1, plan.nameOf(stage));
+    long start = System.nanoTime();
+    List<TaskResult> results =
+        workflow.run(new Stage<>(stage, plan.nameOf(stage), plan.stagesAfter(stage), busy));
+    Audit.checkOneResultEach(busy, results);
+    ledger.enter(stage, results, System.nanoTime() - start);
+  }
+
+  private List<StageTask> tasksOf(int stage) {
+    return tasks.of(stage, ledger.lanesSentTo(stage));
+  }
+}

@@ -1,0 +1,36 @@
+package dev.deltaforge.engine.state;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.model.State;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** A small value that is committed with the state that it describes. */
+public record Note<T>(String name, Codec<T> codec) {
+  private static final String LASTING = "lasting/";
+
+  /** Returns a note that describes no derived set, and so outlives a full run. */
+  public static <T> Note<T> lasting(String name, Codec<T> codec) {
+    return new Note<>(LASTING + name, codec);
+  }
+
+  public Optional<T> readFrom(State state) {
+    return Optional.ofNullable(state.notes().get(name))
+        .map(bytes -> codec.read(new RowReader().reset(bytes, 0)));
+  }
+
+  public State savedIn(State state, T value) {
+    RowWriter bytes = new RowWriter();
+    codec.write(bytes, value);
+    Map<String, byte[]> notes = new HashMap<>(state.notes());
+    notes.put(name, bytes.toArray());
+    return new State(state.sets(), Map.copyOf(notes));
+  }
+
+  static boolean isLasting(String name) {
+    return name.startsWith(LASTING);
+  }
+}
