@@ -16,7 +16,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
-import org.apache.spark.util.Utils;
 
 /** The driver's account of one workflow's mail, from which it wires up each stage. One thread. */
 public final class Exchange implements AutoCloseable {
@@ -64,12 +63,10 @@ public final class Exchange implements AutoCloseable {
       waiting.headMap(stage.number(), true).clear();
       dropUnneeded();
     }
-    List<? extends Task<R>> ordered = inTurns(stage.tasks());
-    List<byte[]> descriptions = ordered.parallelStream().map(Utils::serialize).toList();
-    List<Piece> pieces = new ArrayList<>();
-    for (Task<R> task : ordered) {
+    List<Piece<Task<R>>> pieces = new ArrayList<>();
+    for (Task<R> task : inTurns(stage.tasks())) {
       byte[] carried = delivery.carried()[task.lane()].toByteArray();
-      pieces.add(new Piece(pieces.size(), task.lane(), descriptions.get(pieces.size()), carried));
+      pieces.add(new Piece<>(pieces.size(), task.lane(), task, carried));
     }
     LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), pieces, homes);
     return keep(new Output(tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources()));
@@ -145,10 +142,9 @@ public final class Exchange implements AutoCloseable {
       int senders = mail.traffic().size();
       routes.add(new Route.FirstHop(mail.output().shuffle(), mail.offset(), senders, groups));
     }
-    byte[] none = Utils.serialize(null);
-    List<Piece> pieces =
+    List<Piece<Void>> pieces =
         IntStream.range(0, lanes)
-            .mapToObj(lane -> new Piece(lane, lane, none, new byte[0]))
+            .mapToObj(lane -> new Piece<Void>(lane, lane, null, new byte[0]))
             .toList();
     LaneRdd<?> tasks = new LaneRdd<>(spark, new Relay(), routes, pieces, homes);
     Output relay = new Output(tasks, groups, mails.stream().map(Mail::output).toList());

@@ -11,7 +11,6 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.FetchFailedException;
-import org.apache.spark.util.Utils;
 import scala.Product2;
 import scala.Tuple2;
 import scala.collection.Iterator;
@@ -29,21 +28,20 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
   /**
    * One task.
    *
-   * @param description serialized already, to spare the one thread that launches all tasks
    * @param carried the parcels that come with it, in frames
    */
-  record Piece(int index, int lane, byte[] description, byte[] carried) implements Partition {}
+  record Piece<D>(int index, int lane, D description, byte[] carried) implements Partition {}
 
   private final Work<D> work;
   private final List<Route> routes;
-  private final transient List<Piece> pieces;
+  private final transient List<Piece<D>> pieces;
   private final transient IntFunction<List<String>> homes;
 
   LaneRdd(
       SparkContext spark,
       Work<D> work,
       List<Route> routes,
-      List<Piece> pieces,
+      List<Piece<D>> pieces,
       IntFunction<List<String>> homes) {
     super(spark, dependencies(routes), ClassTag.apply(Product2.class));
     this.work = work;
@@ -59,12 +57,13 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
 
   @Override
   public Seq<String> getPreferredLocations(Partition partition) {
-    return CollectionConverters.asScala(homes.apply(((Piece) partition).lane())).toList();
+    return CollectionConverters.asScala(homes.apply(((Piece<?>) partition).lane())).toList();
   }
 
   @Override
   public Iterator<Product2<byte[], Object>> compute(Partition partition, TaskContext context) {
-    Piece piece = (Piece) partition;
+    @SuppressWarnings("unchecked") // It is one of this RDD's own.
+    Piece<D> piece = (Piece<D>) partition;
     try {
       return run(piece, context);
     } catch (Exception e) {
@@ -80,8 +79,7 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
     }
   }
 
-  private Iterator<Product2<byte[], Object>> run(Piece piece, TaskContext context) {
-    D description = Utils.deserialize(piece.description(), Utils.getContextOrSparkClassLoader());
+  private Iterator<Product2<byte[], Object>> run(Piece<D> piece, TaskContext context) {
     List<byte[]> carried = new ArrayList<>();
     Frames.split(piece.carried(), 0, carried::add);
     Iterator<byte[]> parcels = CollectionConverters.asScala(carried.iterator());
@@ -90,7 +88,7 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
       parcels = parcels.concat(() -> fetching);
     }
     return CollectionConverters.asScala(
-            work.run(description, CollectionConverters.asJava(parcels), context))
+            work.run(piece.description(), CollectionConverters.asJava(parcels), context))
         .map(parcel -> new Tuple2<>(parcel, null));
   }
 
