@@ -69,6 +69,14 @@ public final class Roster extends SparkListener {
     changed = true;
   }
 
+  /** Notes a sign of life, unless it comes from an executor that was given up. */
+  public synchronized void heard(String executor, long freeBytes) {
+    if (caches.containsKey(executor)) {
+      silences.heard(executor);
+      shuffles.hasFree(executor, freeBytes);
+    }
+  }
+
   @Override
   public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
     executors.put(event.executorId(), event.executorInfo());

@@ -26,7 +26,7 @@ final class SparkRunner implements Runner {
   /**
    * {@inheritDoc}
    *
-   * <p>A small run gets as many as a big one. It has tasks only in the lanes that it touches, while
+   * <p>A small run gets as many as any other. It has tasks only in the lanes that it touches, while
    * a wider lane would span several workers' caches.
    */
   @Override

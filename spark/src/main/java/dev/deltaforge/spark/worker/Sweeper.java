@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.spark.cache.CachedFiles;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.stream.Stream;
@@ -8,6 +9,7 @@ import org.apache.spark.MapOutputTrackerWorker;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.util.ThreadUtils;
+import org.slf4j.LoggerFactory;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Frees an executor's disk, in a thread of its own, since a busy disk must not stop the pulse. */
@@ -15,6 +17,7 @@ final class Sweeper implements AutoCloseable {
   private final Site site;
   private final SparkEnv spark = SparkEnv.get();
   private final ExecutorService thread = ThreadUtils.newDaemonSingleThreadExecutor("sweeper");
+  private Leftovers leftovers;
   private volatile long freeBytes = Long.MAX_VALUE;
 
   Sweeper(Site site) {
@@ -53,6 +56,7 @@ final class Sweeper implements AutoCloseable {
               tracker.unregisterShuffle(shuffle);
             }
           }
+          deleteLeftovers();
           site.cache().ifPresent(CachedFiles::giveWay);
           freeBytes = site.scratch().toFile().getUsableSpace();
         });
@@ -61,5 +65,17 @@ final class Sweeper implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+  }
+
+  private void deleteLeftovers() {
+    if (spark.executorId().equals("driver")) {
+      return;
+    }
+    try {
+      leftovers = leftovers == null ? new Leftovers(site.scratch()) : leftovers;
+      leftovers.delete();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(Sweeper.class).debug("Will try again to delete leftovers", e);
+    }
   }
 }

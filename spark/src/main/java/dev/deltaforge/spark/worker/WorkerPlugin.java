@@ -61,8 +61,7 @@ public final class WorkerPlugin implements SparkPlugin {
         }
         Pulse.Beat beat = (Pulse.Beat) message;
         String executor = beat.executor();
-        roster.shuffles().hasFree(executor, beat.freeBytes());
-        roster.silences().heard(executor);
+        roster.heard(executor, beat.freeBytes());
         // Twice the driver's, whose verdict on a frozen peer should come first.
         Duration patience = Silences.patience(roster.stakes().oldest()).multipliedBy(2);
         return Utils.serialize(

@@ -1,2 +1,5 @@
-/** What runs in an executor: its lasting resources, and one attempt of an engine's task. */
+/**
+ * What runs in an executor: its lasting resources, its pulse and upkeep, and one attempt of an
+ * engine's task.
+ */
 package dev.deltaforge.spark.worker;

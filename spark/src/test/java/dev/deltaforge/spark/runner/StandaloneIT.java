@@ -34,6 +34,7 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.File;
 import java.io.IOException;
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -185,6 +186,24 @@ class StandaloneIT {
   }
 
   @Test
+  void whatAKilledExecutorWroteIsDeletedByTheNext() throws Exception {
+    connect();
+    Path left;
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      Scratch scratch = workflow.run(new Stage<>(0, "look", List.of(), List.of(new Look()))).get(0);
+      left = Path.of(scratch.folder());
+      while (!Files.exists(left.resolve("deltaforge.lock"))) {
+        Thread.sleep(100);
+      }
+      Standalone.signal("KILL", scratch.process());
+    }
+
+    while (Files.exists(left)) {
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
   void anExecutorWhoseTasksKeepFailingGetsNoMore() {
     connect();
     try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
@@ -238,6 +257,20 @@ class StandaloneIT {
     List<Naming> tasks =
         IntStream.range(0, WORKERS).mapToObj(lane -> new Naming(lane, sickExecutor)).toList();
     return new Stage<>(0, "name", List.of(), tasks);
+  }
+
+  private record Scratch(String folder, long process) implements Serializable {}
+
+  private record Look() implements Task<Scratch> {
+    @Override
+    public int lane() {
+      return 0;
+    }
+
+    @Override
+    public Scratch run(TaskContext context) {
+      return new Scratch(context.scratch().toString(), ProcessHandle.current().pid());
+    }
   }
 
   /** Names its executor. */
