@@ -1,12 +1,23 @@
 package dev.deltaforge.engine;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.run.Choice;
+import dev.deltaforge.engine.run.Outcome;
+import dev.deltaforge.engine.run.Pending;
+import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,6 +27,8 @@ import java.util.Optional;
  * rounds that are finished and abandons the one in progress, whose files nobody will name.
  */
 final class NextVersion implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
   private final Version base;
   private final Draft draft;
   private State state;
@@ -29,20 +42,8 @@ final class NextVersion implements AutoCloseable {
     this.draft = store.draft(base);
   }
 
-  synchronized State state() {
-    return state;
-  }
-
-  Destination destination() {
-    return new Destination(draft.inputFolder(), draft.stateFolder());
-  }
-
   boolean follows(Version head) {
     return head.number() == base.number();
-  }
-
-  void checkNotOvertaken() {
-    draft.checkNotOvertaken();
   }
 
   /**
@@ -68,25 +69,66 @@ final class NextVersion implements AutoCloseable {
   }
 
   /** Ends the merging, without waiting for it. */
-  synchronized void claim() {
+  synchronized NextVersion claim() {
     claimed = true;
     Optional.ofNullable(merging).ifPresent(Merger::abandon);
+    return this;
   }
 
-  /** Throws the damage that merging came upon, if any, as the run might not read that file. */
-  synchronized void checkUndamaged() {
-    if (damage != null) {
-      throw damage;
+  /** Damaged state turns the run into a rebuild. Damaged input stops it. */
+  Outcome compute(Run run, Pending pending, Choice choice) {
+    try {
+      if (!choice.isFull()) {
+        checkUndamaged();
+      }
+      return run.compute(state(), pending, choice, destination())
+          .withOverdueMerges(run.merger(), destination());
+    } catch (DamagedFileException e) {
+      draft.checkNotOvertaken();
+      if (choice.isFull() || !Store.isDerived(e.path())) {
+        throw e;
+      }
+      return compute(run, pending, Choice.full("saved state is damaged: " + e.getMessage()));
     }
   }
 
-  void commit(Version version, State next) {
-    draft.commit(version, next);
+  /** Publishes what came of the batches that follow the base, or throws {@code LOST_RACE}. */
+  RunReport commit(JobCode job, List<Batch> batches, Outcome outcome, long startNanos) {
+    long number = base.number() + 1;
+    long inputVersion = base.inputVersion() + batches.size();
+    RunReport report =
+        outcome.report(number, inputVersion, Duration.ofNanos(System.nanoTime() - startNanos));
+    draft.commit(
+        new Version(
+            number,
+            inputVersion,
+            Instant.now(),
+            batches.stream().map(Batch::id).toList(),
+            job.identity(),
+            outcome.tables(job.graph()),
+            JSON.valueToTree(report)),
+        outcome.state());
+    return report;
   }
 
   @Override
   public void close() {
     draft.close();
+  }
+
+  private synchronized State state() {
+    return state;
+  }
+
+  private Destination destination() {
+    return new Destination(draft.inputFolder(), draft.stateFolder());
+  }
+
+  /** Throws the damage that merging came upon, if any, as the run might not read that file. */
+  private synchronized void checkUndamaged() {
+    if (damage != null) {
+      throw damage;
+    }
   }
 
   private synchronized Optional<Destination> begin(Merger merger) {

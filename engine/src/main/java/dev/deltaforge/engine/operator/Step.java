@@ -81,7 +81,7 @@ public final class Step {
     group.withKey(operator, work);
   }
 
-  /** Says that the rows to come owe their being in this lane to another hash than the last did. */
+  /** Says that the rows to come have another origin than the last, which {@link HotKeys} counts. */
   public void nextSource() {
     source++;
   }

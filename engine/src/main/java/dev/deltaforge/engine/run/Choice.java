@@ -1,9 +1,30 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.job.Identity;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Version;
+import java.util.List;
 
 /** A mode, and why. {@code AUTO} leaves it open until the real delta is known. */
 public record Choice(Mode mode, String reason) {
+  /** Returns as much as can be settled before a run begins. */
+  public static Choice before(Version head, List<Batch> batches, JobCode job, Mode wish) {
+    if (head.number() > 0 && !head.job().equals(job.identity())) {
+      return full("the job changed: " + Identity.difference(head.job(), job.identity()));
+    } else if (wish == Mode.FULL) {
+      return full("a full run was asked for");
+    } else if (batches.isEmpty()) {
+      return new Choice(Mode.NONE, "no batch is pending");
+    } else if (head.number() == 0) {
+      return full("this is the first version");
+    } else if (wish == Mode.INCREMENTAL) {
+      return new Choice(Mode.INCREMENTAL, "an incremental run was asked for");
+    }
+    return new Choice(Mode.AUTO, "incremental, unless the real delta makes a full run cheaper");
+  }
+
   public static Choice full(String reason) {
     return new Choice(Mode.FULL, reason);
   }

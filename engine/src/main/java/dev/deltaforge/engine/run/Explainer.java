@@ -2,10 +2,14 @@ package dev.deltaforge.engine.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.cost.Costs;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.join.Relay;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Segment;
@@ -14,18 +18,44 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Describes a plan, with what a version knows of its state and its keys. */
-public record Explainer(Plan plan, Version version, State state) {
+public final class Explainer {
   /** A pass over fewer rows than this is not worth a word. */
   private static final long DEAR_ROWS = 10_000;
 
-  public List<Explanation.Step> steps() {
+  private final JobCode job;
+  private final Plan plan;
+  private final Version version;
+  private final State state;
+  private final int partitions;
+
+  public Explainer(Store store, JobCode job, Version version) {
+    this.job = job;
+    this.plan = Plan.of(job.graph());
+    this.version = version;
+    this.state = store.state(version.number());
+    this.partitions = store.partitions();
+  }
+
+  public Explanation explain(List<Batch> pending) {
+    Choice next = Choice.before(version, pending, job, Mode.AUTO);
+    return new Explanation(
+        version.number(),
+        partitions,
+        steps(),
+        hotKeys(),
+        learned(),
+        new Explanation.Next(
+            next.mode(), next.reason(), pending.size(), Pending.of(pending).lines()));
+  }
+
+  private List<Explanation.Step> steps() {
     return plan.stations().stream()
         .sorted(Comparator.comparingInt(Plan.Station::stage))
         .map(this::describe)
         .toList();
   }
 
-  public List<Explanation.HotKey> hotKeys() {
+  private List<Explanation.HotKey> hotKeys() {
     List<Explanation.HotKey> keys = new ArrayList<>();
     for (SpreadKeys.Entry entry : SpreadKeys.of(state).entries()) {
       keys.add(
@@ -43,8 +73,8 @@ public record Explainer(Plan plan, Version version, State state) {
     return keys;
   }
 
-  public Explanation.Learned learned(String jobIdentity) {
-    Costs costs = Costs.of(state, jobIdentity);
+  private Explanation.Learned learned() {
+    Costs costs = Costs.of(state, job.identity());
     return new Explanation.Learned(Math.round(100 * costs.crossover()) / 100.0, costs.describe());
   }
 

@@ -47,7 +47,7 @@ public record Pending(Map<String, List<Part>> parts, Set<String> replaced) {
     }
   }
 
-  public long lines() {
+  long lines() {
     return parts.values().stream().flatMap(List::stream).mapToLong(Part::lines).sum();
   }
 

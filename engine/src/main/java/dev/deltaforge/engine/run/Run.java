@@ -3,18 +3,30 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
+import java.nio.ByteBuffer;
 
 /** Computes the state that follows from a state and pending batches. Publishes nothing. */
 public record Run(Runner runner, JobCode job, int partitions, long salt, Progress progress) {
   /** A run starts again on more lanes if it finds this many times the work that it expected. */
   private static final int SURPRISE = 4;
+
+  public static Run on(Store store, Runner runner, JobCode job, Progress progress) {
+    long salt = ByteBuffer.wrap(store.secret()).getLong();
+    return new Run(runner, job, store.partitions(), salt, progress);
+  }
+
+  public Merger merger() {
+    return new Merger(runner, job, partitions);
+  }
 
   /** Returns the audited outcome, whose files are durable. */
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {

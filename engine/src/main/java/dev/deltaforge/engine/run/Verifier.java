@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.run;
 
-import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.State;
@@ -14,8 +14,24 @@ import java.util.List;
 /**
  * Holds a version against a from-scratch run over its kept input, and its files to their digests.
  */
-public record Verifier(Run run, Merger merger) {
-  public Verification verify(Version version, State state) {
+public record Verifier(Store store, Run run) {
+  public Verification verify(long number) {
+    Version version = store.version(number);
+    if (number > 0 && !version.job().equals(run.job().identity())) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Version %d was computed by other code than the job's present one. Verify a later one."
+              .formatted(number));
+    }
+    Verification found = store.holding(number, () -> verify(version, store.state(number)));
+    if (!found.ok()) {
+      // Where no pin held, files that are missing may only have expired.
+      store.requireKept(number);
+    }
+    return found;
+  }
+
+  private Verification verify(Version version, State state) {
     State expected =
         run.compute(state, Pending.of(List.of()), Choice.full("verify"), Destination.NOWHERE)
             .state();
@@ -36,7 +52,7 @@ public record Verifier(Run run, Merger merger) {
 
   private List<String> damageIn(State state) {
     try {
-      merger.check(state);
+      run.merger().check(state);
       return List.of();
     } catch (DeltaForgeException e) {
       if (e.code().blame() != ErrorCode.Blame.DATA) {

@@ -6,11 +6,13 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -53,6 +55,26 @@ class RandomPipelinesTest {
       }
       assertThat(driver.engine().verify(driver.job(), report.version()).ok()).isTrue();
     }
+  }
+
+  @Test
+  void soDoesEveryVersionWhoseModeWasChosenByASample(@TempDir Path folder) {
+    Set<Mode> chosen = EnumSet.noneOf(Mode.class);
+    for (long seed = 0; seed < 12; seed++) {
+      Random random = new Random(~seed);
+      try (JobDriver driver =
+          Drivers.anyShape(new RandomJob(seed), folder.resolve("" + seed), random, same -> same)) {
+        for (int version = 1; version <= 10; version++) {
+          submitSome(driver, random);
+          RunReport report = driver.run(Mode.AUTO);
+          driver.checkAgainstRerun();
+          if (report.reason().contains("by a sample")) {
+            chosen.add(report.mode());
+          }
+        }
+      }
+    }
+    assertThat(chosen).containsExactlyInAnyOrder(Mode.FULL, Mode.INCREMENTAL);
   }
 
   private static void noteSpreading(RunReport report) {

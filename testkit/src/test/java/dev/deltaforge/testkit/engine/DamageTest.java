@@ -1,0 +1,116 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class DamageTest {
+  @TempDir Path folder;
+  private Store store;
+
+  static LongStream seeds() {
+    return Drivers.seeds(12);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void aRunThatMeetsDamagedStateRebuildsItAndOneThatDoesNotIsStillRight(long seed)
+      throws IOException {
+    Random random = new Random(~seed);
+    try (JobDriver driver = start(new RandomJob(seed), seed)) {
+      int rebuilds = 0;
+      RandomPipelinesTest.submitSome(driver, random);
+      driver.run();
+      for (int round = 0; rebuilds < 5; round++) {
+        assertThat(round).isLessThan(300);
+        List<String> derived = files().stream().filter(Store::isDerived).toList();
+        Path victim = folder.resolve(derived.get(random.nextInt(derived.size())));
+        byte[] sound = damage(victim, random);
+        try {
+          driver.engine().prepare(driver.job());
+        } catch (DamagedFileException e) {
+          assertThat(folder.resolve(e.path())).isEqualTo(victim);
+        }
+        RandomPipelinesTest.submitSome(driver, random);
+
+        RunReport report = driver.run();
+
+        if (report.mode() == Mode.FULL) {
+          assertThat(report.reason()).contains("damaged", victim.getFileName().toString());
+          rebuilds++;
+        } else {
+          Files.write(victim, sound);
+        }
+        driver.checkAgainstRerun();
+      }
+    }
+  }
+
+  @Test
+  void damagedInputStopsEveryRunUntilItIsRestored() throws IOException {
+    try (JobDriver driver = start(new Pages(new AtomicLong()), 0)) {
+      driver.submit("pages", Pages.range(0, 100, Change::upsert));
+      driver.run();
+      String victim = files().stream().filter(file -> !Store.isDerived(file)).findFirst().get();
+      Path backup = Files.move(folder.resolve(victim), folder.resolve("backup"));
+      driver.submit("pages", Pages.range(0, 100, page -> Change.upsert(page.relinked())));
+
+      for (Mode mode : List.of(Mode.INCREMENTAL, Mode.AUTO, Mode.FULL)) {
+        assertThatThrownBy(() -> driver.run(mode)).hasMessageContaining(victim);
+      }
+      Files.move(backup, folder.resolve(victim));
+
+      assertThat(driver.run().version()).isEqualTo(2);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  private JobDriver start(Job job, long seed) {
+    folder = folder.resolve("store");
+    store = Store.create(new LocalStorage(folder), 7);
+    return new JobDriver(job, store, new AnyLanes(new ThreadRunner(store.storage(), 2), seed));
+  }
+
+  private List<String> files() {
+    return store.state(store.head().number()).sets().values().stream()
+        .flatMap(List::stream)
+        .map(Segment::file)
+        .distinct()
+        .toList();
+  }
+
+  /** Deletes the file, cuts it short or flips a bit of it, and returns what it held. */
+  private static byte[] damage(Path file, Random random) throws IOException {
+    byte[] sound = Files.readAllBytes(file);
+    byte[] flipped = sound.clone();
+    flipped[random.nextInt(sound.length)] ^= 1;
+    switch (random.nextInt(3)) {
+      case 0 -> Files.delete(file);
+      case 1 -> Files.write(file, Arrays.copyOf(sound, random.nextInt(sound.length)));
+      default -> Files.write(file, flipped);
+    }
+    return sound;
+  }
+}
