@@ -10,15 +10,21 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
-/** A connection to HDFS, and the store's directory there. */
-record Hdfs(DistributedFileSystem client, Path root) {
+/**
+ * A connection to HDFS, and the store's directory there.
+ *
+ * @param failoversAtBarrier what the count of failovers was at the last barrier
+ */
+record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarrier) {
   private static final String FAILOVER = "dfs.client.failover.proxy.provider.";
 
   static Hdfs connect(String location, Configuration given) {
@@ -31,7 +37,7 @@ record Hdfs(DistributedFileSystem client, Path root) {
         settings.set(FAILOVER + cluster.getHost(), CountedFailovers.class.getName());
       }
       client.initialize(cluster, settings);
-      return new Hdfs(client, client.makeQualified(root));
+      return new Hdfs(client, client.makeQualified(root), new AtomicLong(-1));
     } catch (IOException | IllegalArgumentException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -88,8 +94,26 @@ record Hdfs(DistributedFileSystem client, Path root) {
         throw failure("confirm the state of", "", e);
       }
       if (CountedFailovers.count() == failovers) {
+        failoversAtBarrier.accumulateAndGet(failovers, Math::max);
         return seen;
       }
+    }
+  }
+
+  /**
+   * Opens a finished file. A deposed NameNode may hold, in a log's slot, an entry that the journal
+   * never took. So an entry is opened only on a NameNode that has passed a barrier since this
+   * process turned to it. No other name is ever given to two files.
+   */
+  DFSInputStream open(String path) throws IOException {
+    while (true) {
+      long trusted = failoversAtBarrier.get();
+      DFSInputStream in = client.getClient().open(absolute(path));
+      if (!path.startsWith(Folders.LOGS + "/") || CountedFailovers.count() == trusted) {
+        return in;
+      }
+      in.close();
+      confirm(() -> null);
     }
   }
 

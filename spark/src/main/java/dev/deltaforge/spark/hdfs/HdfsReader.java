@@ -36,10 +36,10 @@ final class HdfsReader implements OpenFile {
     this.path = path;
     try {
       try {
-        in = open();
+        in = hdfs.open(path);
       } catch (FileNotFoundException perhapsStale) {
         confirmedBlocks(0, 1);
-        in = open();
+        in = hdfs.open(path);
       }
     } catch (IOException e) {
       throw hdfs.failure("open", path, e);
@@ -74,7 +74,7 @@ final class HdfsReader implements OpenFile {
     List<LocatedBlock> atFirst = confirmedBlocks(position, length);
     while (true) {
       try {
-        DFSInputStream fresh = open();
+        DFSInputStream fresh = hdfs.open(path);
         // The old stream is not closed: others may be reading it, and it holds no connection.
         in = fresh;
         readFrom(fresh, position, into, offset, length);
@@ -104,7 +104,7 @@ final class HdfsReader implements OpenFile {
   private boolean failsOnlyItsChecksum(long position, int length) {
     String absolute = hdfs.absolute(path);
     try (DFSInputStream unchecked = hdfs.client().getClient().open(absolute, length, false);
-        DFSInputStream checked = open()) {
+        DFSInputStream checked = hdfs.open(path)) {
       return canRead(unchecked, position, length)
           && !canRead(checked, position, length)
           && canRead(unchecked, position, length);
@@ -120,10 +120,6 @@ final class HdfsReader implements OpenFile {
     } catch (IOException e) {
       return false;
     }
-  }
-
-  private DFSInputStream open() throws IOException {
-    return hdfs.client().getClient().open(hdfs.absolute(path));
   }
 
   private void readFrom(DFSInputStream from, long position, byte[] into, int offset, int length)

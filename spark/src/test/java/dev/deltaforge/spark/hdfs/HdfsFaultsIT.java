@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.hdfs.MiniDFSCluster.DataNodeProperties;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
@@ -141,6 +142,31 @@ class HdfsFaultsIT {
             });
 
     assertThat(believed).isEqualTo(2);
+  }
+
+  /** A second HDFS plays the NameNode that is deposed: it has its own past, and takes no write. */
+  @Test
+  void entryIsNotReadFromADeposedNameNodeThatFilledItsSlotOtherwise(@TempDir Path folder)
+      throws IOException {
+    try (MiniHdfs deposed = new MiniHdfs(folder, 3);
+        Store past = Store.create(deposed.connect("store"), 1)) {
+      submit(past, "never journalled");
+      deposed.cluster.getFileSystem(0).setSafeMode(SafeModeAction.ENTER);
+      String address = "dfs.namenode.rpc-address.mini.n";
+      hdfs.client.set(address + 1, deposed.client.get(address + 0));
+      hdfs.client.setBoolean("dfs.client.failover.random.order", false);
+      submit(store, "acknowledged");
+      try (Store reader = Store.open(hdfs.connect("store"))) {
+        assertThat(reader.accepted()).isEqualTo(1);
+
+        hdfs.cluster.transitionToStandby(0);
+
+        assertFails(ErrorCode.UNAVAILABLE, () -> reader.batches(0, 1));
+        hdfs.cluster.transitionToActive(0);
+        deposed.cluster.transitionToStandby(0);
+        assertThat(reader.batches(0, 1).get(0).id()).isEqualTo("acknowledged");
+      }
+    }
   }
 
   @Test
