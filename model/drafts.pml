@@ -1,6 +1,6 @@
 /*
  * Publishing versions beside clean-up (docs/store.md), on a log that keeps the promises checked in
- * log.pml. Two coordinators, a reader that pins, and a cleaner. Each may stall between any two
+ * log.pml. Two coordinators, a reader that pins, and two cleaners. Each may stall between any two
  * steps, for ever too.
  *
  * Checked: a kept version and a pinned version always have their files.
@@ -61,7 +61,7 @@ active proctype reader() {
   pinned = NONE
 }
 
-active proctype cleaner() {
+active [2] proctype cleaner() {
   byte known, fence, dead, version;
   do
   :: known = head;

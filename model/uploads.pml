@@ -1,7 +1,7 @@
 /*
  * Accepting batches beside clean-up (docs/store.md), on a log that keeps the promises checked in
- * log.pml. Three writers, of which the first two send the same id; a coordinator; and a cleaner
- * whose clock may say anything. Each may stall between any two steps, for ever too.
+ * log.pml. Three writers, of which the first two send the same id; a coordinator; and two
+ * cleaners whose clocks may say anything. Each may stall between any two steps, for ever too.
  *
  * Checked: an id is accepted once, and a pending batch always has its files.
  */
@@ -46,7 +46,7 @@ active proctype coordinator() {
   do :: folded = head od
 }
 
-active proctype cleaner() {
+active [2] proctype cleaner() {
   byte known, seen, i;
   do
   :: known = folded;
