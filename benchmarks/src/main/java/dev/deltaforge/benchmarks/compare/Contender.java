@@ -19,11 +19,20 @@ public final class Contender {
 
   /** The servers' store must be new. */
   public Contender(String urls, Meter meter, String mode) {
-    this.client = Client.connect(urls);
+    this(Client.connect(urls), meter, mode);
+    check(client.status().accepted() == 0, "The store at %s already has batches.", urls);
+  }
+
+  private Contender(Client client, Meter meter, String mode) {
+    this.client = client;
     this.meter = meter;
     this.mode = mode;
-    check(client.status().accepted() == 0, "The store at %s already has batches.", urls);
     meter.awaitRest();
+  }
+
+  /** Carries on with another server of the same store. */
+  public Contender movedTo(Machine.Server server) {
+    return new Contender(Client.connect(server.url()), server.meter(), mode);
   }
 
   /** Measures one batch, from the start of its submission until a reader is shown its version. */

@@ -2,6 +2,7 @@ package dev.deltaforge.benchmarks.compare;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.benchmarks.baseline.Rerun;
+import dev.deltaforge.benchmarks.meter.Meter;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.ServerSocket;
@@ -23,6 +24,10 @@ public final class Machine {
 
   /** A running {@code serve}. */
   public record Server(Process process, String url) implements AutoCloseable {
+    public Meter meter() {
+      return new Meter(List.of(process.toHandle()));
+    }
+
     @Override
     public void close() {
       process.destroy();
@@ -51,6 +56,11 @@ public final class Machine {
     }
     init.addAll(initOptions);
     finish(start("deltaforge", init, Redirect.DISCARD));
+    return serve(store);
+  }
+
+  /** Serves a store that exists. */
+  public Server serve(Path store) throws IOException, InterruptedException {
     int port;
     try (ServerSocket free = new ServerSocket(0)) {
       port = free.getLocalPort();

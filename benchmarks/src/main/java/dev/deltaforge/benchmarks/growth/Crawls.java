@@ -5,7 +5,6 @@ import dev.deltaforge.benchmarks.compare.Folders;
 import dev.deltaforge.benchmarks.compare.Machine;
 import dev.deltaforge.benchmarks.compare.Workload;
 import dev.deltaforge.benchmarks.meter.Cost;
-import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
@@ -22,7 +21,7 @@ record Crawls(Bench bench) {
   private static final long SEED = 4;
   private static final int FILES = 8;
   private static final int KEPT_VERSIONS = 48;
-  private static final int WARM_UP_TICKS = 12;
+  private static final int WARM_UP_TICKS = 20;
 
   /** What the script's default share of a 4 GiB machine comes to. */
   private static final String DENSE_HEAP = "2400m";
@@ -72,11 +71,14 @@ record Crawls(Bench bench) {
             "disk against a fresh build", life.lastBytes / 1e9, life.freshBytes / 1e9, "GB", 2));
   }
 
-  /** Memory is not capped, but the page cache is emptied of the store before each tick. */
+  /**
+   * The ticks have one core, and the build as many as asked for. Memory is not capped, but the page
+   * cache is emptied of the store before each tick.
+   */
   List<Figure> dense() throws IOException, InterruptedException {
     Machine oneCore = new Machine(1, DENSE_HEAP, bench.log());
-    Life life = live(3_300_000, "tickx6", 64, oneCore, Crawls::evict);
-    double peak = life.changes().percentile(100, Cost::peakBytes);
+    Life life = live(3_300_000, "tickx6", 64, bench.machine(DENSE_HEAP), oneCore, Crawls::evict);
+    double peak = Math.max(life.build.peakBytes(), life.changes.percentile(100, Cost::peakBytes));
     return List.of(
         Figure.noted("dense: build", life.build().wallS(), "s, for " + life.freshBytes + " bytes"),
         new Figure("dense: most resident memory", peak / (1L << 30), 4, "GiB"),
@@ -86,22 +88,29 @@ record Crawls(Bench bench) {
 
   private Life live(long pages, String loads, int partitions)
       throws IOException, InterruptedException {
-    return live(pages, loads, partitions, bench.machine(Bench.USUAL_HEAP), store -> {});
+    Machine machine = bench.machine(Bench.USUAL_HEAP);
+    return live(pages, loads, partitions, machine, machine, store -> {});
   }
 
-  private Life live(long pages, String loads, int partitions, Machine machine, Chore beforeEach)
+  private Life live(
+      long pages, String loads, int partitions, Machine builder, Machine machine, Chore beforeEach)
       throws IOException, InterruptedException {
     bench.clear();
     Corpus corpus = new Corpus(bench.scaled(pages), SEED, Load.parse(loads));
     List<Workload.Step> steps =
         new Workload(corpus, bench.data().resolve("batches"), FILES, Compression.ZST).writeSteps(0);
     List<String> init = List.of("--partitions", "" + partitions);
+    Contender contender;
+    Cost build;
+    long freshBytes;
+    try (Machine.Server server = builder.serve(bench.store(), init)) {
+      contender = new Contender(server.url(), server.meter(), "incremental");
+      build = publish(contender, steps.get(0));
+      freshBytes = cleanBytes(contender);
+    }
     Life life;
-    try (Machine.Server server = machine.serve(bench.store(), init)) {
-      Meter meter = new Meter(List.of(server.process().toHandle()));
-      Contender contender = new Contender(server.url(), meter, "incremental");
-      Cost build = publish(contender, steps.get(0));
-      long freshBytes = cleanBytes(contender);
+    try (Machine.Server server = machine.serve(bench.store())) {
+      contender = contender.movedTo(server);
       List<Cost> costs = new ArrayList<>();
       for (Workload.Step step : steps.subList(1, steps.size())) {
         beforeEach.run(bench.store());

@@ -34,7 +34,7 @@ final class Giant implements AutoCloseable {
     List<String> init = List.of("--pipeline", job.getName(), "--jar", machine.ownJar().toString());
     server = machine.serve(bench.store(), init);
     client = Client.connect(server.url());
-    meter = new Meter(List.of(server.process().toHandle()));
+    meter = server.meter();
     meter.awaitRest();
   }
 

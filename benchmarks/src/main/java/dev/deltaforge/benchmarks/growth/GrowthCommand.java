@@ -35,7 +35,7 @@ public final class GrowthCommand implements Callable<Integer> {
   @Option(names = "--scale", description = "Of pages and values: less than 1 for a quick look.")
   double scale = 1;
 
-  @Option(names = "--cores", description = "To pin the server to. DENSE always has one.")
+  @Option(names = "--cores", description = "To pin the server to. DENSE's ticks always have one.")
   int cores = 4;
 
   @Option(names = "--work", paramLabel = "FOLDER", description = "Where data and logs go.")
