@@ -36,3 +36,32 @@ many. That is false for a key that a single record feeds, such as a page's own l
 review showed it on 128 lanes: a record with 1,000 values under a key of its own made that key hot. On 1,024
 lanes the threshold is under 100 rows, and every such key would be listed in each version and shipped with each task. Now
 a sender multiplies by the lanes only once it has seen the key from four different records, or keys of its own input.
+
+## Joins
+
+A join streamed its sides from the start, but did all of a key's work in one task. The reducers' way does not carry over:
+their pieces are independent, while each piece of a join's big side needs all of the small side, and someone must say which
+side is which. Two senders may well disagree about that in the same run.
+
+Again all were weighed by reasoning, and only the last was built.
+
+| option | cost |
+| --- | --- |
+| Home gets every row, and deals a big key's out | No agreement is needed, but 30 million rows still pass through one task. |
+| A grid: left rows go to a row of cells, right rows to a column | No side is chosen, but the big side is saved many times. |
+| Only the left side may be spread | A hint, in disguise. |
+| **Senders put frequent rows aside in a relay, and home then says which side is big** | Those rows cross the exchange twice. |
+
+Home gets only the count of what was put aside, and so knows both sides' sizes. That also settles outer joins: one shard is
+told how many rows the big side has in all, and it alone says whether a row of the small side is single. Cold keys meet
+neither relay nor shards, and a stage with no rows has no tasks.
+
+What it gives up:
+
+- Turning hot takes back the key's results at home, and adds them again in the shards. That is cheap if a sender notices the
+  key. One that grows by a few rows a run is noticed only after a pass over it, and is passed over once more in one task.
+- A key is cold again only when its last row is gone, or after a full run. If its small side outgrows the big one, they
+  change places, so that no large side is kept 256 times.
+
+The thresholds now shrink with a task's memory. So the random pipelines, half of which have 6 KB a task, spread keys without
+a switch for tests, and fail if no seed spreads a join, an ordered and a mergeable reducer.
