@@ -65,3 +65,6 @@ What it gives up:
 
 The thresholds now shrink with a task's memory. So the random pipelines, half of which have 6 KB a task, spread keys without
 a switch for tests, and fail if no seed spreads a join, an ordered and a mergeable reducer.
+
+We then found that spreading was not enough on one machine. A thread pool sizes its lanes by the batch, so one changed row of
+the small side got one lane, and all shards fell to one task. A run now counts the shards' bytes too when it asks for lanes.

@@ -49,6 +49,9 @@ Emptying files once a quarter of their bytes is dead, and not a half, took that 
 and we kept it. Rewriting a stack at a waste of 0.25, and not 0.4, took it on to 1.88 for 24% more, and raised the disk at
 tick 300 to 1.57; we did not. Finishing one file's stacks before the next made no difference.
 
+On the real engine, 300 ticks on a million pages left 1.49 times the disk of the first build, where the model said 1.45.
+The p99 tick cost 1.46 times the median, and the last 50 cost no more than the first 50.
+
 ## A wrong turn
 
 The first simulation showed stacks 87 deep under endless load, which looked like starvation. It was the model: a copied

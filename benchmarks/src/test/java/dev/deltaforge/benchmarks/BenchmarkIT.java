@@ -16,14 +16,27 @@ class BenchmarkIT {
       throws IOException, InterruptedException {
     String options =
         "--pages 3000 --seed 1 --loads tick:50x3,day,recrawl,cosmetic,storm --mode incremental --warmups 1 --rounds 1 --cores 2 --heap 1g";
-    ProcessBuilder command = new ProcessBuilder("./run", "--work", folder.toString());
+
+    assertThat(run(options, folder))
+        .containsPattern("\nRESULT build_wall_s=.* storm_core_s=.* spark_core_s=[0-9.]+\n$");
+  }
+
+  /** The scenario fails unless its sums are right. None of its figures has a limit. */
+  @Test
+  void aGiantKeyIsStreamedAndJoinedInASmallHeap(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    assertThat(run("growth heap --scale 0.02 --cores 2", folder)).contains("| a join's small side");
+  }
+
+  private static String run(String options, Path folder) throws IOException, InterruptedException {
+    ProcessBuilder command = new ProcessBuilder("./run");
     command.command().addAll(List.of(options.split(" ")));
+    command.command().addAll(List.of("--work", folder.toString()));
 
     Process benchmark = command.redirectErrorStream(true).start();
     String output = new String(benchmark.getInputStream().readAllBytes(), UTF_8);
 
     assertThat(benchmark.waitFor()).as(output).isZero();
-    assertThat(output)
-        .containsPattern("\nRESULT build_wall_s=.* storm_core_s=.* spark_core_s=[0-9.]+\n$");
+    return output;
   }
 }

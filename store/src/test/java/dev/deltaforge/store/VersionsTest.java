@@ -208,6 +208,29 @@ class VersionsTest {
     assertThat(stepsOfATickAfter(2560)).isLessThanOrEqualTo(young + young / 4);
   }
 
+  @Test
+  void openingCostsTheSameAfterTenThousandVersionsAsAfterTen() {
+    long young = stepsOfOpeningAt(10);
+
+    // Opening reads the last epoch of 32 entries, so both stand at the same place in one.
+    assertThat(stepsOfOpeningAt(10 + 313 * 32)).isEqualTo(young);
+  }
+
+  private long stepsOfOpeningAt(int version) {
+    while (store.head().number() < version) {
+      store.upload().accept(Fixtures.batch("b" + store.accepted()));
+      run(store);
+      if (store.accepted() % 100 == 0 || store.accepted() == version) {
+        store.clean(48);
+      }
+    }
+    HostileStorage process = disk.connect();
+    Store fresh = Store.open(process);
+    fresh.state(fresh.head().number());
+    assertThat(fresh.accepted()).isEqualTo(version);
+    return process.faults().steps();
+  }
+
   private long stepsOfATickAfter(int moreVersions) {
     for (int i = 0; i < moreVersions; i++) {
       store.upload().accept(Fixtures.batch("b" + store.accepted()));

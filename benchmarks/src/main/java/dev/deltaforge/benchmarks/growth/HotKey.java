@@ -16,7 +16,7 @@ record HotKey(Bench bench) {
   private static final long COLD_VALUES = 1000;
   private static final int LEADERS = 100;
   private static final int BATCHES = 40;
-  private static final String SMALL_HEAP = "256m";
+  private static final String SMALL_HEAP = "512m";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private record Life(Cost turnHot, Costs before, Cost million, Costs after, Cost turnCold) {}

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.state.Destination;
@@ -12,6 +13,7 @@ import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Segment;
 import java.nio.ByteBuffer;
 
 /** Computes the state that follows from a state and pending batches. Publishes nothing. */
@@ -32,7 +34,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {
     pending.checkDeclaredIn(job.graph());
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
-    long bytes = pending.bytes() + (readsAll ? costsOf(base).kept().bytes() : 0);
+    long bytes = pending.bytes() + (readsAll ? costsOf(base).kept().bytes() : shardedBytes(base));
     return compute(base, pending, wish, destination, bytes);
   }
 
@@ -64,6 +66,16 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
     return new Lanes(
         wish.isFull() ? runner.roamingLanes(bytes, partitions) : runner.lanes(bytes, partitions),
         partitions);
+  }
+
+  /** One changed row may be paired with all of a hot key's, which must not fall to one lane. */
+  private long shardedBytes(State base) {
+    return Plan.of(job.graph()).stations().stream()
+        .map(Plan.Station::operator)
+        .filter(ShardJoin.class::isInstance)
+        .flatMap(shards -> base.segments(shards.set()).stream())
+        .mapToLong(Segment::bytes)
+        .sum();
   }
 
   private Costs costsOf(State state) {

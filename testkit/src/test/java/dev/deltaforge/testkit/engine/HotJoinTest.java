@@ -10,6 +10,7 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
@@ -132,6 +133,25 @@ class HotJoinTest {
       RunReport report = publish(driver, Mode.INCREMENTAL);
 
       assertThat(step(report, "inner (hot keys)").rowsIn()).isBetween(400L, 800L);
+    }
+  }
+
+  @Test
+  void oneChangedRowOfTheSmallSideIsPairedInManyTasks() {
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    Runner runner =
+        new LanesBySize(
+            new ThreadRunner(store.storage(), 3, TASK_MEMORY), bytes -> 1 + bytes / 2000);
+    try (JobDriver driver = new JobDriver(new Joins(), store, runner)) {
+      driver.submit("left", rows(0, 2000));
+      publish(driver, Mode.FULL);
+
+      driver.submit("right", rows(0, 1));
+
+      assertThat(publish(driver, Mode.INCREMENTAL).stages())
+          .filteredOn(stage -> stage.name().contains("inner (hot keys)"))
+          .singleElement()
+          .satisfies(stage -> assertThat(stage.tasks()).isGreaterThan(4));
     }
   }
 

@@ -2,18 +2,16 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.Groups;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
-import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
-import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
@@ -42,17 +40,7 @@ class HotKeysTest {
   record Summaries() implements Job {
     @Override
     public void define(Pipeline pipeline) {
-      var groups =
-          pipeline
-              .input(Input.of("blocks", Block.class, "id"))
-              .<Value>flatMap(
-                  Value.class,
-                  (block, out) ->
-                      LongStream.range(0, VALUES_A_RECORD)
-                          .forEach(
-                              i ->
-                                  out.accept(new Value(block.key, block.id * VALUES_A_RECORD + i))))
-              .groupBy(String.class, Value::key);
+      var groups = values(pipeline);
       var least = groups.reduce("least", Reducers.top(5, Long.class, Value::value));
       var max = groups.reduce("max", Reducers.max(Long.class, v -> v.value / 20_000));
       var product =
@@ -70,20 +58,23 @@ class HotKeysTest {
     }
   }
 
-  record EveryLane(Runner runner) implements Runner {
+  record Totals() implements Job {
     @Override
-    public int lanes(long inputBytes, int partitions) {
-      return partitions;
-    }
-
-    @Override
-    public Workflow open(JobCode job, int lanes) {
-      return runner.open(job, lanes);
-    }
-
-    @Override
-    public void close() {
-      runner.close();
+    public void define(Pipeline pipeline) {
+      pipeline.output(
+          "totals",
+          values(pipeline)
+              .reduceWhole(
+                  "total",
+                  Value.class,
+                  (key, values, out) -> {
+                    long total = 0;
+                    for (Value value : values) {
+                      total += value.value;
+                    }
+                    out.accept(new Value(key, total));
+                  }),
+          "key");
     }
   }
 
@@ -134,13 +125,42 @@ class HotKeysTest {
     driver.close();
     Store store = Store.create(new LocalStorage(folder.resolve("wide")), 128);
     driver =
-        new JobDriver(new Summaries(), store, new EveryLane(new ThreadRunner(store.storage(), 4)));
+        new JobDriver(
+            new Summaries(),
+            store,
+            new LanesBySize(new ThreadRunner(store.storage(), 4), bytes -> 128));
 
     publish(
         IntStream.range(0, 20).mapToObj(id -> Change.upsert(new Block(id, "own " + id))).toList(),
         Mode.FULL);
 
     assertThat(hotKeys()).isEmpty();
+  }
+
+  @Test
+  void anArbitraryReducerStreamsAKeyFarBeyondItsMemoryAndExplainNamesIt(@TempDir Path folder) {
+    driver.close();
+    Store store = Store.create(new LocalStorage(folder.resolve("small")), 16);
+    driver = new JobDriver(new Totals(), store, new ThreadRunner(store.storage(), 2, 64 << 10));
+    publish(blocks(0, 100, Change::upsert), Mode.FULL);
+
+    publish(blocks(0, 1, Change::delete), Mode.INCREMENTAL);
+
+    Explanation.HotKey named = driver.engine().explain(driver.job()).hotKeys().get(0);
+    assertThat(List.of(named.step(), named.key())).containsExactly("total", "giant");
+    assertThat(named.rows()).isEqualTo((100 + 99) * VALUES_A_RECORD);
+    assertThat(named.remedy()).contains("mergeable");
+  }
+
+  private static Groups<String, Value> values(Pipeline pipeline) {
+    return pipeline
+        .input(Input.of("blocks", Block.class, "id"))
+        .<Value>flatMap(
+            Value.class,
+            (block, out) ->
+                LongStream.range(0, VALUES_A_RECORD)
+                    .forEach(i -> out.accept(new Value(block.key, block.id * VALUES_A_RECORD + i))))
+        .groupBy(String.class, Value::key);
   }
 
   private RunReport publish(List<Change> changes, Mode mode) {

@@ -1,0 +1,184 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+class OldAgeTest {
+  private final Random random = new Random(1);
+  @TempDir Path folder;
+  private Store store;
+  private JobDriver driver;
+
+  record Note(long id, String text) {}
+
+  record Copies() implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline.output("copies", pipeline.input(Input.of("notes", Note.class, "id")), "id");
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    driver.close();
+  }
+
+  @Test
+  void runsLeaveMergingToTheQuietUntilAStackIsTooDeep() {
+    start(same -> same);
+    for (int version = 1; version <= 20; version++) {
+      publish(notes(version * 50, 50));
+      assertThat(depth()).isEqualTo(version);
+    }
+
+    for (int version = 21; version <= 60; version++) {
+      publish(notes(version * 50, 50));
+      assertThat(depth()).isLessThanOrEqualTo(20);
+    }
+  }
+
+  @Test
+  void theNextRunCommitsWhatWasMergedInTheQuiet() {
+    start(same -> same);
+    IntStream.range(0, 10).forEach(version -> publish(notes(version * 50, 50)));
+
+    driver.engine().prepare(driver.job());
+    publish(notes(0, 50));
+
+    assertThat(depth()).isEqualTo(2);
+  }
+
+  @Test
+  @Timeout(120)
+  void aRunAbandonsAMergeInProgressAndDoesNotWaitForIt() {
+    CompletableFuture<Void> merging = new CompletableFuture<>();
+    CompletableFuture<Void> published = new CompletableFuture<>();
+    CompletableFuture<Object> mergeResult = new CompletableFuture<>();
+    MeddlingRunner.Meddler holdsMerges =
+        new MeddlingRunner.Meddler() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+            if (!task.getClass().getSimpleName().equals("MergeTask")) {
+              return task.run(context);
+            }
+            merging.complete(null);
+            published.join();
+            R result = task.run(context);
+            mergeResult.complete(result);
+            return result;
+          }
+        };
+    start(threads -> new MeddlingRunner(threads, holdsMerges));
+    IntStream.range(0, 10).forEach(version -> publish(notes(version * 50, 50)));
+    Runnable upkeep = () -> driver.engine().prepare(driver.job());
+    CompletableFuture<Void> prepared =
+        CompletableFuture.runAsync(upkeep, work -> new Thread(work).start());
+    merging.join();
+
+    publish(notes(0, 50));
+    published.complete(null);
+    prepared.join();
+
+    assertThat(mergeResult).isNotDone();
+    assertThat(depth()).isEqualTo(11);
+    driver.engine().prepare(driver.job());
+    publish(notes(0, 50));
+    assertThat(depth()).isEqualTo(2);
+  }
+
+  @Test
+  void aMassDeletionGivesItsDiskSpaceBack() throws IOException {
+    long full = deleteNineTenths();
+
+    driver.engine().prepare(driver.job());
+    publish(notes(0, 1));
+    store.clean(1);
+
+    assertThat(dataBytes()).isLessThan(full / 8);
+  }
+
+  @Test
+  void withNoQuietLaterRunsReclaimAMassDeletion() throws IOException {
+    long full = deleteNineTenths();
+
+    IntStream.range(0, 6).forEach(id -> publish(notes(id, 1)));
+    store.clean(1);
+
+    assertThat(dataBytes()).isLessThan(full / 8);
+  }
+
+  /** Returns the bytes on disk before. */
+  private long deleteNineTenths() throws IOException {
+    start(same -> same);
+    publish(notes(0, 20_000));
+    store.clean(1);
+    long full = dataBytes();
+    driver.submitSnapshot("notes", notes(0, 2_000));
+    driver.run(Mode.INCREMENTAL);
+    return full;
+  }
+
+  private void start(UnaryOperator<Runner> wrap) {
+    store = Store.create(new LocalStorage(folder), 4);
+    driver = new JobDriver(new Copies(), store, wrap.apply(new ThreadRunner(store.storage(), 2)));
+  }
+
+  private void publish(List<Change> changes) {
+    driver.submit("notes", changes);
+    RunReport report = driver.run(Mode.INCREMENTAL);
+    assertThat(report.mode()).isEqualTo(report.version() == 1 ? Mode.FULL : Mode.INCREMENTAL);
+    driver.checkAgainstRerun();
+  }
+
+  private List<Change> notes(int from, int count) {
+    return IntStream.range(from, from + count)
+        .mapToObj(id -> Change.upsert(new Note(id, random.nextLong() + " " + random.nextLong())))
+        .toList();
+  }
+
+  private long depth() {
+    return store.state(store.head().number()).segments(Table.setOf("copies")).stream()
+        .filter(segment -> segment.overlaps(0, 0))
+        .count();
+  }
+
+  /** Leaves out uploads, where the last snapshot is kept for the next to name again. */
+  private long dataBytes() throws IOException {
+    Path uploads = folder.resolve(Folders.UPLOADS);
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files
+          .filter(file -> file.toString().endsWith(".seg") && !file.startsWith(uploads))
+          .mapToLong(file -> file.toFile().length())
+          .sum();
+    }
+  }
+}
