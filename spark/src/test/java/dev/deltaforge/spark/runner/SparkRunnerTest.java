@@ -20,8 +20,10 @@ import dev.deltaforge.store.io.LocalStorage;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -112,6 +114,21 @@ class SparkRunnerTest {
       assertThat(catchThrowableOfType(DamagedFileException.class, () -> workflow.run(stage)).path())
           .isEqualTo("state/a");
       assertThat(workflow.counts().retried()).isZero();
+    }
+  }
+
+  @Test
+  void anAbandonedWorkflowEndsItsTasksAndTheNextOneRuns() {
+    start();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 2)) {
+      Stage<String> stage = new Stage<>(0, "merge", List.of(), List.of(new Endless()));
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(workflow::abandon);
+
+      assertThatThrownBy(() -> workflow.run(stage)).isInstanceOf(CancellationException.class);
+    }
+    try (Couriers couriers = new Couriers(runner, 2, TINY)) {
+      couriers.run(0, 1);
+      assertThat(couriers.run(1)).hasSize(2);
     }
   }
 
