@@ -2,12 +2,9 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
-import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
@@ -29,30 +26,15 @@ class SwitchTest {
   private final AtomicLong mapped = new AtomicLong();
   private JobDriver driver;
 
-  /** Gives a lane for every 16 KB of work, up to 8. */
-  private record LanesBySize(Runner runner) implements Runner {
-    @Override
-    public int lanes(long inputBytes, int partitions) {
-      return (int) Math.min(8, 1 + (inputBytes >> 14));
-    }
-
-    @Override
-    public Workflow open(JobCode job, int lanes) {
-      return runner.open(job, lanes);
-    }
-
-    @Override
-    public void close() {
-      runner.close();
-    }
-  }
-
   @BeforeEach
   void build(@TempDir Path folder) {
     Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
     driver =
         new JobDriver(
-            new Pages(mapped), store, new LanesBySize(new ThreadRunner(store.storage(), 4)));
+            new Pages(mapped),
+            store,
+            new LanesBySize(
+                new ThreadRunner(store.storage(), 4), bytes -> Math.min(8, 1 + (bytes >> 14))));
     publish(Pages.range(0, PAGES, Change::upsert));
   }
 
