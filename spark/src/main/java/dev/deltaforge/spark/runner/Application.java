@@ -33,8 +33,12 @@ final class Application implements AutoCloseable {
   }
 
   static Application start(SparkConf conf) {
+    boolean standalone = conf.get("spark.master").startsWith("spark://");
     SparkContext spark;
     try {
+      if (standalone) {
+        Masters.awaitLeader(conf);
+      }
       spark = new SparkContext(conf);
     } catch (Exception e) {
       throw new DeltaForgeException(
@@ -46,7 +50,7 @@ final class Application implements AutoCloseable {
     InlineBroadcasts.install(spark);
     Application application = new Application(spark);
     application.awaitExecutors(
-        spark.master().startsWith("spark://")
+        standalone
             ? Masters.takeOver(spark)
             : CompletableFuture.completedFuture(spark.isLocal() ? 1 : Integer.MAX_VALUE));
     return application;

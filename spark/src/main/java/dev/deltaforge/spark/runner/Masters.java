@@ -1,23 +1,66 @@
 package dev.deltaforge.spark.runner;
 
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.apache.spark.SecurityManager;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.deploy.DeployMessages;
 import org.apache.spark.deploy.master.ApplicationInfo;
+import org.apache.spark.deploy.master.RecoveryState;
 import org.apache.spark.deploy.master.WorkerInfo;
+import org.apache.spark.internal.config.package$;
 import org.apache.spark.rpc.RpcAddress;
 import org.apache.spark.rpc.RpcEndpointRef;
+import org.apache.spark.rpc.RpcEnv;
 import org.apache.spark.util.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.Option;
 import scala.reflect.ClassTag;
 
 /** The masters of a standalone cluster, of which one leads and others may be dead or frozen. */
 final class Masters {
   private static final Logger LOG = LoggerFactory.getLogger(Masters.class);
 
+  /** Spark asks the masters to register an application only this often, and has no setting. */
+  private static final Duration REGISTRATION_PERIOD = Duration.ofSeconds(20);
+
+  private static final Duration POLL = Duration.ofMillis(250);
+
   private Masters() {}
+
+  /**
+   * Waits until a master leads, for one registration period at most. A standby ignores an
+   * application, and the machine that took our last leader with it often had the master too.
+   */
+  static void awaitLeader(SparkConf conf) {
+    RpcEnv rpc =
+        RpcEnv.create(
+            "master-probe",
+            Utils.localHostName(),
+            0,
+            conf,
+            new SecurityManager(conf, Option.empty(), package$.MODULE$.AUTH_SECRET_FILE()),
+            /* clientMode= */ true);
+    CountDownLatch over = new CountDownLatch(1);
+    askEach(conf.get("spark.master"), url -> probe(rpc, url, over));
+    try {
+      if (!over.await(REGISTRATION_PERIOD.toMillis(), TimeUnit.MILLISECONDS)) {
+        LOG.warn("No Spark master leads at {}", conf.get("spark.master"));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      over.countDown();
+      rpc.shutdown();
+    }
+  }
 
   /**
    * Ends the applications that came before {@code spark} and have its name. The master does it, so
@@ -27,22 +70,14 @@ final class Masters {
    */
   static CompletableFuture<Integer> takeOver(SparkContext spark) {
     CompletableFuture<Integer> cores = new CompletableFuture<>();
-    for (String url : Utils.parseStandaloneMasterUrls(spark.master())) {
-      Thread asking = new Thread(() -> takeOver(spark, url, cores), "take-over");
-      asking.setDaemon(true);
-      asking.start();
-    }
+    askEach(spark.master(), url -> takeOver(spark, url, cores));
     return cores;
   }
 
   private static void takeOver(SparkContext spark, String url, CompletableFuture<Integer> cores) {
     try {
-      RpcEndpointRef master =
-          spark.env().rpcEnv().setupEndpointRef(RpcAddress.fromSparkURL(url), "Master");
-      DeployMessages.MasterStateResponse state =
-          master.askSync(
-              DeployMessages.RequestMasterState$.MODULE$,
-              ClassTag.apply(DeployMessages.MasterStateResponse.class));
+      RpcEndpointRef master = master(spark.env().rpcEnv(), url);
+      DeployMessages.MasterStateResponse state = state(master);
       for (ApplicationInfo own : state.activeApps()) {
         if (own.id().equals(spark.applicationId())) {
           for (ApplicationInfo other : state.activeApps()) {
@@ -58,5 +93,37 @@ final class Masters {
     } catch (Exception e) {
       LOG.info("The Spark master at {} does not answer: {}", url, e.toString());
     }
+  }
+
+  private static void probe(RpcEnv rpc, String url, CountDownLatch over) {
+    while (over.getCount() > 0) {
+      try {
+        if (!state(master(rpc, url)).status().equals(RecoveryState.STANDBY())) {
+          over.countDown();
+        }
+      } catch (Exception e) {
+        LOG.debug("The Spark master at {} does not answer yet", url, e);
+      }
+      LockSupport.parkNanos(POLL.toNanos());
+    }
+  }
+
+  /** Each master has a thread of its own, so that a frozen one holds up no other. */
+  private static void askEach(String masterUrl, Consumer<String> question) {
+    for (String url : Utils.parseStandaloneMasterUrls(masterUrl)) {
+      Thread asking = new Thread(() -> question.accept(url), "ask-master");
+      asking.setDaemon(true);
+      asking.start();
+    }
+  }
+
+  private static RpcEndpointRef master(RpcEnv rpc, String url) {
+    return rpc.setupEndpointRef(RpcAddress.fromSparkURL(url), "Master");
+  }
+
+  private static DeployMessages.MasterStateResponse state(RpcEndpointRef master) {
+    return master.askSync(
+        DeployMessages.RequestMasterState$.MODULE$,
+        ClassTag.apply(DeployMessages.MasterStateResponse.class));
   }
 }
