@@ -18,6 +18,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.sorted.NativeCode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,7 @@ public final class ServeCommand extends Subcommand {
     var address = new Address(host, port, new Tokens(environment), tls);
     var settings = new Settings(address, Schedule.parse(every), keep.versions(), exportRoot);
 
+    NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
     var backend =

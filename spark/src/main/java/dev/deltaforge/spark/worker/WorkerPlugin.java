@@ -3,6 +3,7 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.placement.Roster;
 import dev.deltaforge.spark.placement.Silences;
+import dev.deltaforge.store.sorted.NativeCode;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -80,6 +81,7 @@ public final class WorkerPlugin implements SparkPlugin {
 
       @Override
       public void init(PluginContext context, Map<String, String> fromDriver) {
+        NativeCode.load();
         SparkConf conf = context.conf();
         Links links = new Links();
         if (!context.executorID().equals("driver")) {
