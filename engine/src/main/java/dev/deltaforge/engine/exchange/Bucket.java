@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.exchange;
 
-import dev.deltaforge.store.sorted.Weights;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

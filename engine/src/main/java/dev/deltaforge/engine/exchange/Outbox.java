@@ -68,17 +68,19 @@ public final class Outbox {
     int stage = channels.get(channel).stage();
     Digest.Sum digest = new Digest.Sum();
     BitSet reached = new BitSet();
+    long grossWeight = 0;
     for (boolean more = rows.next(); more; ) {
       int lane = lanes.of(Partitions.of(rows.row()));
       int last = lanes.last(lane);
       do {
         block.add(rows);
         digest.add(rows.row(), rows.length(), rows.weight());
+        grossWeight = Weights.plus(grossWeight, Math.abs(rows.weight()));
         more = rows.next();
       } while (more && Partitions.of(rows.row()) <= last && !block.isFull());
       context.send(stage, lane, block.finish(channel, lane));
       reached.set(lane);
     }
-    sent.merge(channel, new Sent(digest.digest(), reached), Sent::plus);
+    sent.merge(channel, new Sent(digest.digest(), grossWeight, reached), Sent::plus);
   }
 }

@@ -66,7 +66,7 @@ public class Merge extends Cursor {
       extend(common, first.row, common, first.length - common);
       weight = 0;
       do {
-        weight = Weights.plus(weight, first.weight);
+        weight += first.weight;
         advance();
         first = sources[losers[0]];
       } while (commons[0] == length && first.length == length);

@@ -116,7 +116,10 @@ class UnrulyCodeTest {
               for (Item item : items) {
                 least += item.equals(items.iterator().next()) ? 1 : 0;
               }
-              System.gc();
+              // The JVM may ignore a request, as while another thread is in a native compressor.
+              for (int tries = 0; tries < 100 && buffers.toArray().length > 200; tries++) {
+                System.gc();
+              }
               mostHeld.accumulateAndGet(buffers.toArray().length, Math::max);
               out.accept(new Item(key, least));
             });

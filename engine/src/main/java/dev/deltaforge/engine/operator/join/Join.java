@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator.join;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.exchange.Weights;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.HotKeys;
@@ -11,7 +12,6 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.SetCursor;
-import dev.deltaforge.store.sorted.Weights;
 import java.util.List;
 
 /**

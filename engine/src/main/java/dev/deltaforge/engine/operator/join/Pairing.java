@@ -1,10 +1,10 @@
 package dev.deltaforge.engine.operator.join;
 
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.exchange.Weights;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
-import dev.deltaforge.store.sorted.Weights;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator.reduce;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.engine.exchange.Weights;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
@@ -9,7 +10,6 @@ import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
-import dev.deltaforge.store.sorted.Weights;
 import java.util.List;
 import java.util.function.LongFunction;
 

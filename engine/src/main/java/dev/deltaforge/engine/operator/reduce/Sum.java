@@ -5,6 +5,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.engine.exchange.Weights;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
@@ -13,7 +14,6 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
-import dev.deltaforge.store.sorted.Weights;
 
 /**
  * An invertible reducer. A row, sent or saved, is a key, a count of rows and the sum of their

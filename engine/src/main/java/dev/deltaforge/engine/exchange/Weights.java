@@ -1,4 +1,4 @@
-package dev.deltaforge.store.sorted;
+package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
