@@ -46,7 +46,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
           throw new DamagedFileException(file, "it is missing, so no backup was made");
         }
       }
-      target.moveFolder(ASIDE, Folders.LOGS);
+      target.move(ASIDE, Folders.LOGS);
       pin.endIn(Ledger.open(target).upkeep());
       return store.version(head);
     }

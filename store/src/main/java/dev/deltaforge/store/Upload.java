@@ -54,7 +54,7 @@ public final class Upload implements AutoCloseable {
    */
   public synchronized boolean take(String path, String name) {
     hasTaken = true;
-    return storage.moveFolder(path, placeOf(name));
+    return storage.move(path, placeOf(name));
   }
 
   /**

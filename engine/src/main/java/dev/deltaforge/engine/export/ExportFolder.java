@@ -55,7 +55,7 @@ public final class ExportFolder implements AutoCloseable {
               .toList());
     }
     refuseToMix();
-    chosen.forEach(table -> storage.moveFolder(table, staging.folder("old", table)));
+    chosen.forEach(table -> storage.move(table, staging.folder("old", table)));
     chosen.forEach(table -> move(staging.folder("closed", table), table));
   }
 
@@ -89,7 +89,7 @@ public final class ExportFolder implements AutoCloseable {
   }
 
   private void move(String from, String to) {
-    if (!storage.moveFolder(from, to)) {
+    if (!storage.move(from, to)) {
       throw new DeltaForgeException(
           ErrorCode.LOST_RACE,
           "Another export is writing to %s, so this one has stopped."

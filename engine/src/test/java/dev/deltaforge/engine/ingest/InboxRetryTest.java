@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A batch from the inbox takes three steps: two renames, and the commit. */
 class InboxRetryTest extends SiteTest {
-  private static final Set<String> STEPS = Set.of("moveFolder", "putIfAbsent");
+  private static final Set<String> STEPS = Set.of("move", "putIfAbsent");
   private static final Submission MONDAY = Submission.fresh().withId("monday");
   private static final String[] PATHS = {"store/inbox/a", "store/inbox/b.jsonl.gz"};
   private static final Map<String, String> PUBLISHED = Map.of("1", "from a", "2", "from b");

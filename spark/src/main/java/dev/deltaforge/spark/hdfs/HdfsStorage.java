@@ -83,7 +83,7 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
-  public boolean moveFolder(String from, String to) {
+  public boolean move(String from, String to) {
     return call("rename", from, false, () -> rename(from, to));
   }
 

@@ -45,14 +45,13 @@ public final class Taken {
   static Optional<String> giveBack(Storage storage, String abandoned) {
     String name = Folders.uniqueName(Folders.numberIn(abandoned));
     String sealed = Folders.UPLOADS + "/" + name;
-    if (!storage.moveFolder(abandoned, sealed)) {
+    if (!storage.move(abandoned, sealed)) {
       return Optional.empty();
     }
     for (String entry : storage.confirm(() -> storage.list(sealed))) {
       String returned = "%s/unaccepted-%s-%s".formatted(Folders.INBOX, name, entry);
       if (entry.startsWith(PREFIX)
-          && !(storage.makeFolder(Folders.INBOX)
-              && storage.moveFolder(sealed + "/" + entry, returned))) {
+          && !(storage.makeFolder(Folders.INBOX) && storage.move(sealed + "/" + entry, returned))) {
         return Optional.empty();
       }
     }

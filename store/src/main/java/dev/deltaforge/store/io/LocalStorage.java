@@ -107,7 +107,7 @@ public final class LocalStorage implements Storage {
   }
 
   @Override
-  public boolean moveFolder(String from, String to) {
+  public boolean move(String from, String to) {
     Path source = resolve(from);
     Path target = resolve(to);
     try {

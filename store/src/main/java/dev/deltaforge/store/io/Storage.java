@@ -56,7 +56,7 @@ public interface Storage extends FileSystem, AutoCloseable {
    * Renames a folder, or a file, in one step. Returns false if it is missing, or the target is a
    * folder that holds something.
    */
-  boolean moveFolder(String from, String to);
+  boolean move(String from, String to);
 
   /** Returns a number that tells this file from any other of its name, or none if it is missing. */
   OptionalLong stamp(String path);

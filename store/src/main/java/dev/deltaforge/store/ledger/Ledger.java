@@ -44,7 +44,7 @@ public record Ledger(
     VersionLog.create(storage, logs + VERSIONS, now);
     Register.create(storage, logs + UPKEEP, Upkeep.NEW);
     Register.create(storage, logs + DEPLOYMENT, new Deployment(null));
-    if (!storage.moveFolder(logs, Folders.LOGS)) {
+    if (!storage.move(logs, Folders.LOGS)) {
       storage.delete(List.of(logs));
       throw alreadyThere(storage);
     }

@@ -52,7 +52,7 @@ final class Slots {
     String staged = folderOf(slot - 1) + "/." + Folders.uniqueName(slot);
     return storage.makeFolder(staged)
         && storage.putIfAbsent(staged + "/" + slot, entry)
-        && storage.moveFolder(staged, folderOf(slot));
+        && storage.move(staged, folderOf(slot));
   }
 
   /** Finds the last filled slot, and has it synced. {@code durable} is one known before, or -1. */

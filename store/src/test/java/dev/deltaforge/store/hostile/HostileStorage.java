@@ -110,7 +110,7 @@ public final class HostileStorage implements Storage {
   }
 
   @Override
-  public boolean moveFolder(String from, String to) {
+  public boolean move(String from, String to) {
     return commit(
         to,
         () -> {

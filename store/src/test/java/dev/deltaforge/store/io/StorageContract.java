@@ -88,7 +88,7 @@ public abstract class StorageContract {
     }
     assertThat(storage.putIfAbsent("a/file", BYTES)).isFalse();
     assertThat(storage.makeFolder("a/inner")).isFalse();
-    assertThat(storage.moveFolder("a", "c")).isFalse();
+    assertThat(storage.move("a", "c")).isFalse();
     assertFails(ErrorCode.UNAVAILABLE, () -> writeEmpty("a/other"));
     assertThat(storage.list("")).doesNotContain("a", "c").contains("b");
   }
@@ -99,8 +99,8 @@ public abstract class StorageContract {
     storage.makeFolder("b");
     storage.putIfAbsent("b/second", BYTES);
 
-    assertThat(storage.moveFolder("b", "a")).isFalse();
-    assertThat(storage.moveFolder("b", "c")).isTrue();
+    assertThat(storage.move("b", "a")).isFalse();
+    assertThat(storage.move("b", "c")).isTrue();
     assertThat(storage.list("a")).containsExactly("first");
     assertThat(storage.list("c")).containsExactly("second");
     assertThat(storage.list("")).doesNotContain("b");
