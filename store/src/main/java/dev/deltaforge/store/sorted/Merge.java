@@ -6,20 +6,25 @@ import java.util.List;
 /**
  * The sum of cursors: equal rows add their weights, and rows that come to zero vanish.
  *
- * <p>A tree of losers, in which each node knows how many bytes its loser shares with the row that
- * beat it. Whoever shares more with the last row out is the smaller, so most matches are decided
- * without a look at the bytes.
+ * <p>A tree of losers. Each node holds its loser as one word: how many bytes it shares with the row
+ * that beat it, its next byte inverted, and its source. Of two such words the greater is the
+ * smaller row, so most matches take neither a look at the rows nor a branch.
  */
 public class Merge extends Cursor {
-  private static final int EXHAUSTED = -1;
+  private static final int SOURCE_BITS = 23;
+  private static final int SHARED_SHIFT = 32;
+
+  /** In place of the next byte, for a row that has none. It beats every byte. */
+  private static final int ENDS = 0x100;
+
+  private static final long EXHAUSTED = -1;
 
   private Cursor[] sources = {};
   private int count;
   private int bound;
 
   // Node 0 holds the winner; the children of node n are 2n and 2n + 1; source s is leaf count + s.
-  private int[] losers = new int[1];
-  private int[] commons = {EXHAUSTED};
+  private long[] nodes = {EXHAUSTED};
 
   protected Merge() {}
 
@@ -44,14 +49,12 @@ public class Merge extends Cursor {
     sources = standing;
     count = howMany;
     bound = prefix;
-    if (count > losers.length) {
-      losers = new int[count];
-      commons = new int[count];
+    if (count > nodes.length) {
+      nodes = new long[count];
     }
-    commons[0] = EXHAUSTED;
+    nodes[0] = EXHAUSTED;
     if (count > 0) {
-      losers[0] = play(1);
-      commons[0] = prefix;
+      nodes[0] = word(play(1), prefix);
       extend(0, sources[0].row, 0, prefix);
     }
   }
@@ -59,17 +62,16 @@ public class Merge extends Cursor {
   @Override
   public final boolean next() {
     shared = Integer.MAX_VALUE;
-    while (commons[0] >= bound) {
-      Cursor first = sources[losers[0]];
-      int common = commons[0];
+    while (sharedOf(nodes[0]) >= bound) {
+      Cursor first = sources[sourceOf(nodes[0])];
+      int common = sharedOf(nodes[0]);
       shared = Math.min(shared, common);
       extend(common, first.row, common, first.length - common);
       weight = 0;
       do {
-        weight += first.weight;
+        weight += sources[sourceOf(nodes[0])].weight;
         advance();
-        first = sources[losers[0]];
-      } while (commons[0] == length && first.length == length);
+      } while (ends(nodes[0]) && sharedOf(nodes[0]) == length);
       if (weight != 0) {
         return true;
       }
@@ -88,23 +90,21 @@ public class Merge extends Cursor {
 
   /** Moves the winner to its next row, which then climbs the tree. */
   private void advance() {
-    int climber = losers[0];
-    Cursor source = sources[climber];
-    int common = source.next() ? source.shared : EXHAUSTED;
-    for (int node = (count + climber) >> 1; node > 0; node >>= 1) {
-      int rivalCommon = commons[node];
-      if (rivalCommon > common) {
-        int rival = losers[node];
-        losers[node] = climber;
-        commons[node] = common;
-        climber = rival;
-        common = rivalCommon;
-      } else if (rivalCommon == common && common != EXHAUSTED) {
-        climber = match(node, climber, losers[node], common);
+    int source = sourceOf(nodes[0]);
+    long climber = sources[source].next() ? word(source, sources[source].shared) : EXHAUSTED;
+    for (int node = (count + source) >> 1; node > 0; node >>= 1) {
+      long rival = nodes[node];
+      if ((climber ^ rival) >>> SOURCE_BITS == 0 && !ends(climber)) {
+        int winner = match(node, sourceOf(climber), sourceOf(rival), sharedOf(climber) + 1);
+        climber = climber >>> SOURCE_BITS << SOURCE_BITS | winner;
+      } else {
+        // The words change places if the rival's is greater.
+        long exchange = (climber ^ rival) & (climber - rival >> 63);
+        nodes[node] = rival ^ exchange;
+        climber ^= exchange;
       }
     }
-    losers[0] = climber;
-    commons[0] = common;
+    nodes[0] = climber;
   }
 
   /** Leaves at {@code node} the loser of two rows that agree before {@code from}. */
@@ -117,8 +117,26 @@ public class Merge extends Cursor {
       at += common(a.row, at, end, b.row, at, end);
     }
     boolean oneWins = at == end ? a.length <= b.length : (a.row[at] & 0xFF) < (b.row[at] & 0xFF);
-    losers[node] = oneWins ? other : one;
-    commons[node] = at;
+    nodes[node] = word(oneWins ? other : one, at);
     return oneWins ? one : other;
+  }
+
+  private long word(int source, int common) {
+    Cursor cursor = sources[source];
+    long next = common < cursor.length ? ~cursor.row[common] & 0xFF : ENDS;
+    return (long) common << SHARED_SHIFT | next << SOURCE_BITS | source;
+  }
+
+  private static int sharedOf(long word) {
+    return (int) (word >> SHARED_SHIFT);
+  }
+
+  /** Returns whether the row has no more bytes than those that it shares, or there is no row. */
+  private static boolean ends(long word) {
+    return (word >>> SOURCE_BITS & ENDS) != 0;
+  }
+
+  private static int sourceOf(long word) {
+    return (int) word & (1 << SOURCE_BITS) - 1;
   }
 }
