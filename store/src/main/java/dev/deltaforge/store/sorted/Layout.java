@@ -5,7 +5,7 @@ public enum Layout {
   /** Small blocks, lightly compressed, for short rows that are looked up often. */
   PROBED(4 << 10, Compression.LZ4),
   /** Larger blocks, well compressed, for long rows that are seldom read. */
-  BULKY(32 << 10, Compression.ZSTD),
+  BULKY(16 << 10, Compression.ZSTD),
   /** Small blocks as they are, for long rows that are mostly never read, and soon deleted. */
   PASSING(8 << 10, Compression.NONE);
 
