@@ -81,7 +81,7 @@ public record Load(Kind kind, double percent) {
   }
 
   /** Returns whether the batch also holds the visited pages that did not change. */
-  boolean repeatsUnchanged() {
+  public boolean repeatsUnchanged() {
     return kind != Kind.DAY && kind != Kind.STORM;
   }
 

@@ -4,7 +4,6 @@ import dev.deltaforge.benchmarks.baseline.Rerun;
 import dev.deltaforge.benchmarks.meter.Cost;
 import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.corpus.Compression;
-import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.store.sorted.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -49,6 +48,12 @@ public final class CompareCommand implements Callable<Integer> {
   @Option(names = "--compression", description = "Of batches: plain, gz or zst.")
   Compression compression = Compression.ZST;
 
+  @Option(
+      names = "--html",
+      paramLabel = "FOLDER",
+      description = "Crawl the HTML files under this folder, in place of --pages.")
+  Path html;
+
   @Option(names = "--no-spark", description = "Skip the baseline, and check by `verify` instead.")
   boolean noSpark;
 
@@ -70,12 +75,12 @@ public final class CompareCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Corpus corpus = setup.corpus(loads);
     logs = setup.newFolder();
     data = logs.resolve("data");
+    Crawl crawl = crawl();
     Machine machine = setup.announce(logs);
     try {
-      compare(new Workload(corpus, data.resolve("batches"), files, compression), machine);
+      compare(crawl, machine);
     } finally {
       Folders.delete(data);
     }
@@ -84,10 +89,20 @@ public final class CompareCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void compare(Workload workload, Machine machine)
-      throws IOException, InterruptedException {
-    List<Workload.Step> steps = workload.writeSteps(warmups);
-    Path finalCrawl = noSpark ? null : workload.writeFinalCrawl();
+  private Crawl crawl() throws IOException {
+    Workload synthetic =
+        new Workload(setup.corpus(loads), data.resolve("batches"), files, compression);
+    if (html == null) {
+      return synthetic;
+    }
+    RealPages real = new RealPages(html, synthetic);
+    setup.pages = real.size();
+    return real;
+  }
+
+  private void compare(Crawl crawl, Machine machine) throws IOException, InterruptedException {
+    List<Workload.Step> steps = crawl.writeSteps(warmups);
+    Path finalCrawl = noSpark ? null : crawl.writeFinalCrawl();
     for (int round = 0; round < (servers == null ? rounds : 1); round++) {
       Map<String, Digest> ours =
           servers == null ? driveOwnServer(steps, machine) : driveGivenServers(steps);

@@ -11,7 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes a crawl's batches before any clock starts. Every round submits the same files. */
-public record Workload(Corpus end, Path folder, int files, Compression compression) {
+public record Workload(Corpus end, Path folder, int files, Compression compression)
+    implements Crawl {
   /**
    * A batch on disk.
    *
@@ -19,7 +20,7 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
    */
   public record Step(String load, List<Path> files, long changed) {}
 
-  /** Writes the first crawl and each load. The first {@code warmups} ticks are named apart. */
+  @Override
   public List<Step> writeSteps(int warmups) throws IOException {
     List<Step> steps = new ArrayList<>();
     Corpus corpus = Corpus.of(end.pages(), end.seed());
@@ -37,8 +38,8 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
     return steps;
   }
 
-  /** Writes the crawl as it is after all loads, and returns its folder. */
-  Path writeFinalCrawl() throws IOException {
+  @Override
+  public Path writeFinalCrawl() throws IOException {
     return write("final", end.crawl(), "final").files().get(0).getParent();
   }
 
