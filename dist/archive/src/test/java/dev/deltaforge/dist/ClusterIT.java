@@ -100,6 +100,26 @@ class ClusterIT {
 
   @Test
   @Order(4)
+  void aColdStartNeedsNoneOfZooKeepersUnsyncedSnapshots() throws Exception {
+    Sighting before = status();
+    before.kill(before.pids().keySet().toArray(String[]::new));
+    for (String name : List.of("zookeeper-1", "zookeeper-2", "zookeeper-3")) {
+      try (var snapshots =
+          Files.newDirectoryStream(before.folder(name).resolve("data/version-2"), "snapshot.*")) {
+        for (Path snapshot : snapshots) {
+          Files.write(snapshot, new byte[0]);
+        }
+      }
+    }
+
+    Sighting after = new Sighting(up().json());
+
+    submit(after);
+    assertAllBatchesArePublished(after);
+  }
+
+  @Test
+  @Order(5)
   void aColdStartKeepsABatchThatOnlyOneDiskOfThreeStillKnows() throws Exception {
     Sighting before = status();
     List<String> rolledBack = List.of("journal-2", "zookeeper-2", "namenode-2");
@@ -128,7 +148,7 @@ class ClusterIT {
   }
 
   @Test
-  @Order(5)
+  @Order(6)
   void downLeavesNoProcessAndLostImagesAreNeverFormattedOver() throws Exception {
     Sighting before = status();
     product.run("cluster", "down", cluster).json();
