@@ -36,8 +36,9 @@ final class Masters {
   private Masters() {}
 
   /**
-   * Waits until a master leads, for one registration period at most. A standby ignores an
-   * application, and the machine that took our last leader with it often had the master too.
+   * Waits until a master leads and has recovered, for one registration period at most. A standby
+   * ignores an application. A recovering master still knows a dead one at this server's address,
+   * and would confirm ours but never give it an executor.
    */
   static void awaitLeader(SparkConf conf) {
     RpcEnv rpc =
@@ -98,7 +99,7 @@ final class Masters {
   private static void probe(RpcEnv rpc, String url, CountDownLatch over) {
     while (over.getCount() > 0) {
       try {
-        if (!state(master(rpc, url)).status().equals(RecoveryState.STANDBY())) {
+        if (state(master(rpc, url)).status().equals(RecoveryState.ALIVE())) {
           over.countDown();
         }
       } catch (Exception e) {
