@@ -48,6 +48,8 @@ class ArchitectureTest {
                         .filter(other -> !other.equals(module) && !allowed.contains(other))
                         .map(ArchitectureTest::packageOf)
                         .toArray(String[]::new))
+                // A partial build may lack a module that the command line does not need.
+                .allowEmptyShould(!Files.exists(Path.of("..", module, "target/classes")))
                 .check(PRODUCT));
   }
 
