@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
@@ -80,6 +81,8 @@ class RosterTest {
     leave("17");
 
     assertThat(roster.lanes(BUILD, PARTITIONS)).isEqualTo(223);
+    // Homes stay with their caches, so the stand-in is home to two lanes. Nobody else is.
+    assertThat(Set.copyOf(homes(223))).hasSizeGreaterThanOrEqualTo(222).doesNotContain("host17");
     now = now.plus(Roster.GRACE).plusSeconds(1);
     assertThat(homes(roster.lanes(TICK, PARTITIONS))).hasSize(223).doesNotHaveDuplicates();
   }

@@ -29,6 +29,16 @@ class HostileStorageTest {
   @ParameterizedTest(name = "-Dseed={0}")
   @MethodSource("seeds")
   void aRunThatLosesPowerOrItsRepliesLeavesTheNextOneExact(long seed) {
+    strike(seed, false);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void soDoesOneThatMergesInTheQuietFirst(long seed) {
+    strike(seed, true);
+  }
+
+  private void strike(long seed, boolean quiet) {
     Random random = new Random(~seed);
     disk = new Disk(seed);
     Store.create(disk.connect(), 7).close();
@@ -39,7 +49,7 @@ class HostileStorageTest {
       long struck = 0;
       for (int round = 0; round < 25; round++) {
         RandomPipelinesTest.submitSome(driver, random);
-        long confirmed = runUnderFaults(driver, random);
+        long confirmed = runUnderFaults(driver, random, quiet);
         struck += storage.faults().struck();
         disk.losePower();
         connect();
@@ -56,13 +66,15 @@ class HostileStorageTest {
   }
 
   /** Returns the last version that the process was told is published. */
-  private long runUnderFaults(JobDriver driver, Random random) {
+  private long runUnderFaults(JobDriver driver, Random random, boolean quiet) {
     long confirmed = store.head().number();
     storage.faults().loseReplies(0.3);
     storage.faults().fail(0.005);
     storage.faults().crashAt(random.nextInt(1 << 3 + random.nextInt(8)));
     try {
-      driver.engine().prepare(driver.job());
+      if (quiet) {
+        driver.engine().prepare(driver.job());
+      }
       confirmed = driver.run(Mode.INCREMENTAL).version();
       store.clean(1);
     } catch (Crash expected) {
