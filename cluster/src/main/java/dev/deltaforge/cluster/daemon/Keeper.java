@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +21,7 @@ public final class Keeper {
   private static final Duration SHORTEST_PAUSE = Duration.ofMillis(250);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(10);
   private static final Duration SETTLED = Duration.ofSeconds(30);
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
   private static final int EXITS_TO_FAIL = 3;
 
   private final Site site;
@@ -62,7 +64,8 @@ public final class Keeper {
     try {
       Optional<ProcessHandle> inherited = Processes.of(site).find(daemon);
       while (inherited.filter(Processes::isRunning).isPresent()) {
-        Thread.sleep(1000);
+        endIfStuck(inherited.get());
+        Thread.sleep(BETWEEN_LOOKS.toMillis());
       }
       while (true) {
         try {
@@ -103,12 +106,27 @@ public final class Keeper {
 
   private void outlive(Process process) throws InterruptedException {
     Instant started = Instant.now();
-    int exitCode = process.waitFor();
+    while (!process.waitFor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)) {
+      endIfStuck(process.toHandle());
+    }
+    int exitCode = process.exitValue();
     LOG.warn("{} ended with exit code {}. Its log is {}", daemon, exitCode, site.log(daemon));
     earlyExits = Instant.now().isAfter(started.plus(SETTLED)) ? 0 : earlyExits + 1;
     if (earlyExits >= EXITS_TO_FAIL) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "It ended %d times soon after its start.".formatted(earlyExits));
+    }
+  }
+
+  private void endIfStuck(ProcessHandle process) {
+    try {
+      Optional<String> reason = Program.of(site, daemon).reasonToRestart(disks);
+      if (reason.isPresent()) {
+        LOG.warn("{} is started afresh: {}", daemon, reason.get());
+        process.destroyForcibly();
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Cannot tell whether {} is stuck", daemon, e);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,11 @@ public abstract class Program {
 
   /** Returns a word for what the daemon does now, or throws if it does not do its work. */
   public abstract String state() throws IOException;
+
+  /** Returns why the running daemon must be started afresh, though it will not end by itself. */
+  Optional<String> reasonToRestart(Disks disks) throws IOException {
+    return Optional.empty();
+  }
 
   /** Throws unless some daemon of {@code role} is in a state that is {@code wanted}. */
   final Daemon awaitAny(Role role, Predicate<String> wanted, String what) throws IOException {

@@ -5,6 +5,7 @@ import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.cluster.settings.ZooKeeperSettings;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,5 +36,24 @@ final class ZooKeeper extends Program {
       throw new IOException("a quorum of its peers");
     }
     return mode.group(1);
+  }
+
+  /**
+   * A peer that has promised a later epoch refuses this leader for ever, and a promise must never
+   * fall. Only another election, which outbids every voter's promise, lets it back in.
+   */
+  @Override
+  Optional<String> reasonToRestart(Disks disks) throws IOException {
+    if (!state().equals("leader")) {
+      return Optional.empty();
+    }
+    // Every disk must answer, or the daemon could not start again.
+    long promised = 0;
+    for (Daemon peer : site.topology().peersOf(daemon)) {
+      promised = Math.max(promised, disks.inventory(peer).promised());
+    }
+    return promised > disks.inventory(daemon).promised()
+        ? Optional.of("a peer refuses its lead, having promised epoch " + promised)
+        : Optional.empty();
   }
 }

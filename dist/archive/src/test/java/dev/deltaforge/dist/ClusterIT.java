@@ -149,6 +149,24 @@ class ClusterIT {
 
   @Test
   @Order(6)
+  void aZooKeeperThatPromisedALaterEpochGetsAnotherElection() throws Exception {
+    Sighting before = status();
+    boolean firstLeads = before.process("zookeeper-1").get("state").asText().equals("leader");
+    String follower = firstLeads ? "zookeeper-2" : "zookeeper-1";
+    before.kill(follower);
+    Path promise = before.folder(follower).resolve("data/version-2/acceptedEpoch");
+    long later = Long.parseLong(Files.readString(promise).strip()) + 2;
+    Files.writeString(promise, Long.toString(later));
+
+    Sighting after = new Sighting(up().json());
+
+    assertThat(Long.parseLong(Files.readString(promise).strip())).isGreaterThanOrEqualTo(later);
+    submit(after);
+    assertAllBatchesArePublished(after);
+  }
+
+  @Test
+  @Order(7)
   void downLeavesNoProcessAndLostImagesAreNeverFormattedOver() throws Exception {
     Sighting before = status();
     product.run("cluster", "down", cluster).json();
