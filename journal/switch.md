@@ -45,6 +45,7 @@ on 8 cores each. [Every figure](../benchmarks/churn/results.csv) is kept. The Sp
 It chose the cheaper mode all 24 times. The ratios are mostly the benchmark's own error: at 0.04% each is of one run
 of a third of a second, in which both servers do the same work, and `auto` cannot really beat the mode that it chose.
 It always went last. The benchmark has since been made to repeat its small loads and rotate its order.
+Over 30 batches of 0.04% it then gave 0.375 for `auto` against 0.343, or 1.09 (commit 2f9d54c, on an overloaded machine).
 
 ## What is still wrong
 
