@@ -42,6 +42,7 @@ public final class CatchUp {
    * @throws IOException if a peer cannot be read or moved on meanwhile; then try again
    */
   public Optional<Daemon> with(List<Daemon> peers) throws IOException {
+    format.setAsideWhatIsTorn(data);
     Inventory own = format.inspect(data);
     Map<Daemon, Inventory> all = new LinkedHashMap<>(Map.of(daemon, own));
     for (Daemon peer : peers) {

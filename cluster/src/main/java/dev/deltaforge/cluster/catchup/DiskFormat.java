@@ -25,6 +25,9 @@ abstract class DiskFormat {
   /** Returns the file that holds {@link Inventory#promised}, if the daemon votes. */
   abstract Optional<String> promiseFile();
 
+  /** Renames the files of a stopped daemon that a loss of power tore, and that it cannot pass. */
+  void setAsideWhatIsTorn(Path data) throws IOException {}
+
   static List<String> namesIn(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {
       return List.of();

@@ -167,6 +167,20 @@ class ClusterIT {
 
   @Test
   @Order(7)
+  void aNameNodeStartsThoughItsNewestImageIsEmpty() throws Exception {
+    Sighting before = status();
+    before.kill("namenode-2");
+    Path images = before.folder("namenode-2").resolve("data/current");
+    Files.createFile(images.resolve("fsimage_0000000000000000005"));
+    Files.copy(
+        images.resolve("fsimage_0000000000000000000.md5"),
+        images.resolve("fsimage_0000000000000000005.md5"));
+
+    assertAllBatchesArePublished(new Sighting(up().json()));
+  }
+
+  @Test
+  @Order(8)
   void downLeavesNoProcessAndLostImagesAreNeverFormattedOver() throws Exception {
     Sighting before = status();
     product.run("cluster", "down", cluster).json();
