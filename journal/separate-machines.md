@@ -21,3 +21,12 @@ worker lost power in the last 9 s of the first.
 **A wrong guess.** That wait first accepted a master that was still recovering, since such a master takes applications. But after a cold start it
 also remembers the dead application at the same server's address. It confirmed the new one, did not list it, and gave it no executor for 60 s.
 Waiting out the recovery costs up to 5 s, which the 26 s above does not include.
+
+**A promise that nobody outbid.** The long run, repeated on one machine, left a ZooKeeper outside its quorum for four minutes, until the checker gave up:
+"Leaders epoch, 3 is less than accepted epoch, 4". Restarting that peer does not help, because catching up never lowers a promise. Lowering it would give up
+the rule that makes elections safe; that was not built. So the leader is restarted, at the price of one election. Its keeper looks at the peers' disks
+once a second. On separate machines it acted within a second of a planted promise.
+It also restarted a deposed leader that had just woken from a freeze, which was needless but harmless.
+
+**An empty image.** The last round passed every check while one NameNode ended at each start. Again only `cluster status` showed it. The standby's own
+checkpoint had 0 bytes after a loss of power, while the copy that it had sent to the other NameNode was whole. Catching up went by the files' names, and saw two equal disks.
