@@ -211,6 +211,27 @@ class ReadsTest extends ServerCase {
         .hasMessageContaining("Did you mean 'words'?");
   }
 
+  @Test
+  void aMisspeltParameterIsRefusedAndNotIgnored() throws IOException {
+    long accepted = client.status().accepted();
+
+    Rig.Raw read = raw(server, "GET /v1/tables/words/rows?verison=0");
+    assertThat(read.status()).isEqualTo(400);
+    assertThat(read.body()).contains("Did you mean 'version'?");
+    String batch = "PUT /v1/inputs/documents/batches/x";
+    assertThat(raw(server, batch + "?snapshots=true").status()).isEqualTo(400);
+    assertThat(raw(server, batch + "?confirm=true").status()).isEqualTo(400);
+    assertThat(client.status().accepted()).isEqualTo(accepted);
+    assertThat(raw(server, "GET /healthz?probe=7").status()).isEqualTo(200);
+  }
+
+  @Test
+  void headAnswersAsGetWouldAndAWrongMethodIsToldTheRightOne() throws IOException {
+    assertThat(raw(server, "HEAD /v1/status").status()).isEqualTo(200);
+    assertThat(raw(server, "HEAD /v1/versions/99").status()).isEqualTo(404);
+    assertThat(raw(server, "GET /v1/runs").head()).contains(" 405 ", "Allow: POST");
+  }
+
   /** Has whoever next opens a file sleep through so many batches, a run and a clean-up. */
   private void overtakeAtTheNextOpen(int batches) {
     var overtaken = new AtomicBoolean();

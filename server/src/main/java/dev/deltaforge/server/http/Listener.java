@@ -7,10 +7,13 @@ import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
 import io.javalin.http.HttpResponseException;
 import io.javalin.util.JavalinException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -89,18 +92,26 @@ public final class Listener implements AutoCloseable {
         });
     config.routes.exception(Exception.class, Problems::answer);
     config.routes.exception(HttpResponseException.class, Problems::answer);
+    var api = new OpenApi();
     for (Route route : routes) {
-      config.routes.addHttpHandler(route.method(), route.path(), call -> handle(route, call));
+      Consumer<Context> queryCheck = api.checkOf(route);
+      Handler handler = request -> handle(route, queryCheck, request);
+      config.routes.addHttpHandler(route.method(), route.path(), handler);
+      if (route.method().equals(HandlerType.GET)) {
+        // Javalin would answer every HEAD with 200, even for what is not there.
+        config.routes.addHttpHandler(HandlerType.HEAD, route.path(), handler);
+      }
     }
   }
 
-  private void handle(Route route, Context request) {
+  private void handle(Route route, Consumer<Context> queryCheck, Context request) {
     long start = System.nanoTime();
     request.header("Content-Security-Policy", CONTENT_POLICY);
     request.header("X-Content-Type-Options", "nosniff");
     request.header("Cache-Control", "no-store");
     try {
       guard.check(request, route.role());
+      queryCheck.accept(request);
       try (Gate.Pass turn = route.gate().enter()) {
         route.handler().handle(request);
       }

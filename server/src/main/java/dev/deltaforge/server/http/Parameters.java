@@ -2,6 +2,7 @@ package dev.deltaforge.server.http;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
 import io.javalin.http.Context;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,6 +83,16 @@ public final class Parameters {
       throw refuse(name, value, "one of " + String.join(", ", names));
     }
     return choices[names.indexOf(value)];
+  }
+
+  void refuseAllBut(List<String> known) {
+    for (String name : query.keySet()) {
+      if (!name.isEmpty() && !known.contains(name)) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "This request has no parameter '%s'. %s".formatted(name, Names.hint(name, known)));
+      }
+    }
   }
 
   private static String nameOf(Enum<?> choice) {

@@ -7,6 +7,7 @@ import io.javalin.http.Context;
 import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
+import io.javalin.http.MethodNotAllowedResponse;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -63,6 +64,9 @@ final class Problems {
       discardBody(request);
     }
     request.res().resetBuffer();
+    if (failure instanceof MethodNotAllowedResponse refused) {
+      request.header(Header.ALLOW, String.join(", ", refused.getDetails().values()));
+    }
     if (problem.isWorthRetrying()) {
       request.header(Header.RETRY_AFTER, "1");
     }

@@ -82,6 +82,9 @@ public final class BatchRoutes {
 
   static Submission submission(Context request) {
     var given = new Parameters(request);
+    if (given.flag("confirm") && !given.flag("snapshot")) {
+      throw new BadRequestResponse("'confirm' goes with 'snapshot=true'. Nothing was accepted.");
+    }
     Kind snapshot = given.flag("confirm") ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
     return new Submission(
         request.pathParam("id"),

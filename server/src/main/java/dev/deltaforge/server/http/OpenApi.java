@@ -1,0 +1,53 @@
+package dev.deltaforge.server.http;
+
+import static dev.deltaforge.store.json.Mapping.WIRE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
+/**
+ * The query parameters that {@code openapi.json} gives each route of the API. Any other is refused:
+ * a misspelt {@code version} that was ignored would show another version's rows.
+ */
+final class OpenApi {
+  private static final String RESOURCE = "/dev/deltaforge/server/openapi.json";
+
+  private final JsonNode document;
+
+  OpenApi() {
+    try (InputStream in = OpenApi.class.getResourceAsStream(RESOURCE)) {
+      document = WIRE.read(in.readAllBytes(), JsonNode.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the check of a route's requests. Pages and probes may have any query. */
+  Consumer<Context> checkOf(Route route) {
+    if (!route.path().startsWith("/v1/")) {
+      return request -> {};
+    }
+    List<String> known = queryParametersOf(route);
+    return request -> new Parameters(request).refuseAllBut(known);
+  }
+
+  private List<String> queryParametersOf(Route route) {
+    String method = route.method().name().toLowerCase(Locale.ROOT);
+    return document
+        .path("paths")
+        .path(route.path())
+        .path(method)
+        .path("parameters")
+        .valueStream()
+        .map(it -> it.has("$ref") ? document.at(it.get("$ref").asText().substring(1)) : it)
+        .filter(parameter -> parameter.path("in").asText().equals("query"))
+        .map(parameter -> parameter.path("name").asText())
+        .toList();
+  }
+}
