@@ -23,6 +23,7 @@ import dev.deltaforge.cli.command.VerifyCommand;
 import dev.deltaforge.cli.terminal.Output;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -71,6 +72,10 @@ public final class Main {
   }
 
   static int run(Output out, Output err, String... args) {
+    if (args.length > 0 && args[0].equals("help")) {
+      Stream<String> topic = Stream.of(args).skip(1);
+      return run(out, err, Stream.concat(topic, Stream.of("--help")).toArray(String[]::new));
+    }
     CommandLine line = new CommandLine(new Main());
     commandsFor(args).forEach(line::addSubcommand);
     line.setOut(out)

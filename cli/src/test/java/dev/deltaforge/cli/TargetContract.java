@@ -168,7 +168,8 @@ abstract class TargetContract {
     }
     json("pin", target, "--version", 3, "--for", "2h");
 
-    assertThat(json("clean", target, "--keep", 1).get("oldest_kept").asInt()).isEqualTo(3);
+    assertThat(json("clean", target, "--keep", 1).toString())
+        .startsWith("{\"oldest_kept\":3,\"versions_expired\":2,");
 
     assertThat(run("get", target, "words", "v3", "--version", 3).lines()).hasSize(1);
     run("get", target, "words", "--version", 2).failed(2, "ersion 2");

@@ -86,8 +86,11 @@ final class Failover {
           || (!everAnswered && round == ROUNDS_WITH_NOBODY_THERE)) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
-            "No server could answer %s. It may have taken effect, and is safe to repeat.%s"
-                .formatted(request, problems));
+            "No server could answer %s.%s%s"
+                .formatted(
+                    request,
+                    request.isRead() ? "" : " It may have taken effect, and is safe to repeat.",
+                    problems));
       }
       Thread.sleep(pauseMillis + ThreadLocalRandom.current().nextLong(pauseMillis / 2));
     }

@@ -3,6 +3,7 @@ package dev.deltaforge.corpus;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -66,15 +67,35 @@ public final class Batch {
     return new Size(lines, changed, bytes + text.drainTo(out));
   }
 
-  /** Writes one shard as files, in parallel. Their names differ from those of every other shard. */
+  /**
+   * Writes one shard as files, in parallel. Their names differ from those of every other shard. A
+   * whole batch replaces the files of one that was written to this folder before.
+   */
   public Size writeFiles(Path folder, Shard shard, int files, Compression compression) {
     if (files < 1) {
       throw new IllegalArgumentException("A batch needs at least one file, not " + files + ".");
+    }
+    if (shard.equals(Shard.ALL)) {
+      deleteParts(folder);
     }
     return IntStream.range(0, files)
         .parallel()
         .mapToObj(file -> writeFile(folder, shard.part(file, files), compression))
         .reduce(new Size(0, 0, 0), Size::plus);
+  }
+
+  private static void deleteParts(Path folder) {
+    if (!Files.isDirectory(folder)) {
+      return;
+    }
+    try (DirectoryStream<Path> parts = Files.newDirectoryStream(folder, "part-[0-9]*.jsonl*")) {
+      for (Path part : parts) {
+        Files.delete(part);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "Cannot replace the batch in %s (%s).".formatted(folder, e), e);
+    }
   }
 
   private Size writeFile(Path folder, Shard part, Compression compression) {
@@ -87,7 +108,7 @@ public final class Batch {
         return write(part, out);
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("Cannot write " + file + ": " + e.getMessage(), e);
+      throw new UncheckedIOException("Cannot write %s (%s).".formatted(file, e), e);
     }
   }
 }

@@ -34,12 +34,14 @@ final class Cleaner {
   }
 
   private CleanUp expire(int keepVersions) {
-    long keptBefore = ledger.upkeep().get().oldestKept();
+    // Version 0 is the empty one of a new store, and nobody counts it.
+    long keptBefore = Math.max(1, ledger.upkeep().get().oldestKept());
     Version head = ledger.versions().head();
     long wanted = head.number() - keepVersions + 1;
     Upkeep fenced = ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now));
     sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
-    return new CleanUp(fenced.oldestKept(), fenced.oldestKept() - keptBefore, deleted);
+    long expired = Math.max(0, fenced.oldestKept() - keptBefore);
+    return new CleanUp(fenced.oldestKept(), expired, deleted);
   }
 
   private void sweep(Progress done, Progress goal) {

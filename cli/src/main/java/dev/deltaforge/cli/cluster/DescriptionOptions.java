@@ -1,6 +1,7 @@
 package dev.deltaforge.cli.cluster;
 
 import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.server.schedule.Schedule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +51,14 @@ final class DescriptionOptions {
   Description description() {
     List<String> jarPaths =
         jars == null ? null : jars.stream().map(jar -> jar.toAbsolutePath().toString()).toList();
+    // Refused here, or else only the servers would say so, after all else has started.
+    String schedule = every == null ? null : Schedule.parse(every).text();
     return new Description(
         null,
         pipeline,
         jarPaths,
         partitions,
-        every,
+        schedule,
         serveOptions,
         cores,
         null,

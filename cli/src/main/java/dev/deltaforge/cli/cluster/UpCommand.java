@@ -2,6 +2,7 @@ package dev.deltaforge.cli.cluster;
 
 import dev.deltaforge.cluster.LocalCluster;
 import dev.deltaforge.cluster.daemon.Status;
+import dev.deltaforge.cluster.description.Description;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalInt;
@@ -24,12 +25,13 @@ final class UpCommand extends FolderCommand {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Description changes = options.description();
     err().printf("Starting the cluster. Its logs are in %s%n", folder.resolve("logs"));
     Status status =
         new LocalCluster(folder)
             .up(
                 workers == null ? OptionalInt.empty() : OptionalInt.of(workers),
-                options.description(),
+                changes,
                 Duration.ofSeconds(waitSeconds));
     return report(status, () -> StatusCommand.text(status));
   }

@@ -6,8 +6,6 @@ import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,9 +34,7 @@ public final class DemoCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    if (pages < 1) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "--pages must be at least 1.");
-    }
+    require(pages >= 1, "--pages must be at least 1.");
     Path home = folder != null ? folder : Files.createTempDirectory("deltaforge-demo-");
     String location = home.resolve("store").toString();
     try (Store store = Store.create(Storage.at(location), InitCommand.USUAL_PARTITIONS)) {

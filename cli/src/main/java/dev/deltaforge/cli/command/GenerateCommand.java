@@ -7,6 +7,7 @@ import dev.deltaforge.corpus.Load;
 import dev.deltaforge.corpus.Shard;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,6 +88,8 @@ public final class GenerateCommand extends Subcommand {
           () -> batches.stream().map(Written::toString).collect(Collectors.joining("\n")));
     } catch (IllegalArgumentException e) {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, e.getMessage(), e);
+    } catch (UncheckedIOException e) {
+      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, e.getMessage(), e);
     }
   }
 
@@ -94,9 +97,12 @@ public final class GenerateCommand extends Subcommand {
     if (finalCrawl) {
       return List.of(write("final", end.crawl()));
     }
+    int last = end.loads().size();
+    require(
+        from >= 0 && from <= last, "There is no batch %d: the last is %d.".formatted(from, last));
     List<Written> batches = new ArrayList<>();
-    String number = "%0" + Math.max(3, String.valueOf(end.loads().size()).length()) + "d-";
-    for (int step = Math.max(0, from); step <= end.loads().size(); step++) {
+    String number = "%0" + Math.max(3, String.valueOf(last).length()) + "d-";
+    for (int step = from; step <= last; step++) {
       String name = step == 0 ? "build" : end.loads().get(step - 1).toString().replace(':', '-');
       Corpus then = new Corpus(pages, seed, end.loads().subList(0, step));
       batches.add(write(String.format(Locale.ROOT, number, step) + name, then.lastBatch()));

@@ -16,6 +16,7 @@ public final class HistoryCommand extends TargetCommand {
 
   @Override
   int call(Target target) {
+    require(limit >= 1, "--limit must be at least 1.");
     JsonNode history = target.history(limit);
     return report(history, () -> RunText.history(history.path("versions")));
   }

@@ -1,7 +1,5 @@
 package dev.deltaforge.cli.command;
 
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import picocli.CommandLine.Option;
 
 /** Says how much history clean-up leaves. */
@@ -13,9 +11,7 @@ final class Keep {
   private int versions = 48;
 
   int versions() {
-    if (versions < 1) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "--keep must be at least 1.");
-    }
+    Subcommand.require(versions >= 1, "--keep must be at least 1.");
     return versions;
   }
 }

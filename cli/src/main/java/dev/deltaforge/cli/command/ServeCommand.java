@@ -14,8 +14,6 @@ import dev.deltaforge.server.http.Address;
 import dev.deltaforge.server.http.Tokens;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.sorted.NativeCode;
@@ -89,9 +87,7 @@ public final class ServeCommand extends Subcommand {
 
   @Override
   public Integer call() throws InterruptedException {
-    if (threads < 1) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "--threads must be at least 1.");
-    }
+    require(threads >= 1, "--threads must be at least 1.");
     Map<String, String> environment = System.getenv();
     String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
     Optional<Address.Tls> tls = keystore.map(file -> new Address.Tls(file, password));

@@ -3,6 +3,8 @@ package dev.deltaforge.cli.command;
 import static dev.deltaforge.store.json.Mapping.WIRE;
 
 import dev.deltaforge.cli.terminal.Output;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -40,6 +42,13 @@ public abstract class Subcommand implements Callable<Integer> {
   /** Returns where progress goes. */
   protected final Output err() {
     return (Output) spec.commandLine().getErr();
+  }
+
+  /** Refuses the command as bad usage, unless the condition holds. */
+  protected static void require(boolean holds, String message) {
+    if (!holds) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, message);
+    }
   }
 
   /** Prints the result: {@code value} as JSON with snake_case names if asked, or else the text. */

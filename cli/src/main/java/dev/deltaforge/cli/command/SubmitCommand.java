@@ -41,6 +41,7 @@ public final class SubmitCommand extends WorkCommand {
 
   @Override
   int call(Target target) {
+    require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");

@@ -2,6 +2,7 @@ package dev.deltaforge.store.io;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -20,8 +21,14 @@ import java.util.function.Supplier;
 public interface Storage extends FileSystem, AutoCloseable {
   /** Returns the storage at a local path, or at a URL such as {@code hdfs://…}. */
   static Storage at(String location) {
+    if (location.isBlank()) {
+      throw unusable("The name of a folder is empty. For the current folder, write a dot.");
+    }
     int colon = location.indexOf("://");
     if (colon < 0) {
+      if (Files.isRegularFile(Path.of(location))) {
+        throw unusable(location + " is a file, where a folder is wanted.");
+      }
       return new LocalStorage(Path.of(location));
     }
     String scheme = location.substring(0, colon);
@@ -31,10 +38,14 @@ public interface Storage extends FileSystem, AutoCloseable {
         return provider.connect(location);
       }
     }
-    throw new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        "No storage for '%s://' is on the class path, so %s cannot be opened."
-            .formatted(scheme, location));
+    throw unusable(
+        scheme.equals("hdfs")
+            ? "Cannot open %s without deltaforge-spark on the class path.".formatted(location)
+            : "Cannot open %s. Name a folder or hdfs://… here.".formatted(location));
+  }
+
+  private static DeltaForgeException unusable(String message) {
+    return new DeltaForgeException(ErrorCode.BAD_USAGE, message);
   }
 
   /** Returns what another process passes to {@link #at} to reach the same directory. */

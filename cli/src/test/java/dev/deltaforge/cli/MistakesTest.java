@@ -1,0 +1,72 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static dev.deltaforge.cli.Cli.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A slip of the hand is refused with exit code 2, and never quietly does something else. */
+class MistakesTest {
+  @TempDir Path folder;
+  private Notebook book;
+
+  @BeforeEach
+  void createStore() throws IOException {
+    book = new Notebook(folder);
+  }
+
+  @Test
+  void anUnsetVariableIsNotTheCurrentFolder() {
+    run("status", "").failed(2, "empty");
+    run("backup", book.store, "").failed(2, "empty");
+  }
+
+  @Test
+  void whatIsNoStoreIsNamedForWhatItIs() throws IOException {
+    run("submit", book.batch("a", "x"), book.store).failed(2, "is a file");
+    run("backup", "http://localhost:1", folder.resolve("copy")).failed(2, "folder or hdfs://");
+  }
+
+  @Test
+  void aSnapshotIsNotConfirmedWithoutBeingAskedFor() throws IOException {
+    run("submit", book.store, book.batch("a", "x"), "--confirm").failed(2, "--snapshot");
+
+    assertThat(json("status", book.store).get("accepted").asInt()).isZero();
+  }
+
+  @Test
+  void aHistoryOfNoVersionsIsNotAnEmptyStore() {
+    run("history", book.store, "--limit", 0).failed(2, "at least 1");
+  }
+
+  @Test
+  void aClusterWithAWrongScheduleIsNotDescribed() {
+    Path conf = folder.resolve("conf");
+
+    run("cluster", "new", conf, "--control", "a,b,c", "--workers", "w[1-3]", "--every", "5x")
+        .failed(2, "'5x' is not a schedule");
+
+    assertThat(conf).doesNotExist();
+  }
+
+  @Test
+  void aSecondCrawlReplacesTheFirstAndDoesNotMixWithIt() {
+    json("generate", "--pages", 50, "--out", folder, "--loads", "", "--files", 4);
+    json("generate", "--pages", 50, "--out", folder, "--loads", "", "--files", 1, "--seed", 2);
+
+    assertThat(folder.resolve("000-build").toFile().list()).hasSize(1);
+    run("generate", "--pages", 50, "--out", folder, "--from", 99).failed(2, "no batch 99");
+    run("generate", "--pages", 50, "--out", book.jar).failed(1, "Cannot write");
+  }
+
+  @Test
+  void helpIsACommandToo() {
+    assertThat(run("help").succeeded().out()).isEqualTo(run("--help").out());
+    assertThat(run("help", "run").succeeded().out()).isEqualTo(run("run", "--help").out());
+  }
+}
