@@ -27,7 +27,10 @@ public final class Descriptions {
     return file;
   }
 
-  /** Saves the description if it is sound, and is news: a file that is rewritten loses comments. */
+  /**
+   * Checks the description, and saves it only if it has changed, since rewriting the file drops its
+   * comments.
+   */
   static void save(Path folder, Description description, Secret secret) throws IOException {
     new Topology(description);
     Path file = Site.descriptionIn(folder);

@@ -1,13 +1,13 @@
 package dev.deltaforge.cluster;
 
 import dev.deltaforge.cluster.catchup.LocalDisks;
-import dev.deltaforge.cluster.daemon.Keeper;
-import dev.deltaforge.cluster.daemon.Processes;
-import dev.deltaforge.cluster.daemon.Status;
 import dev.deltaforge.cluster.description.Description;
 import dev.deltaforge.cluster.description.DescriptionFile;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.Processes;
+import dev.deltaforge.cluster.watch.Keeper;
+import dev.deltaforge.cluster.watch.Status;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;

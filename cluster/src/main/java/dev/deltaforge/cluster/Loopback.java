@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 final class Loopback {
   private static final String HOST = "127.0.0.1";
 
-  /** Spark starts a speculative twin only on another host, so each worker has its own address. */
+  /** Spark repeats a slow task only on another host, so each worker has its own address. */
   private static final String WORKER_HOSTS = "127.0.1.[1-%d]";
 
   private static final int DEFAULT_WORKERS = 3;
@@ -37,18 +37,11 @@ final class Loopback {
     int workers = wanted.orElse(DEFAULT_WORKERS);
     Description hosts = workers(workers);
     int ports = Math.max(workers, LEAST_DATANODES) * Topology.PORTS_A_SET;
-    return new Description(
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null,
-            freePorts(ports),
-            Map.of("control", HOST + "*3"),
-            Map.of("spark.executor.memory", "1536m"),
-            Map.of("server", "-Xmx2g", "namenode", "-Xmx1g"))
+    return Description.ofHosts(freePorts(ports), Map.of("control", HOST + "*3"))
+        .with(
+            Description.ofTuning(
+                Map.of("spark.executor.memory", "1536m"),
+                Map.of("server", "-Xmx2g", "namenode", "-Xmx1g")))
         .with(hosts);
   }
 

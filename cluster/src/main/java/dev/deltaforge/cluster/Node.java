@@ -2,13 +2,13 @@ package dev.deltaforge.cluster;
 
 import dev.deltaforge.cluster.catchup.DiskServer;
 import dev.deltaforge.cluster.catchup.RemoteDisks;
-import dev.deltaforge.cluster.daemon.Keeper;
-import dev.deltaforge.cluster.daemon.Processes;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Description;
 import dev.deltaforge.cluster.description.DescriptionFile;
 import dev.deltaforge.cluster.description.Secret;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.Processes;
+import dev.deltaforge.cluster.watch.Keeper;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
@@ -67,9 +67,7 @@ public final class Node {
           description.jars().stream()
               .map(jar -> file.toAbsolutePath().resolveSibling(jar).toString())
               .toList();
-      description =
-          description.with(
-              new Description(null, null, jars, null, null, null, null, null, null, null, null));
+      description = description.with(Description.ofJars(jars));
     }
     Descriptions.save(folder, description, Secret.read(Secret.beside(file)));
     for (Map.Entry<String, Path> place : elsewhere.entrySet()) {

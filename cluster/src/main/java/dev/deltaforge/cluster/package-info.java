@@ -3,7 +3,8 @@
  * machine, {@link dev.deltaforge.cluster.Node} on each of many.
  *
  * <p>The layers, lowest first: {@code description} says which daemons there are; {@code settings}
- * configures each; {@code catchup} repairs a disk that may be old; {@code daemon} starts and asks
- * them. There is no central order of starting: each daemon waits for what it needs.
+ * configures each; {@code catchup} repairs a disk that may be old; {@code process} starts and finds
+ * JVMs; {@code daemon} knows each role; {@code watch} keeps them running. There is no central order
+ * of starting: each daemon waits for what it needs.
  */
 package dev.deltaforge.cluster;

@@ -1,7 +1,7 @@
 package dev.deltaforge.cli.cluster;
 
-import dev.deltaforge.cluster.daemon.Status;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.watch.Status;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.stream.Stream;

@@ -1,8 +1,8 @@
 package dev.deltaforge.cli.cluster;
 
 import dev.deltaforge.cluster.LocalCluster;
-import dev.deltaforge.cluster.daemon.Status;
 import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.cluster.watch.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.OptionalInt;

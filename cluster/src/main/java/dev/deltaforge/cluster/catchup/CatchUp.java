@@ -1,7 +1,7 @@
 package dev.deltaforge.cluster.catchup;
 
 import dev.deltaforge.cluster.description.Daemon;
-import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -19,7 +19,8 @@ import java.util.Optional;
  * Makes the disk of one stopped daemon at least as far along as each of its peers'.
  *
  * <p>Invariant: the disk is only ever replaced by a complete, synced copy of one that is further
- * along, and its promise never falls. The replaced folder is kept until the next time.
+ * along, and the epoch that it has promised (below which it refuses leaders) never falls. The
+ * replaced folder is kept until the next time.
  */
 public final class CatchUp {
   private final Disks disks;
@@ -57,7 +58,7 @@ public final class CatchUp {
       }
       return Optional.empty();
     }
-    Folders.delete(copy);
+    DiskFiles.delete(copy);
     promise(copy, Math.max(promised, copyHead(best, all.get(best)).promised()));
     copySettled(all);
     if (!format.inspect(copy).continues(all.get(best))) {
@@ -67,7 +68,7 @@ public final class CatchUp {
     return Optional.of(best);
   }
 
-  /** Returns the peer's inventory after the copy. */
+  /** Copies the peer's {@link Inventory#head} files, and returns its inventory after that. */
   private Inventory copyHead(Daemon peer, Inventory before) throws IOException {
     for (String file : before.head()) {
       fetch(peer, file);
@@ -110,22 +111,22 @@ public final class CatchUp {
   private void promise(Path folder, long epoch) throws IOException {
     Optional<String> file = format.promiseFile();
     if (file.isPresent()) {
-      Folders.writeDurably(folder.resolve(file.get()), epoch + "\n");
+      DiskFiles.writeDurably(folder.resolve(file.get()), epoch + "\n");
     }
   }
 
   /** A crash between the two moves leaves a blank disk, which catches up like any other. */
   private void install() throws IOException {
-    for (Path path : Folders.tree(copy)) {
-      Folders.sync(path);
+    for (Path path : DiskFiles.tree(copy)) {
+      DiskFiles.sync(path);
     }
     if (Files.exists(data)) {
       Path replaced = data.resolveSibling("data.replaced");
-      Folders.delete(replaced);
+      DiskFiles.delete(replaced);
       Files.move(data, replaced);
     }
     Files.move(copy, data);
-    Folders.sync(data.getParent());
+    DiskFiles.sync(data.getParent());
   }
 
   private void requireSameIdentity(Inventory own, Daemon peer, Inventory theirs) {

@@ -25,7 +25,10 @@ abstract class DiskFormat {
   /** Returns the file that holds {@link Inventory#promised}, if the daemon votes. */
   abstract Optional<String> promiseFile();
 
-  /** Renames the files of a stopped daemon that a loss of power tore, and that it cannot pass. */
+  /**
+   * Renames files that a loss of power left half written, and on which the daemon would fail to
+   * start. The daemon must be stopped.
+   */
   void setAsideWhatIsTorn(Path data) throws IOException {}
 
   static List<String> namesIn(Path folder) throws IOException {

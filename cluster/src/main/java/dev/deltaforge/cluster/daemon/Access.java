@@ -56,7 +56,7 @@ public final class Access {
     return site.secret().password("token " + right);
   }
 
-  static boolean usesTls(Site site) {
+  public static boolean usesTls(Site site) {
     return site.description().serveOptions().stream().anyMatch(word -> word.startsWith("--tls"));
   }
 }

@@ -3,6 +3,8 @@ package dev.deltaforge.cluster.daemon;
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import java.io.IOException;
 
@@ -13,10 +15,10 @@ final class DataNode extends Program {
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException {
+  public JavaCommand prepare(Disks disks) throws IOException {
     HadoopSettings.writeForDaemon(site, daemon);
-    return Command.onHdfs(site, daemon)
-        .tuned(Command.QUIET + " -Xmx384m -XX:ActiveProcessorCount=2")
+    return JavaCommand.onHdfs(site, daemon)
+        .tuned(JavaCommand.QUIET + " -Xmx384m -XX:ActiveProcessorCount=2")
         .arguments("org.apache.hadoop.hdfs.server.datanode.DataNode");
   }
 

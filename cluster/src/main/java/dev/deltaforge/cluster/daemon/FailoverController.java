@@ -4,6 +4,8 @@ import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import dev.deltaforge.cluster.settings.ZooKeeperSettings;
 import java.io.IOException;
@@ -17,14 +19,14 @@ final class FailoverController extends Program {
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException, InterruptedException {
+  public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
     awaitZooKeeper();
     HadoopSettings.writeForDaemon(site, daemon);
     int outcome = command().arguments("-formatZK", "-nonInteractive").run();
     if (outcome != 0 && outcome != FORMATTED_ALREADY) {
       throw new IOException("a place for the election in ZooKeeper");
     }
-    return command().tuned(Command.QUIET + " -Xmx96m");
+    return command().tuned(JavaCommand.QUIET + " -Xmx96m");
   }
 
   @Override
@@ -33,8 +35,8 @@ final class FailoverController extends Program {
     return "watching " + site.topology().partnerOf(daemon, Role.NAMENODE);
   }
 
-  private Command command() throws IOException {
-    return Command.onHdfs(site, daemon)
+  private JavaCommand command() throws IOException {
+    return JavaCommand.onHdfs(site, daemon)
         .options(ZooKeeperSettings.writeLogin(site, daemon))
         .arguments("org.apache.hadoop.hdfs.tools.DFSZKFailoverController");
   }

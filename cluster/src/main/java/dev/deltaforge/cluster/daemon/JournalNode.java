@@ -4,6 +4,8 @@ import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.cluster.description.Topology;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import java.io.IOException;
 
@@ -14,11 +16,11 @@ final class JournalNode extends Program {
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException {
+  public JavaCommand prepare(Disks disks) throws IOException {
     catchUp(disks);
     HadoopSettings.writeForDaemon(site, daemon);
-    return Command.onHdfs(site, daemon)
-        .tuned(Command.QUIET + " -Xmx256m")
+    return JavaCommand.onHdfs(site, daemon)
+        .tuned(JavaCommand.QUIET + " -Xmx256m")
         .arguments("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
   }
 

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.catchup.LocalDisks;
 import dev.deltaforge.cluster.description.Daemon;
-import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -22,18 +24,18 @@ import org.slf4j.LoggerFactory;
  * <p>Invariant: HDFS is formatted only by the first NameNode, and only after it has seen that no
  * NameNode has an image and no JournalNode an edit.
  */
-final class NameNode extends Program {
-  static final String ACTIVE = "active";
+public final class NameNode extends Program {
+  public static final String ACTIVE = "active";
 
   private static final Logger LOG = LoggerFactory.getLogger(NameNode.class);
   private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
 
-  NameNode(Site site, Daemon daemon) {
+  public NameNode(Site site, Daemon daemon) {
     super(site, daemon);
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException, InterruptedException {
+  public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
     HadoopSettings.writeForDaemon(site, daemon);
     try {
       catchUp(disks);
@@ -47,7 +49,7 @@ final class NameNode extends Program {
     if (isBlank()) {
       format(disks);
     }
-    return Command.onHdfs(site, daemon)
+    return JavaCommand.onHdfs(site, daemon)
         .tuned("-XX:+UseSerialGC -Xms128m -XX:MaxRAMPercentage=25")
         .arguments(MAIN);
   }
@@ -60,7 +62,7 @@ final class NameNode extends Program {
     return attribute("NameNodeStatus", "State").asText();
   }
 
-  int liveDataNodes() throws IOException {
+  public int liveDataNodes() throws IOException {
     return attribute("FSNamesystemState", "NumLiveDataNodes").asInt();
   }
 
@@ -90,11 +92,11 @@ final class NameNode extends Program {
     }
     LOG.info("Formatting HDFS, since every disk is new");
     // Forced, because a first attempt that was cut short may have formatted some JournalNodes.
-    if (Command.onHdfs(site, daemon).arguments(MAIN, "-format", "-force").run() != 0) {
+    if (JavaCommand.onHdfs(site, daemon).arguments(MAIN, "-format", "-force").run() != 0) {
       throw new IOException("the format of HDFS to succeed");
     }
-    for (Path path : Folders.tree(site.folderOf(daemon))) {
-      Folders.sync(path);
+    for (Path path : DiskFiles.tree(site.folderOf(daemon))) {
+      DiskFiles.sync(path);
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -32,18 +33,18 @@ public abstract class Program {
       case DATANODE -> new DataNode(site, daemon);
       case MASTER -> new SparkMaster(site, daemon);
       case WORKER -> new SparkWorker(site, daemon);
-      case SERVER -> new Server(site, daemon);
+      case SERVER -> new DeltaForgeServer(site, daemon);
     };
   }
 
   /** Makes it safe to start the daemon, which is not running, and returns how. May be repeated. */
-  abstract Command prepare(Disks disks) throws IOException, InterruptedException;
+  public abstract JavaCommand prepare(Disks disks) throws IOException, InterruptedException;
 
   /** Returns a word for what the daemon does now, or throws if it does not do its work. */
   public abstract String state() throws IOException;
 
   /** Returns why the running daemon must be started afresh, though it will not end by itself. */
-  Optional<String> reasonToRestart(Disks disks) throws IOException {
+  public Optional<String> reasonToRestart(Disks disks) throws IOException {
     return Optional.empty();
   }
 

@@ -3,21 +3,23 @@ package dev.deltaforge.cluster.daemon;
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.SparkSettings;
 import dev.deltaforge.cluster.settings.ZooKeeperSettings;
 import java.io.IOException;
 import java.util.Locale;
 
 /** Hands workers to the leading server. A run that is under way does not need it. */
-final class SparkMaster extends Program {
-  static final String ACTIVE = "alive";
+public final class SparkMaster extends Program {
+  public static final String ACTIVE = "alive";
 
-  SparkMaster(Site site, Daemon daemon) {
+  public SparkMaster(Site site, Daemon daemon) {
     super(site, daemon);
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException {
+  public JavaCommand prepare(Disks disks) throws IOException {
     awaitZooKeeper();
     return command(site, daemon, "org.apache.spark.deploy.master.Master")
         .tuned("-Xmx768m")
@@ -29,15 +31,15 @@ final class SparkMaster extends Program {
     return Probe.get(daemon, "/json/status/").path("status").asText().toLowerCase(Locale.ROOT);
   }
 
-  int liveWorkers() throws IOException {
+  public int liveWorkers() throws IOException {
     return Probe.get(daemon, "/json/aliveworkers/").path("aliveworkers").asInt();
   }
 
   /** Returns what the commands of a master and of a worker share. */
-  static Command command(Site site, Daemon daemon, String mainClass) throws IOException {
+  static JavaCommand command(Site site, Daemon daemon, String mainClass) throws IOException {
     SparkSettings.writeForDaemon(site, site.conf(daemon));
-    return Command.onSpark(site, daemon)
-        .tuned(Command.QUIET + " -XX:ActiveProcessorCount=2")
+    return JavaCommand.onSpark(site, daemon)
+        .tuned(JavaCommand.QUIET + " -XX:ActiveProcessorCount=2")
         .logging("org.apache.spark.deploy")
         .environment("SPARK_LOCAL_IP", daemon.host())
         .environment("SPARK_PUBLIC_DNS", daemon.host())

@@ -2,9 +2,12 @@ package dev.deltaforge.cluster.daemon;
 
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
-import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
+import dev.deltaforge.cluster.process.Processes;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import dev.deltaforge.cluster.settings.SparkSettings;
 import java.io.IOException;
@@ -18,17 +21,17 @@ final class SparkWorker extends Program {
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException {
+  public JavaCommand prepare(Disks disks) throws IOException {
     // A worker that finds no master waits 5 to 15 s before it asks again.
     awaitAny(Role.MASTER, SparkMaster.ACTIVE::equals, "a Spark master");
     Processes.of(site).executorsOf(daemon).forEach(ProcessHandle::destroyForcibly);
     Path scratch = site.scratch(daemon);
-    Folders.delete(scratch.resolve("shuffle"));
+    DiskFiles.delete(scratch.resolve("shuffle"));
     Path conf = site.conf(daemon);
     HadoopSettings.writeForExecutor(site, conf);
-    // All that Spark asks of an installation.
+    // These two make Spark take the folder for an installation.
     Files.createDirectories(conf.resolve("jars"));
-    Folders.write(conf.resolve("RELEASE"), "");
+    DiskFiles.write(conf.resolve("RELEASE"), "");
     return SparkMaster.command(site, daemon, "org.apache.spark.deploy.worker.Worker")
         .tuned("-Xmx128m")
         .environment("JAVA_HOME", System.getProperty("java.home"))
@@ -36,7 +39,7 @@ final class SparkWorker extends Program {
         .environment("SPARK_CONF_DIR", conf)
         .environment("HADOOP_CONF_DIR", conf)
         .environment("SPARK_SCALA_VERSION", "2.13")
-        .environment("SPARK_DIST_CLASSPATH", Command.sparkLibraries())
+        .environment("SPARK_DIST_CLASSPATH", JavaCommand.sparkLibraries())
         .environment("SPARK_LOCAL_DIRS", scratch.resolve("shuffle"))
         .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
         .environment(SparkSettings.EXECUTOR_PORT, daemon.port("executor"))

@@ -3,6 +3,8 @@ package dev.deltaforge.cluster.daemon;
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.ZooKeeperSettings;
 import java.io.IOException;
 import java.util.Optional;
@@ -18,10 +20,10 @@ final class ZooKeeper extends Program {
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException {
+  public JavaCommand prepare(Disks disks) throws IOException {
     catchUp(disks);
-    return Command.onSpark(site, daemon)
-        .tuned(Command.QUIET + " -Xmx256m -XX:ActiveProcessorCount=2")
+    return JavaCommand.onSpark(site, daemon)
+        .tuned(JavaCommand.QUIET + " -Xmx256m -XX:ActiveProcessorCount=2")
         .tuned("-Dzookeeper.jmx.log4j.disable=true")
         .logging("org.apache.zookeeper.server.quorum.QuorumPeer")
         .options(ZooKeeperSettings.writeLogin(site, daemon))
@@ -43,7 +45,7 @@ final class ZooKeeper extends Program {
    * fall. Only another election, which outbids every voter's promise, lets it back in.
    */
   @Override
-  Optional<String> reasonToRestart(Disks disks) throws IOException {
+  public Optional<String> reasonToRestart(Disks disks) throws IOException {
     if (!state().equals("leader")) {
       return Optional.empty();
     }

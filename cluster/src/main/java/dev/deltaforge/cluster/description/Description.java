@@ -5,7 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What {@code cluster.toml} says. Each part may be null, which means that it is not said.
+ * What {@code cluster.toml} says. A part that the file leaves out is null, so that descriptions can
+ * be laid over each other.
  *
  * @param store the name of the store's folder, at the top of HDFS
  * @param serveOptions further arguments of {@code serve}
@@ -39,6 +40,16 @@ public record Description(
   /** Returns a description that says only where daemons run. */
   public static Description ofHosts(Integer firstPort, Map<String, String> hosts) {
     return new Description(null, null, null, null, null, null, null, firstPort, hosts, null, null);
+  }
+
+  /** Returns a description that says only which jars the job has. */
+  public static Description ofJars(List<String> jars) {
+    return new Description(null, null, jars, null, null, null, null, null, null, null, null);
+  }
+
+  /** Returns a description that says only how daemons are tuned. */
+  public static Description ofTuning(Map<String, String> settings, Map<String, String> jvm) {
+    return new Description(null, null, null, null, null, null, null, null, null, settings, jvm);
   }
 
   /** Returns this description with all that {@code changes} says. */

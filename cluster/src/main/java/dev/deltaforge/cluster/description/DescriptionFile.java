@@ -43,7 +43,7 @@ public final class DescriptionFile {
   }
 
   public static void write(Path file, Description description) throws IOException {
-    Folders.writeDurably(file, TOML.writeValueAsString(description));
+    DiskFiles.writeDurably(file, TOML.writeValueAsString(description));
   }
 
   private static DeltaForgeException unreadable(Path file, String problem) {

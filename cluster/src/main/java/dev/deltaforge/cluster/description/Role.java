@@ -15,7 +15,10 @@ public enum Role {
   WORKER("rpc", "http", "executor"),
   SERVER("http", "driver", "blocks");
 
-  /** The last port of a role is spare, for an executor or a driver whose forerunner lingers. */
+  /**
+   * The last port of a role is spare, for an executor or a driver that starts while the one before
+   * it still holds the usual port.
+   */
   static final int PORTS_EACH = 4;
 
   private final List<String> ports;

@@ -48,7 +48,7 @@ public final class Secret {
   }
 
   public void write(Path file) throws IOException {
-    Folders.writeDurably(file, text + "\n");
+    DiskFiles.writeDurably(file, text + "\n");
   }
 
   public String password(String purpose) {

@@ -28,7 +28,7 @@ public record Site(Path folder, Description description, Topology topology, Secr
         Secret.read(Secret.beside(file)));
   }
 
-  /** Returns the folder that holds all that the daemon would miss. */
+  /** Returns the daemon's own folder: a lasting one if it has data, or else its scratch folder. */
   public Path folderOf(Daemon daemon) {
     return daemon.role().isDurable() ? folder.resolve(daemon.name()) : scratch(daemon);
   }

@@ -27,7 +27,10 @@ public final class Topology {
 
   public static final int REPLICAS = 3;
 
-  /** One daemon of each role fits in so many ports, after those of the machine itself. */
+  /**
+   * How many ports a machine needs for itself and one daemon of each role. A second daemon of a
+   * role on the same machine takes its ports from the next such set.
+   */
   public static final int PORTS_A_SET = (1 + Role.values().length) * Role.PORTS_EACH;
 
   private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.\\d+){3}");

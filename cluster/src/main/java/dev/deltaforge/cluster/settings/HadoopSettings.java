@@ -18,21 +18,21 @@ public final class HadoopSettings {
 
   /** For a client that someone waits on: it gives up on a silent daemon soon. */
   public static void writeForServer(Site site, Path conf) throws IOException {
-    write(site, shared(site).setAll(Settings.defaults("hdfs-server")), conf);
+    write(site, shared(site).setAll(SettingsFile.defaults("hdfs-server")), conf);
   }
 
   /** For a client that shares one busy core with its own tasks. */
   public static void writeForExecutor(Site site, Path conf) throws IOException {
-    write(site, shared(site).setAll(Settings.defaults("hdfs-executor")), conf);
+    write(site, shared(site).setAll(SettingsFile.defaults("hdfs-executor")), conf);
   }
 
   public static void writeForDaemon(Site site, Daemon daemon) throws IOException {
     Path conf = site.conf(daemon);
     write(
         site,
-        shared(site).setAll(Settings.defaults("hdfs-daemon")).setAll(own(site, daemon)),
+        shared(site).setAll(SettingsFile.defaults("hdfs-daemon")).setAll(own(site, daemon)),
         conf);
-    Settings.defaults("hdfs-log").writeProperties(conf.resolve("log4j.properties"));
+    SettingsFile.defaults("hdfs-log").writeProperties(conf.resolve("log4j.properties"));
     // A daemon serves its status only if these folders exist, and the Maven jars have none.
     for (String pages : List.of("hdfs", "journal", "datanode", "static")) {
       Files.createDirectories(conf.resolve("webapps").resolve(pages));
@@ -40,15 +40,15 @@ public final class HadoopSettings {
   }
 
   /** Hadoop reads its defaults for HDFS between the two files, so both say everything. */
-  private static void write(Site site, Settings settings, Path conf) throws IOException {
+  private static void write(Site site, SettingsFile settings, Path conf) throws IOException {
     settings.described(site, "hadoop").writeXml(conf.resolve("core-site.xml"));
     settings.writeXml(conf.resolve("hdfs-site.xml"));
   }
 
-  private static Settings shared(Site site) {
+  private static SettingsFile shared(Site site) {
     List<Daemon> nameNodes = site.topology().of(Role.NAMENODE);
-    Settings settings =
-        new Settings()
+    SettingsFile settings =
+        new SettingsFile()
             .set("fs.defaultFS", "hdfs://" + NAME_SERVICE)
             .set("dfs.nameservices", NAME_SERVICE)
             .set("dfs.replication", Topology.REPLICAS)
@@ -75,9 +75,10 @@ public final class HadoopSettings {
     return settings;
   }
 
-  private static Settings own(Site site, Daemon daemon) {
+  private static SettingsFile own(Site site, Daemon daemon) {
     Topology topology = site.topology();
-    Settings own = new Settings().set("hadoop.tmp.dir", site.scratch(daemon).resolve("tmp"));
+    SettingsFile own =
+        new SettingsFile().set("hadoop.tmp.dir", site.scratch(daemon).resolve("tmp"));
     return switch (daemon.role()) {
       case JOURNAL ->
           own.set("dfs.journalnode.edits.dir", site.data(daemon))

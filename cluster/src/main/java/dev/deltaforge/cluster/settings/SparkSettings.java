@@ -17,7 +17,7 @@ public final class SparkSettings {
   private SparkSettings() {}
 
   public static void writeForDaemon(Site site, Path conf) throws IOException {
-    Settings.defaults("spark-daemon")
+    SettingsFile.defaults("spark-daemon")
         .set("spark.authenticate.secret", site.secret().password("spark"))
         .set("spark.deploy.zookeeper.url", site.topology().zooKeepers())
         .described(site, "spark")
@@ -36,7 +36,7 @@ public final class SparkSettings {
             "-XX:ActiveProcessorCount=" + cores,
             "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.io.tmpdir=.",
             description.jvm().getOrDefault("executor", ""));
-    Settings.defaults("spark-driver")
+    SettingsFile.defaults("spark-driver")
         .set("spark.authenticate.secret", site.secret().password("spark"))
         .set("spark.driver.host", host)
         .set("spark.driver.port", port)

@@ -1,7 +1,7 @@
 package dev.deltaforge.cluster.settings;
 
 import dev.deltaforge.cluster.description.Daemon;
-import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
 import java.io.IOException;
@@ -22,8 +22,8 @@ public final class ZooKeeperSettings {
 
   /** Returns the file that it wrote. */
   public static Path writeForServer(Site site, Daemon daemon) throws IOException {
-    Settings settings =
-        Settings.defaults("zookeeper")
+    SettingsFile settings =
+        SettingsFile.defaults("zookeeper")
             .set("dataDir", site.data(daemon))
             .set("clientPortAddress", daemon.host())
             .set("clientPort", daemon.port("client"));
@@ -33,7 +33,7 @@ public final class ZooKeeperSettings {
     }
     Path file = site.conf(daemon).resolve("zoo.cfg");
     settings.described(site, "zookeeper").writeProperties(file);
-    Folders.write(site.data(daemon).resolve("myid"), daemon.number() + "\n");
+    DiskFiles.write(site.data(daemon).resolve("myid"), daemon.number() + "\n");
     return file;
   }
 
@@ -41,7 +41,7 @@ public final class ZooKeeperSettings {
   public static List<String> writeLogin(Site site, Daemon daemon) throws IOException {
     Path file = site.conf(daemon).resolve("jaas.conf");
     String module = "org.apache.zookeeper.server.auth.DigestLoginModule required";
-    Folders.write(file, LOGINS.formatted(module, site.secret().password("zookeeper")));
+    DiskFiles.write(file, LOGINS.formatted(module, site.secret().password("zookeeper")));
     return List.of("-Djava.security.auth.login.config=" + file, "-Dzookeeper.fips-mode=false");
   }
 }

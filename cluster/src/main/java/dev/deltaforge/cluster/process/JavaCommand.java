@@ -1,4 +1,4 @@
-package dev.deltaforge.cluster.daemon;
+package dev.deltaforge.cluster.process;
 
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Site;
@@ -17,9 +17,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** A JVM to be started for a daemon: the daemon itself, or a tool that prepares it. */
-final class Command {
+public final class JavaCommand {
   /** For a daemon that mostly waits: it starts fast, stays small, and compiles little. */
-  static final String QUIET = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms32m";
+  public static final String QUIET = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms32m";
 
   private static final long LOG_BYTES = 16 << 20;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
@@ -31,7 +31,7 @@ final class Command {
   private final List<String> arguments = new ArrayList<>();
   private final Map<String, String> environment = new HashMap<>();
 
-  private Command(Site site, Daemon daemon, String libraries) {
+  private JavaCommand(Site site, Daemon daemon, String libraries) {
     this.site = site;
     this.daemon = daemon;
     classPath = site.conf(daemon) + File.pathSeparator + libraries;
@@ -39,49 +39,49 @@ final class Command {
     options.add("-Djava.io.tmpdir=" + temporary());
   }
 
-  static Command onHdfs(Site site, Daemon daemon) {
-    return new Command(site, daemon, home().resolve("lib/hdfs/*").toString())
+  public static JavaCommand onHdfs(Site site, Daemon daemon) {
+    return new JavaCommand(site, daemon, home().resolve("lib/hdfs/*").toString())
         .tuned("--add-opens=java.base/java.lang=ALL-UNNAMED");
   }
 
-  static Command onSpark(Site site, Daemon daemon) {
-    return new Command(site, daemon, sparkLibraries())
+  public static JavaCommand onSpark(Site site, Daemon daemon) {
+    return new JavaCommand(site, daemon, sparkLibraries())
         .options(List.of("@" + home().resolve("lib/spark/jvm.options")))
         .options(List.of("-Ddeltaforge.home=" + home()));
   }
 
-  static String sparkLibraries() {
+  public static String sparkLibraries() {
     return home().resolve("lib/core/*") + File.pathSeparator + home().resolve("lib/spark/*");
   }
 
   /** Has the log tell what the classes in one package do, and not only their warnings. */
-  Command logging(String javaPackage) {
+  public JavaCommand logging(String javaPackage) {
     return tuned("-Dorg.slf4j.simpleLogger.log." + javaPackage + "=info");
   }
 
   /** Adds JVM options that are set apart by spaces. */
-  Command tuned(String spaced) {
+  public JavaCommand tuned(String spaced) {
     return options(Arrays.stream(spaced.split("\\s+")).filter(word -> !word.isEmpty()).toList());
   }
 
-  Command options(List<String> more) {
+  public JavaCommand options(List<String> more) {
     options.addAll(more);
     return this;
   }
 
   /** Adds the main class, and after it its arguments. */
-  Command arguments(Object... more) {
+  public JavaCommand arguments(Object... more) {
     Stream.of(more).map(Object::toString).forEach(arguments::add);
     return this;
   }
 
-  Command environment(String name, Object value) {
+  public JavaCommand environment(String name, Object value) {
     environment.put(name, value.toString());
     return this;
   }
 
   /** Starts the daemon, in a session of its own so that it outlives the terminal. */
-  Process start() throws IOException {
+  public Process start() throws IOException {
     Path log = site.log(daemon);
     if (Files.exists(log) && Files.size(log) > LOG_BYTES) {
       Files.move(log, Path.of(log + ".old"), StandardCopyOption.REPLACE_EXISTING);
@@ -92,7 +92,7 @@ final class Command {
   }
 
   /** Runs a tool to its end, and returns its exit code. */
-  int run() throws IOException, InterruptedException {
+  public int run() throws IOException, InterruptedException {
     Process process = tuned(QUIET).spawn(List.of());
     try {
       return process.waitFor();

@@ -1,6 +1,6 @@
 package dev.deltaforge.cluster.settings;
 
-import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Site;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,37 +11,37 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 
-/** The settings of one program, where the last word on each counts. */
-public final class Settings {
+/** The settings of one program. A later value replaces an earlier one of the same name. */
+public final class SettingsFile {
   private final Map<String, String> values = new TreeMap<>();
 
-  Settings() {}
+  SettingsFile() {}
 
   /** Returns the settings in one of this package's resources. */
-  static Settings defaults(String name) {
+  static SettingsFile defaults(String name) {
     Properties properties = new Properties();
-    try (InputStream in = Settings.class.getResourceAsStream(name + ".properties")) {
+    try (InputStream in = SettingsFile.class.getResourceAsStream(name + ".properties")) {
       properties.load(in);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    Settings settings = new Settings();
+    SettingsFile settings = new SettingsFile();
     properties.forEach((key, value) -> settings.set(key.toString(), value));
     return settings;
   }
 
-  Settings set(String name, Object value) {
+  SettingsFile set(String name, Object value) {
     values.put(name, value.toString());
     return this;
   }
 
-  Settings setAll(Settings others) {
+  SettingsFile setAll(SettingsFile others) {
     values.putAll(others.values);
     return this;
   }
 
   /** Adds those of the description's settings that are meant for {@code program}. */
-  Settings described(Site site, String program) {
+  SettingsFile described(Site site, String program) {
     site.description()
         .settings()
         .forEach(
@@ -58,7 +58,7 @@ public final class Settings {
     properties.putAll(values);
     StringWriter text = new StringWriter();
     properties.store(text, "Generated at each start. Make changes in cluster.toml.");
-    Folders.write(file, text.toString());
+    DiskFiles.write(file, text.toString());
   }
 
   void writeXml(Path file) throws IOException {
@@ -68,7 +68,7 @@ public final class Settings {
             xml.append(
                 "  <property><name>%s</name><value>%s</value></property>\n"
                     .formatted(escaped(name), escaped(value))));
-    Folders.write(file, xml + "</configuration>\n");
+    DiskFiles.write(file, xml + "</configuration>\n");
   }
 
   private static String programOf(String name) {

@@ -1,9 +1,11 @@
-package dev.deltaforge.cluster.daemon;
+package dev.deltaforge.cluster.watch;
 
 import dev.deltaforge.cluster.catchup.Disks;
+import dev.deltaforge.cluster.daemon.Program;
 import dev.deltaforge.cluster.description.Daemon;
-import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.Processes;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
@@ -69,7 +71,7 @@ public final class Keeper {
       }
       while (true) {
         try {
-          outlive(startWhenReady());
+          awaitExit(startWhenReady());
         } catch (DeltaForgeException e) {
           fail(e);
         } catch (RuntimeException e) {
@@ -87,7 +89,7 @@ public final class Keeper {
     while (true) {
       try {
         // A JVM that is killed leaves the native libraries that it unpacked.
-        Folders.delete(site.scratch(daemon).resolve("tmp"));
+        DiskFiles.delete(site.scratch(daemon).resolve("tmp"));
         Process process = Program.of(site, daemon).prepare(disks).start();
         obstacle = null;
         LOG.debug("Started {} as process {}", daemon, process.pid());
@@ -104,7 +106,8 @@ public final class Keeper {
     }
   }
 
-  private void outlive(Process process) throws InterruptedException {
+  /** Waits for the process to end, and throws if it keeps ending soon after its start. */
+  private void awaitExit(Process process) throws InterruptedException {
     Instant started = Instant.now();
     while (!process.waitFor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)) {
       endIfStuck(process.toHandle());

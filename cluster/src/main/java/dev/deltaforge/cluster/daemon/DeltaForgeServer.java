@@ -5,9 +5,11 @@ import static dev.deltaforge.cluster.description.Topology.REPLICAS;
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Description;
-import dev.deltaforge.cluster.description.Folders;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
+import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import dev.deltaforge.cluster.settings.SparkSettings;
 import dev.deltaforge.cluster.settings.ZooKeeperSettings;
@@ -18,18 +20,18 @@ import java.net.HttpURLConnection;
 import java.nio.file.Path;
 
 /** DeltaForge's own server. The first of them also makes the store. */
-final class Server extends Program {
-  static final String ACTIVE = "leader";
+public final class DeltaForgeServer extends Program {
+  public static final String ACTIVE = "leader";
 
   private static final String DRAFT = ".draft";
   private static final int BAD_USAGE = 2;
 
-  Server(Site site, Daemon daemon) {
+  DeltaForgeServer(Site site, Daemon daemon) {
     super(site, daemon);
   }
 
   @Override
-  Command prepare(Disks disks) throws IOException, InterruptedException {
+  public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
     Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
     Path conf = site.conf(daemon);
     HadoopSettings.writeForServer(site, conf);
@@ -37,8 +39,8 @@ final class Server extends Program {
     if (!hasStore(nameNode)) {
       makeStore(nameNode);
     }
-    Folders.delete(site.scratch(daemon).resolve("shuffle"));
-    Command serve =
+    DiskFiles.delete(site.scratch(daemon).resolve("shuffle"));
+    JavaCommand serve =
         deltaforge("serve", site.topology().storeUrl())
             .tuned("-XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExplicitGCInvokesConcurrent")
             .tuned("-Xms256m -XX:MaxRAMPercentage=40")
@@ -56,7 +58,7 @@ final class Server extends Program {
   @Override
   public String state() throws IOException {
     if (Access.usesTls(site)) {
-      // Whom the certificate is for is the operator's business.
+      // The launcher may not trust the certificate, so it only checks that the port is open.
       Probe.say(daemon, "http", "");
       return "listening";
     }
@@ -83,7 +85,7 @@ final class Server extends Program {
     String path = site.topology().storePath();
     Probe.answer(hdfs(nameNode, "DELETE", path + DRAFT + "?op=DELETE&recursive=true"));
     Description description = site.description();
-    Command init =
+    JavaCommand init =
         deltaforge("init", site.topology().storeUrl() + DRAFT)
             .arguments("--pipeline", description.pipeline());
     description.jars().forEach(jar -> init.arguments("--jar", site.folder().resolve(jar)));
@@ -102,9 +104,9 @@ final class Server extends Program {
     Probe.answer(hdfs(nameNode, "PUT", path + DRAFT + rename));
   }
 
-  private Command deltaforge(String command, String store) {
+  private JavaCommand deltaforge(String command, String store) {
     Path scratch = site.scratch(daemon);
-    return Command.onSpark(site, daemon)
+    return JavaCommand.onSpark(site, daemon)
         .environment("HADOOP_CONF_DIR", site.conf(daemon))
         .environment("SPARK_CONF_DIR", site.conf(daemon))
         .environment("SPARK_LOCAL_IP", daemon.host())

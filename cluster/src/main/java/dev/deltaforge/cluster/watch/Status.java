@@ -1,4 +1,4 @@
-package dev.deltaforge.cluster.daemon;
+package dev.deltaforge.cluster.watch;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.cluster.description.Site;

@@ -1,10 +1,16 @@
-package dev.deltaforge.cluster.daemon;
+package dev.deltaforge.cluster.watch;
 
-import dev.deltaforge.cluster.daemon.Status.Entry;
+import dev.deltaforge.cluster.daemon.Access;
+import dev.deltaforge.cluster.daemon.DeltaForgeServer;
+import dev.deltaforge.cluster.daemon.NameNode;
+import dev.deltaforge.cluster.daemon.Program;
+import dev.deltaforge.cluster.daemon.SparkMaster;
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.cluster.description.Topology;
+import dev.deltaforge.cluster.process.Processes;
+import dev.deltaforge.cluster.watch.Status.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +62,7 @@ final class Survey {
             SparkMaster.ACTIVE,
             by -> new SparkMaster(site, by).liveWorkers());
     if (!Access.usesTls(site)) {
-      find(Role.SERVER, Server.ACTIVE);
+      find(Role.SERVER, DeltaForgeServer.ACTIVE);
     }
     return new Status(
         problems.isEmpty(),
@@ -100,7 +106,10 @@ final class Survey {
     return found;
   }
 
-  /** Returns how many daemons of the role {@code counted} the active {@code counter} knows. */
+  /**
+   * Asks the active daemon of the role {@code counter} how many of the role {@code counted} are
+   * live.
+   */
   private int count(Role counted, Role counter, String active, Count count) {
     Optional<Daemon> chief = find(counter, active);
     int all = topology.of(counted).size();

@@ -1,4 +1,4 @@
-package dev.deltaforge.cluster.daemon;
+package dev.deltaforge.cluster.process;
 
 import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Role;
@@ -73,7 +73,7 @@ public final class Processes {
   }
 
   /** A process that has ended but has not been reaped is alive, yet has no command. */
-  static boolean isRunning(ProcessHandle process) {
+  public static boolean isRunning(ProcessHandle process) {
     return process.isAlive() && process.info().command().isPresent();
   }
 

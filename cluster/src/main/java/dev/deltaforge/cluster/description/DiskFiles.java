@@ -11,9 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The few things that the launcher does to the local disk. */
-public final class Folders {
-  private Folders() {}
+/** Writes, syncs and deletes files on the local disk. A file is replaced whole or not at all. */
+public final class DiskFiles {
+  private DiskFiles() {}
 
   /** Replaces {@code file} whole, with one that only its owner can read. */
   public static void write(Path file, String text) throws IOException {

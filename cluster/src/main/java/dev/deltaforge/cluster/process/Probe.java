@@ -1,4 +1,4 @@
-package dev.deltaforge.cluster.daemon;
+package dev.deltaforge.cluster.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -14,24 +14,25 @@ import java.net.Socket;
 import java.net.URL;
 
 /** Asks a daemon a question over the network, and does not wait long. */
-final class Probe {
+public final class Probe {
   private static final int TIMEOUT_MILLIS = 3000;
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private Probe() {}
 
-  static JsonNode get(Daemon daemon, String path) throws IOException {
+  public static JsonNode get(Daemon daemon, String path) throws IOException {
     return answer(request(daemon, "GET", path));
   }
 
   /** Returns one attribute of a management bean in one of Hadoop's daemons. */
-  static JsonNode attribute(Daemon daemon, String service, String bean, String name)
+  public static JsonNode attribute(Daemon daemon, String service, String bean, String name)
       throws IOException {
     String path = "/jmx?get=Hadoop:service=%s,name=%s::%s".formatted(service, bean, name);
     return get(daemon, path).path("beans").path(0).path(name);
   }
 
-  static HttpURLConnection request(Daemon daemon, String method, String path) throws IOException {
+  public static HttpURLConnection request(Daemon daemon, String method, String path)
+      throws IOException {
     URL url = new URL("http", daemon.host(), daemon.port("http"), path);
     var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod(method);
@@ -40,7 +41,7 @@ final class Probe {
     return connection;
   }
 
-  static JsonNode answer(HttpURLConnection request) throws IOException {
+  public static JsonNode answer(HttpURLConnection request) throws IOException {
     try (InputStream in = request.getInputStream()) {
       return JSON.readTree(in);
     } catch (IOException e) {
@@ -49,7 +50,7 @@ final class Probe {
   }
 
   /** Sends {@code question}, hangs up, and returns all that is said back. */
-  static String say(Daemon daemon, String purpose, String question) throws IOException {
+  public static String say(Daemon daemon, String purpose, String question) throws IOException {
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
       socket.connect(new InetSocketAddress(daemon.host(), daemon.port(purpose)), TIMEOUT_MILLIS);
       socket.setSoTimeout(TIMEOUT_MILLIS);
