@@ -1,13 +1,12 @@
 package dev.deltaforge.examples.webindex;
 
+import dev.deltaforge.examples.webindex.html.Html;
+import dev.deltaforge.examples.webindex.html.Html.Anchor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.jsoup.Jsoup;
-import org.jsoup.nodes.Document;
-import org.jsoup.nodes.Element;
 
 /** What the index wants of one page: its different terms, and one link for each of its targets. */
 public record Page(String domain, List<String> terms, List<Link> links) {
@@ -20,9 +19,9 @@ public record Page(String domain, List<String> terms, List<Link> links) {
   /** Reads the page at {@code url}, which must have a normal form. */
   public static Page parse(String url, String html) {
     String source = Surrogates.mend(url);
-    Document document = documentOf(html, source);
+    Html read = Html.read(html, source);
     String domain = Domains.of(source);
-    Map<String, String> anchors = anchorsByTarget(document, source);
+    Map<String, String> anchors = anchorsByTarget(read, source);
     List<Link> links = new ArrayList<>(anchors.size());
     anchors.forEach(
         (target, anchor) ->
@@ -34,35 +33,22 @@ public record Page(String domain, List<String> terms, List<Link> links) {
                     Domains.of(target),
                     anchor,
                     PAGE_WEIGHT / anchors.size())));
-    return new Page(domain, Terms.of(document.text()), links);
+    return new Page(domain, Terms.of(read.text()), links);
   }
 
-  private static Document documentOf(String html, String source) {
-    try {
-      return Jsoup.parse(html, source);
-    } catch (NullPointerException noPath) {
-      // jsoup trips over <base href=" jar:#x">. One hostile page must not stop every run.
-      return new Document(source);
-    }
-  }
-
-  private static Map<String, String> anchorsByTarget(Document document, String source) {
+  private static Map<String, String> anchorsByTarget(Html html, String source) {
     String self = Url.parse(source).orElseThrow().normalForm();
     Map<String, String> anchors = new LinkedHashMap<>();
-    Targets targets = new Targets(document.baseUri());
-    for (Element link : document.getElementsByTag("a")) {
-      if (link.hasAttr("href") && isFollowed(link)) {
-        String target = targets.of(link).orElse(self);
+    Targets targets = new Targets(source);
+    for (Anchor link : html.anchors()) {
+      if (link.rel().isEmpty() || !NOFOLLOW.matcher(link.rel()).find()) {
+        targets = targets.on(link.base());
+        String target = targets.of(link.href()).orElse(self);
         if (!target.equals(self)) {
           anchors.computeIfAbsent(target, first -> Surrogates.mend(link.text()));
         }
       }
     }
     return anchors;
-  }
-
-  private static boolean isFollowed(Element link) {
-    String rel = link.attr("rel");
-    return rel.isEmpty() || !NOFOLLOW.matcher(rel).find();
   }
 }

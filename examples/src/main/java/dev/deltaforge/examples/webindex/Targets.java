@@ -2,6 +2,7 @@ package dev.deltaforge.examples.webindex;
 
 import java.util.Optional;
 import org.jsoup.nodes.Element;
+import org.jsoup.parser.Tag;
 
 /**
  * Finds where the links of one page lead: the normal form of jsoup's {@code absUrl("href")}.
@@ -13,6 +14,7 @@ import org.jsoup.nodes.Element;
  */
 final class Targets {
   private static final int NOT_PLAIN = -1;
+  private static final Tag ANCHOR = Tag.valueOf("a");
 
   private final String base;
   private final int basePathStart;
@@ -27,27 +29,29 @@ final class Targets {
     this.basePathStart = plain ? pathStart : NOT_PLAIN;
   }
 
+  /** Returns the targets for another base, which is nearly always the same. */
+  Targets on(String otherBase) {
+    return otherBase.equals(base) ? this : new Targets(otherBase);
+  }
+
   /** Returns the link's target, or nothing if that has no normal form. */
-  Optional<String> of(Element link) {
-    return plainTargetOf(link).or(() -> askJsoup(link));
+  Optional<String> of(String href) {
+    return plainTargetOf(href).or(() -> askJsoup(href));
   }
 
   /** Returns the link's target if the link is plain. */
-  Optional<String> plainTargetOf(Element link) {
-    String href = link.attr("href");
+  Optional<String> plainTargetOf(String href) {
     int fragment = href.indexOf('#');
     int end = fragment < 0 ? href.length() : fragment;
     int pathStart = pathStart(href, end);
     if (pathStart != NOT_PLAIN) {
       return absolute(href, pathStart, end);
     }
-    // Misnested markup can leave an element with the base from before a <base> tag.
-    return basePathStart != NOT_PLAIN && link.baseUri().equals(base)
-        ? relative(href, end)
-        : Optional.empty();
+    return basePathStart != NOT_PLAIN ? relative(href, end) : Optional.empty();
   }
 
-  private static Optional<String> askJsoup(Element link) {
+  private Optional<String> askJsoup(String href) {
+    Element link = new Element(ANCHOR, base).attr("href", href);
     try {
       return Url.parse(Surrogates.mend(link.absUrl("href"))).map(Url::normalForm);
     } catch (NullPointerException noPath) {

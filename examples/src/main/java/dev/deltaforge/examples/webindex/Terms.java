@@ -1,30 +1,47 @@
 package dev.deltaforge.examples.webindex;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Cuts a text into terms: runs of 2 to 40 letters and digits, in lower case. An ASCII run is folded
- * and looked up where it lies, so that only a new term becomes a string.
+ * Cuts a text into terms: runs of 2 to 40 letters and digits, in lower case. A short ASCII run is
+ * read as a number in base 37, so that only a new term becomes a string.
  */
 final class Terms {
   private static final int SHORTEST = 2;
   private static final int LONGEST = 40;
 
+  /** The most digits that a long has room for. */
+  private static final int LONGEST_NUMBER = 12;
+
+  private static final int BASE = 37;
+
+  /** For each ASCII character: 1 to 36 for a digit or a letter in either case, else 0. */
+  private static final byte[] DIGITS = new byte[0x80];
+
   /** Secret, so that no page can be written to collide. It has no effect on the result. */
   private static final long MULTIPLIER = ThreadLocalRandom.current().nextLong() | 1;
 
-  private final List<String> terms;
+  static {
+    for (int c = 0; c < DIGITS.length; c++) {
+      DIGITS[c] = (byte) (Character.digit(c, BASE - 1) + 1);
+    }
+  }
 
-  /** Open addressing, at most half full: the top half of a term's hash, then its position + 1. */
-  private long[] slots;
+  private final List<String> terms;
+  private final Set<String> others = new HashSet<>();
+
+  /** The terms that are numbers, by open addressing. At most half full. */
+  private long[] numbers;
 
   private Terms(int textLength) {
     int expected = Math.min(textLength / 6 + 1, 1 << 10);
     terms = new ArrayList<>(expected);
-    slots = new long[4 * Integer.highestOneBit(expected)];
+    numbers = new long[4 * Integer.highestOneBit(expected)];
   }
 
   /** Returns each term of {@code text} once, in the order of first use. */
@@ -33,13 +50,15 @@ final class Terms {
     Terms found = new Terms(chars.length);
     for (int at = 0; at < chars.length; at++) {
       int start = at;
-      for (char c; at < chars.length && (c = fold(chars[at])) != 0; at++) {
-        chars[at] = c;
+      long number = 0;
+      for (char c; at < chars.length && (c = chars[at]) < 0x80 && DIGITS[c] != 0; at++) {
+        number = number * BASE + DIGITS[c];
+        chars[at] = (char) (c | 0x20);
       }
-      if (at < chars.length && chars[at] >= 0x80) {
+      if (at - start > LONGEST_NUMBER || (at < chars.length && chars[at] >= 0x80)) {
         at = found.addRun(text, start);
-      } else if (isTerm(at - start)) {
-        found.add(chars, start, at);
+      } else if (at - start >= SHORTEST && found.isNew(number)) {
+        found.terms.add(new String(chars, start, at - start));
       }
     }
     return found.terms;
@@ -54,60 +73,47 @@ final class Terms {
         codePoints++) {
       end += Character.charCount(c);
     }
-    if (isTerm(codePoints)) {
-      char[] term = text.substring(start, end).toLowerCase(Locale.ROOT).toCharArray();
-      add(term, 0, term.length);
+    if (codePoints >= SHORTEST && codePoints <= LONGEST) {
+      String term = text.substring(start, end).toLowerCase(Locale.ROOT);
+      long number = numberOf(term);
+      if (number == 0 ? others.add(term) : isNew(number)) {
+        terms.add(term);
+      }
     }
     return end;
   }
 
-  private void add(char[] chars, int start, int end) {
-    long hash = 0;
-    for (int at = start; at < end; at++) {
-      hash = (hash + chars[at]) * MULTIPLIER;
+  /** Returns 0 for a term that is no number. */
+  private static long numberOf(String term) {
+    long number = 0;
+    for (int at = 0; at < term.length(); at++) {
+      if (term.charAt(at) >= 0x80 || term.length() > LONGEST_NUMBER) {
+        return 0;
+      }
+      number = number * BASE + DIGITS[term.charAt(at)];
     }
-    int tag = (int) (hash >>> 32);
-    int slot = tag & (slots.length - 1);
-    for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
-      if ((int) (slots[slot] >>> 32) == tag
-          && spells(terms.get((int) slots[slot] - 1), chars, start, end)) {
-        return;
+    return number;
+  }
+
+  private boolean isNew(long number) {
+    if (2 * terms.size() >= numbers.length) {
+      long[] old = numbers;
+      numbers = new long[4 * Integer.highestOneBit(terms.size())];
+      for (long known : old) {
+        numbers[slotOf(known)] |= known;
       }
     }
-    terms.add(new String(chars, start, end - start));
-    slots[slot] = (long) tag << 32 | terms.size();
-    if (2 * terms.size() > slots.length) {
-      grow();
+    int slot = slotOf(number);
+    boolean isNew = numbers[slot] == 0;
+    numbers[slot] = number;
+    return isNew;
+  }
+
+  private int slotOf(long number) {
+    int slot = (int) (number * MULTIPLIER >>> Long.numberOfLeadingZeros(numbers.length - 1));
+    while (numbers[slot] != 0 && numbers[slot] != number) {
+      slot = (slot + 1) & (numbers.length - 1);
     }
-  }
-
-  private void grow() {
-    long[] old = slots;
-    slots = new long[2 * old.length];
-    for (long entry : old) {
-      int slot = (int) (entry >>> 32) & (slots.length - 1);
-      while (entry != 0 && slots[slot] != 0) {
-        slot = (slot + 1) & (slots.length - 1);
-      }
-      slots[slot] |= entry;
-    }
-  }
-
-  private static boolean spells(String term, char[] chars, int start, int end) {
-    int same = 0;
-    while (same < term.length() && start + same < end && term.charAt(same) == chars[start + same]) {
-      same++;
-    }
-    return same == term.length() && start + same == end;
-  }
-
-  private static boolean isTerm(int codePoints) {
-    return codePoints >= SHORTEST && codePoints <= LONGEST;
-  }
-
-  /** Returns an ASCII letter or digit in lower case, and 0 for any other character. */
-  private static char fold(char c) {
-    int lower = c | 0x20;
-    return lower >= 'a' && lower <= 'z' ? (char) lower : c >= '0' && c <= '9' ? c : 0;
+    return slot;
   }
 }

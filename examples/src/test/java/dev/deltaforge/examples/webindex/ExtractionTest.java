@@ -110,7 +110,7 @@ class ExtractionTest {
       String base = fuzz.absoluteUrl();
       Element link = new Element("a").attr("href", fuzz.href());
       link.setBaseUri(base);
-      Optional<String> target = new Targets(base).plainTargetOf(link);
+      Optional<String> target = new Targets(base).plainTargetOf(link.attr("href"));
       if (target.isPresent()) {
         plain++;
         assertThat(target)

@@ -1,0 +1,50 @@
+package dev.deltaforge.examples.webindex.html;
+
+import java.util.List;
+import java.util.Optional;
+import org.jsoup.Jsoup;
+import org.jsoup.nodes.Document;
+
+/**
+ * What {@code Jsoup.parse} finds in a page.
+ *
+ * @param text the document's {@code text()}, except that any white space may stand for any other
+ * @param anchors its {@code a[href]} elements, in order
+ */
+public record Html(String text, List<Anchor> anchors) {
+  /**
+   * An {@code a[href]} element.
+   *
+   * @param base what its {@code href} is relative to
+   */
+  public record Anchor(String base, String href, String rel, String text) {}
+
+  /** Reads the page at {@code url}. */
+  public static Html read(String html, String url) {
+    return readTidy(html, url).orElseGet(() -> askJsoup(html, url));
+  }
+
+  static Optional<Html> readTidy(String html, String url) {
+    try {
+      return Optional.of(new Markup(html, url).read());
+    } catch (Untidy untidy) {
+      return Optional.empty();
+    }
+  }
+
+  static Html askJsoup(String html, String url) {
+    Document document;
+    try {
+      document = Jsoup.parse(html, url);
+    } catch (NullPointerException noPath) {
+      // jsoup trips over <base href=" jar:#x">. One hostile page must not stop every run.
+      return new Html("", List.of());
+    }
+    return new Html(
+        document.text(),
+        document.getElementsByTag("a").stream()
+            .filter(a -> a.hasAttr("href"))
+            .map(a -> new Anchor(a.baseUri(), a.attr("href"), a.attr("rel"), a.text()))
+            .toList());
+  }
+}
