@@ -1,14 +1,19 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.reduce.GroupReducer;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.api.reduce.Reducers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Rows grouped by a key. Each step here saves state, and takes the name under which reports and
@@ -32,6 +37,29 @@ public final class Groups<K, T> {
           "The reducer '%s' needs a positive limit, not %d.".formatted(name, ordered.limit()));
     }
     return new Keyed<>(new Node.Reduce<>(name, grouped(), reducer), keyCodec, reducer.results());
+  }
+
+  /**
+   * Makes one row for each key, as SQL's {@code SELECT key, COUNT(*), SUM(value), ...} does. The
+   * result's fields are those of the key, or the key itself if that is no record, and then a {@code
+   * long} for the count and one for each sum, which wraps around as Java's do.
+   *
+   * <p>These rows are all that the step has to save. So to publish them as they are costs about
+   * half of what it does to publish a {@link Reducer}'s results.
+   */
+  @SafeVarargs
+  @SuppressWarnings("varargs") // The array is only copied.
+  public final <R extends Record> Rows<R> totals(
+      String name, Class<R> result, ToLongFunction<? super T>... values) {
+    Codec<R> codec = Codec.of(result);
+    List<Shape> wanted = new ArrayList<>(fieldsOf(keyCodec.shape()));
+    wanted.addAll(Collections.nCopies(1 + values.length, Shape.Scalar.LONG));
+    if (!fieldsOf(codec.shape()).equals(wanted)) {
+      throw new IllegalArgumentException(
+          "For the totals '%s', %s must have the fields of the key, then a long for the count, then one for each of the %d sums."
+              .formatted(name, result.getSimpleName(), values.length));
+    }
+    return new Rows<>(new Node.Totals<>(name, grouped(), List.of(values), codec), result);
   }
 
   /**
@@ -89,6 +117,12 @@ public final class Groups<K, T> {
         new Node.Join<>(
             name, kind, grouped(), rows.codec(), right.grouped(), right.rows.codec(), pair),
         result);
+  }
+
+  private static List<Shape> fieldsOf(Shape shape) {
+    return shape instanceof Shape.Struct record
+        ? record.fields().stream().map(Shape.Field::shape).toList()
+        : List.of(shape);
   }
 
   private Node.Grouped<K, T> grouped() {

@@ -58,6 +58,8 @@ final class Rerun {
       return union.parts().stream().flatMap(part -> rowsOf(part).stream()).toList();
     } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {
       return reduce(reduce);
+    } else if (node instanceof Node.Totals<?, ?, ?> totals) {
+      return totals(totals);
     } else if (node instanceof Node.ReduceWhole<?, ?, ?> reduce) {
       return reduceWhole(reduce);
     } else if (node instanceof Node.Join<?, ?, ?, ?> join) {
@@ -101,6 +103,20 @@ final class Rerun {
   private static <S, V, R> R merge(Reducer.Mergeable<S, V, R> reducer, List<? extends S> rows) {
     V merged = rows.stream().map(reducer::valueOf).reduce(reducer::merge).orElseThrow();
     return reducer.result(readBack(merged, reducer.values()));
+  }
+
+  private <K, S, T> List<T> totals(Node.Totals<K, S, T> totals) {
+    List<T> results = new ArrayList<>();
+    groups(totals.groups())
+        .forEach(
+            (key, rows) -> {
+              RowWriter fields = new RowWriter();
+              totals.groups().keys().write(fields, key);
+              fields.writeLong(rows.size());
+              totals.values().forEach(v -> fields.writeLong(rows.stream().mapToLong(v).sum()));
+              results.add(totals.rows().read(new RowReader().reset(fields.bytes(), 0)));
+            });
+    return results;
   }
 
   private <K, S, T> List<T> reduceWhole(Node.ReduceWhole<K, S, T> reduce) {

@@ -1,6 +1,7 @@
 package dev.deltaforge.api.graph;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.GroupReducer;
 import dev.deltaforge.api.reduce.Reducer;
@@ -10,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** A step that yields rows of type {@code T}. Two nodes are one step only if they are identical. */
 public sealed interface Node<T> {
@@ -26,6 +28,18 @@ public sealed interface Node<T> {
   /** One result for each key. */
   record Reduce<K, S, R>(String name, Grouped<K, S> groups, Reducer<? super S, R> reducer)
       implements Node<Pair<K, R>> {}
+
+  /**
+   * One row for each key: its fields, the number of its rows, and a sum over them of each value.
+   */
+  record Totals<K, S, T>(
+      String name, Grouped<K, S> groups, List<ToLongFunction<? super S>> values, Codec<T> rows)
+      implements Node<T> {
+    /** Returns how many of a row's fields are those of its key. */
+    public int keyFields() {
+      return ((Shape.Struct) rows.shape()).fields().size() - 1 - values.size();
+    }
+  }
 
   /** Any rows for each key, from its whole group. */
   record ReduceWhole<K, S, T>(

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Partitions;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,7 +40,7 @@ public final class Findings implements Serializable {
 
   /** Notes that the group's key has so many more values away from home. */
   public void spread(Group group, long values) {
-    long hash = HotKeys.hash(group.key(), group.key().length());
+    long hash = Partitions.hash(group.key().bytes(), group.key().length());
     spread.merge(new SpreadKey(hash, group.keyText()), values, Long::sum);
   }
 

@@ -1,7 +1,5 @@
 package dev.deltaforge.engine.operator;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.sorted.Partitions;
 import java.util.Arrays;
@@ -30,11 +28,11 @@ public final class HotKeys {
   private static final int FEWEST_SOURCES = 4;
 
   private static final int CELLS = 1 << 12;
-  private static final Hasher64 HASH = Hashing.komihash5_0(3);
 
   private final long[] spread;
   private final Step step;
   private final int lanes;
+  private final int partitions;
   private final long fewestRows;
   private final long fewestRowsALane;
   private long rows;
@@ -50,6 +48,7 @@ public final class HotKeys {
     this.spread = spread;
     this.step = step;
     this.lanes = step.assignment().lanes().count();
+    this.partitions = step.assignment().lanes().partitions();
     this.fewestRows = fewestRows(step, mostSurvivors);
     this.fewestRowsALane = fewestRows / lanes;
   }
@@ -61,9 +60,13 @@ public final class HotKeys {
         Math.max(FEWEST_VALUES, LEAST_SHRINKAGE * survivors), step.memoryBytes() / ROW_BYTES);
   }
 
-  /** Counts one more row, whose key ends there, and returns whether it is to be spread. */
-  public boolean spreads(RowWriter row, int keyEnd) {
-    long hash = hash(row, keyEnd);
+  /**
+   * Counts one more row, whose key ends there, and routes it home. Returns whether it is to be
+   * spread instead.
+   */
+  public boolean route(RowWriter row, int keyEnd) {
+    long hash = Partitions.hash(row.bytes(), keyEnd);
+    Partitions.place(row.bytes(), hash, partitions);
     return countsAsHot(hash) || Arrays.binarySearch(spread, hash) >= 0;
   }
 
@@ -86,9 +89,5 @@ public final class HotKeys {
     long lead = ++leads[cell];
     return lead >= (sources[cell] < FEWEST_SOURCES ? fewestRows : fewestRowsALane)
         && TOLERATED_SKEW * lanes * lead >= rows;
-  }
-
-  static long hash(RowWriter row, int keyEnd) {
-    return HASH.hashBytesToLong(row.bytes(), Partitions.PREFIX, keyEnd - Partitions.PREFIX);
   }
 }

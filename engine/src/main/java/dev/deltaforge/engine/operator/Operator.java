@@ -18,7 +18,11 @@ public interface Operator {
 
   /** Returns the name of the set that is its own. Any others are named after it and a slash. */
   default String set() {
-    return "step/" + name().replace("%", "%25").replace("/", "%2F");
+    return setOf(name());
+  }
+
+  static String setOf(String operator) {
+    return "step/" + operator.replace("%", "%25").replace("/", "%2F");
   }
 
   /** Returns the sets, if any, to whose sum it adds exactly the rows that it receives and keeps. */

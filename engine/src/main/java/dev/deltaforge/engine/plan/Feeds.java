@@ -10,6 +10,8 @@ import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.join.Entrance;
 import dev.deltaforge.store.sorted.Partitions;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The ends of flows, where an object becomes a row of bytes and is routed to its partition. */
 final class Feeds {
@@ -28,6 +30,16 @@ final class Feeds {
     return (out, row) -> {
       out.writeLong(tag);
       value.write(out, row);
+    };
+  }
+
+  /** Writes what one row adds to a {@code Tally}. */
+  static <S> Value<S> tallied(List<ToLongFunction<? super S>> values) {
+    return (out, row) -> {
+      out.writeLong(1);
+      for (int i = 0; i < values.size(); i++) {
+        out.writeLong(values.get(i).applyAsLong(row));
+      }
     };
   }
 
@@ -56,11 +68,32 @@ final class Feeds {
               detour.mostSurvivors());
       return (row, weight) -> {
         groups.keys().write(Step.begin(out), groups.key().apply(row));
-        int keyEnd = out.length();
-        boolean spread = hot.spreads(out, keyEnd);
+        boolean spread = hot.route(out, out.length());
         value.write(out, row);
-        step.route(out, spread ? out.length() : keyEnd);
+        if (spread) {
+          step.route(out, out.length());
+        }
         step.send(home, spread ? detour.channel() : home, out, weight);
+      };
+    };
+  }
+
+  /** Routes by the key's first field, or by way of the whole key if that field is hot. */
+  static <K, S> Sink.Factory<S> gathering(
+      Node.Grouped<K, S> groups, Shape firstField, Value<S> value, int home, int gather) {
+    return step -> {
+      RowWriter out = new RowWriter();
+      RowReader in = new RowReader();
+      HotKeys hot = new HotKeys(new long[0], step, 0);
+      return (row, weight) -> {
+        groups.keys().write(Step.begin(out), groups.key().apply(row));
+        firstField.skip(in.reset(out.bytes(), Partitions.PREFIX));
+        boolean isHot = hot.route(out, in.position());
+        if (isHot) {
+          step.route(out, out.length());
+        }
+        value.write(out, row);
+        step.send(home, isHot ? gather : home, out, weight);
       };
     };
   }

@@ -22,11 +22,15 @@ import dev.deltaforge.engine.operator.join.Zip;
 import dev.deltaforge.engine.operator.reduce.Contract;
 import dev.deltaforge.engine.operator.reduce.Contraction;
 import dev.deltaforge.engine.operator.reduce.Count;
+import dev.deltaforge.engine.operator.reduce.Gather;
 import dev.deltaforge.engine.operator.reduce.HeadAndTail;
 import dev.deltaforge.engine.operator.reduce.MergeTree;
 import dev.deltaforge.engine.operator.reduce.Spread;
 import dev.deltaforge.engine.operator.reduce.Sum;
+import dev.deltaforge.engine.operator.reduce.Tally;
+import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.operator.reduce.WholeGroup;
+import dev.deltaforge.store.model.Table;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -37,9 +41,13 @@ final class Planner {
   private final Stations stations = new Stations();
   private final Map<String, Flow<?>> inputs = new HashMap<>();
   private final Map<Node<?>, Flow<?>> flows = new IdentityHashMap<>();
+  private final Map<Node<?>, Graph.Table<?>> publishedTotals = new IdentityHashMap<>();
 
   Plan plan(Graph graph) {
     graph.inputs().forEach(this::input);
+    graph.tables().stream()
+        .filter(table -> table.rows() instanceof Node.Totals<?, ?, ?> of && of.keyFields() > 0)
+        .forEach(table -> publishedTotals.putIfAbsent(table.rows(), table));
     graph.tables().forEach(this::table);
     return stations.finish();
   }
@@ -57,9 +65,17 @@ final class Planner {
   }
 
   private <T> void table(Graph.Table<T> table) {
-    Shape firstField = ((Shape.Struct) table.codec().shape()).first(1);
-    int writer = stations.add(new TableWriter(table.name(), firstField));
-    flowOf(table.rows()).into(Feeds.table(table.codec(), firstField, writer), writer);
+    if (table.equals(publishedTotals.get(table.rows()))) {
+      flowOf(table.rows());
+      return;
+    }
+    int writer = stations.add(new TableWriter(table.name(), firstFieldOf(table.codec())));
+    flowOf(table.rows())
+        .into(Feeds.table(table.codec(), firstFieldOf(table.codec()), writer), writer);
+  }
+
+  private static Shape firstFieldOf(Codec<?> rows) {
+    return ((Shape.Struct) rows.shape()).first(1);
   }
 
   @SuppressWarnings("unchecked") // A node's flow carries the node's own type.
@@ -79,6 +95,8 @@ final class Planner {
       return union(union);
     } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {
       return reduce(reduce);
+    } else if (node instanceof Node.Totals<?, ?, ?> totals) {
+      return totals(totals);
     } else if (node instanceof Node.ReduceWhole<?, ?, ?> reduce) {
       return reduceWhole(reduce);
     } else if (node instanceof Node.Join<?, ?, ?, ?> join) {
@@ -145,10 +163,32 @@ final class Planner {
     Flow<Pair<K, R>> results = new Flow<>();
     int home = stations.add(new Contract<>(name, groups.keys(), how, results), results);
     String spreadName = stations.uniqueName(name + " (hot keys)");
-    int spread = stations.add(new Spread<>(spreadName, groups.keys().shape(), how, home), home);
+    int spread =
+        stations.addDetour(new Spread<>(spreadName, groups.keys().shape(), how, home), home);
     Feeds.Detour detour = new Feeds.Detour(spread, spreadName, how.mostSurvivors());
     flowOf(groups.from()).into(Feeds.spreading(groups, value, home, detour), home, spread);
     return results;
+  }
+
+  private <K, S, T> Flow<T> totals(Node.Totals<K, S, T> totals) {
+    Flow<T> rows = new Flow<>();
+    String name = stations.uniqueName(totals.name());
+    Graph.Table<?> table = publishedTotals.get(totals);
+    String set = table == null ? Operator.setOf(name) : Table.setOf(table.name());
+    Shape key = totals.groups().keys().shape();
+    Shape first = table == null || totals.keyFields() == 1 ? key : firstFieldOf(totals.rows());
+    Tally.Format format = new Tally.Format(key, totals.values().size());
+    int home = stations.add(new Totals<>(name, set, format, first, totals.rows(), rows), rows);
+    Feeds.Value<S> value = Feeds.tallied(totals.values());
+    if (first.equals(key)) {
+      feed(totals.groups(), value, home);
+    } else {
+      String gatherName = stations.uniqueName(name + " (hot keys)");
+      int gather = stations.addDetour(new Gather(gatherName, format, first, home), home);
+      flowOf(totals.groups().from())
+          .into(Feeds.gathering(totals.groups(), first, value, home, gather), home, gather);
+    }
+    return rows;
   }
 
   private <K, S, T> Flow<T> reduceWhole(Node.ReduceWhole<K, S, T> reduce) {

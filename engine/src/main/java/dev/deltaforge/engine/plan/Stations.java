@@ -5,15 +5,21 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Numbers the operators of a plan, and puts each in the first stage after all that feed it. */
+/**
+ * Numbers the operators of a plan, and puts each in the first stage after all that feed it. The
+ * detours of hot keys have stages to themselves, which most runs skip or cross with a few tasks.
+ */
 final class Stations {
   private final List<Operator> operators = new ArrayList<>();
   private final List<Flow<?>> outputs = new ArrayList<>();
+  private final BitSet detours = new BitSet();
   private final Set<String> names = new HashSet<>();
 
   /**
@@ -32,6 +38,13 @@ final class Stations {
     return add(operator, Flow.straightTo(sendsTo));
   }
 
+  /** Adds an operator that only the rows of hot keys go through, on their way home. */
+  int addDetour(Operator operator, int home) {
+    int channel = add(operator, home);
+    detours.set(channel);
+    return channel;
+  }
+
   /** Returns the name, numbered if another step has it. */
   String uniqueName(String wanted) {
     String name = wanted;
@@ -43,25 +56,28 @@ final class Stations {
 
   Plan finish() {
     List<List<Integer>> sendsTo = outputs.stream().map(Flow::channels).toList();
-    int[] stages = new int[operators.size()];
-    for (int channel = 0; channel < stages.length; channel++) {
-      pushBack(channel, sendsTo, stages);
+    int[] levels = new int[operators.size()];
+    for (int channel = 0; channel < levels.length; channel++) {
+      pushBack(channel, sendsTo, levels);
     }
-    return new Plan(
-        IntStream.range(0, stages.length)
-            .mapToObj(i -> new Plan.Station(i, stages[i], operators.get(i), sendsTo.get(i)))
-            .toList());
-  }
-
-  private void pushBack(int channel, List<List<Integer>> sendsTo, int[] stages) {
-    if (stages[channel] >= Stage.LIMIT) {
+    List<Integer> used = Arrays.stream(levels).distinct().sorted().boxed().toList();
+    if (used.size() > Stage.LIMIT) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "The job chains more than " + Stage.LIMIT + " stages.");
     }
+    return new Plan(
+        IntStream.range(0, levels.length)
+            .mapToObj(
+                i -> new Plan.Station(i, used.indexOf(levels[i]), operators.get(i), sendsTo.get(i)))
+            .toList());
+  }
+
+  /** Detours take the odd levels, and all others the even ones. */
+  private void pushBack(int channel, List<List<Integer>> sendsTo, int[] levels) {
     for (int next : sendsTo.get(channel)) {
-      if (stages[next] <= stages[channel]) {
-        stages[next] = stages[channel] + 1;
-        pushBack(next, sendsTo, stages);
+      if (levels[next] <= levels[channel]) {
+        levels[next] = levels[channel] + (detours.get(next) == detours.get(channel) ? 2 : 1);
+        pushBack(next, sendsTo, levels);
       }
     }
   }

@@ -42,8 +42,11 @@ public final class SetWriter {
     segment.add(row, length, weight);
   }
 
-  /** Takes one row back and adds another. Either may be empty, which stands for no row. */
-  public void replace(RowWriter old, RowWriter now) {
+  /**
+   * Takes one row back and adds another, and returns whether they differ. Either may be empty,
+   * which stands for no row.
+   */
+  public boolean replace(RowWriter old, RowWriter now) {
     int order = Arrays.compareUnsigned(old.bytes(), 0, old.length(), now.bytes(), 0, now.length());
     if (order < 0) {
       addIfAny(old, -1);
@@ -52,6 +55,7 @@ public final class SetWriter {
       addIfAny(now, 1);
       addIfAny(old, -1);
     }
+    return order != 0;
   }
 
   /** Ends the segment; the next row must be of a later partition. */

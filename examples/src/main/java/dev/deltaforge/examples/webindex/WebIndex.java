@@ -40,8 +40,7 @@ public final class WebIndex implements Job {
     Rows<PageScore> pages =
         links
             .groupBy(String.class, Link::target)
-            .reduce("page scores", tally(Link::weight))
-            .map(PageScore.class, (url, in) -> new PageScore(url, in.count(), in.sum()));
+            .totals("page scores", PageScore.class, Link::weight);
     pipeline.output("inlinks", links.map(Inlink.class, Inlink::of), "target", "source");
     pipeline.output("pages", pages, "url");
 
@@ -50,8 +49,7 @@ public final class WebIndex implements Job {
         crawl
             .flatMap(Mention.class, WebIndex::mentions)
             .groupBy(Mention.class, mention -> mention)
-            .reduce("term counts", count())
-            .map(DomainTerm.class, (of, count) -> new DomainTerm(of.domain(), of.term(), count));
+            .totals("term counts", DomainTerm.class);
     pipeline.output("domain_terms", terms, "domain", "term");
     pipeline.output(
         "domains", domains(crawl, links.filter(Link::external), pages, terms), "domain");

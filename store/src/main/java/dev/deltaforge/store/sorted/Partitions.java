@@ -28,7 +28,16 @@ public final class Partitions {
 
   /** Puts {@code row} in the partition that its bytes before {@code end} hash to. */
   public static void route(byte[] row, int end, int partitions) {
-    long hash = HASH.hashBytesToLong(row, PREFIX, end - PREFIX);
+    place(row, hash(row, end), partitions);
+  }
+
+  /** Returns the hash that routes a row by its bytes before {@code end}. */
+  public static long hash(byte[] row, int end) {
+    return HASH.hashBytesToLong(row, PREFIX, end - PREFIX);
+  }
+
+  /** Puts {@code row} in the partition of a {@link #hash}, which depends on the high half alone. */
+  public static void place(byte[] row, long hash, int partitions) {
     set(row, (int) ((hash >>> 32) * partitions >>> 32));
   }
 }

@@ -30,14 +30,12 @@ public final class Entrance {
 
   /** Sends a row that is a key, the side's tag and a value. */
   public void send(RowWriter row, int keyEnd, long weight) {
-    if (!hot.spreads(row, keyEnd)) {
-      step.route(row, keyEnd);
+    if (!hot.route(row, keyEnd)) {
       step.send(home, row, weight);
       return;
     }
     notice.truncate(0).writeBytes(row.bytes(), 0, keyEnd);
     notice.writeLong(Tags.notice(side, weight > 0));
-    step.route(notice, keyEnd);
     step.send(Outlet.ASIDE, home, notice, Math.abs(weight));
     shards.route(row, keyEnd);
     step.send(home, relay, row, weight);

@@ -61,21 +61,7 @@ public record Sum<K, V, R>(
   public Cursor combine(Cursor rows) {
     Group group = new Group(rows, keys.shape());
     Total total = new Total(group);
-    RowWriter folded = new RowWriter();
-    Runnable fold = () -> total.reset().add(group).write(folded);
-    return new Cursor() {
-      @Override
-      public boolean next() {
-        if (!group.nextKey()) {
-          return false;
-        }
-        group.withKey(name, fold);
-        shared = common(row, 0, length, folded.bytes(), 0, folded.length());
-        extend(shared, folded.bytes(), shared, folded.length() - shared);
-        weight = 1;
-        return true;
-      }
-    };
+    return new Folded(group, row -> group.withKey(name, () -> total.reset().add(group).write(row)));
   }
 
   /** The running total of the group's current key. */

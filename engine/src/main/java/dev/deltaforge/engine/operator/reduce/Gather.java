@@ -1,0 +1,45 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Partitions;
+import java.util.List;
+
+/**
+ * Relieves published {@link Totals}, all of whose keys with one first field have one home. Where
+ * that field is hot, rows meet here by their whole key, and home gets one row for each key in place
+ * of one from each sender. It saves nothing, so any row may come this way or not.
+ */
+public record Gather(String name, Tally.Format format, Shape firstField, int home)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return Kind.INVERTIBLE;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of();
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    RowWriter row = new RowWriter();
+    RowReader in = new RowReader();
+    while (delta.next()) {
+      row.truncate(0).writeBytes(delta.row(), 0, delta.length());
+      firstField.skip(in.reset(row.bytes(), Partitions.PREFIX));
+      step.route(row, in.position());
+      step.send(home, row, delta.weight());
+    }
+  }
+
+  @Override
+  public Cursor combine(Cursor rows) {
+    return format.combine(rows);
+  }
+}

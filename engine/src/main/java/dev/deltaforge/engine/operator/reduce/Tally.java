@@ -1,0 +1,72 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.exchange.Weights;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.store.sorted.Cursor;
+import java.util.Arrays;
+
+/** The running count and sums of a group's current key. */
+public final class Tally {
+  private final Group group;
+  private final RowReader in = new RowReader();
+  private final long[] sums;
+  private long count;
+
+  /** A row of {@link Totals}, sent or saved: a key, a count of rows, and so many sums. */
+  public record Format(Shape key, int sums) {
+    /** Folds each key's rows into one. Those without sums are equal, and so are one already. */
+    Cursor combine(Cursor rows) {
+      if (sums == 0) {
+        return rows;
+      }
+      Group group = new Group(rows, key);
+      Tally tally = new Tally(group, this);
+      return new Folded(group, row -> tally.reset().add(group).write(row));
+    }
+  }
+
+  Tally(Group group, Format format) {
+    this.group = group;
+    this.sums = new long[format.sums()];
+  }
+
+  Tally reset() {
+    count = 0;
+    Arrays.fill(sums, 0);
+    return this;
+  }
+
+  Tally add(Cursor rows) {
+    while (rows.next()) {
+      in.reset(rows.row(), group.key().length());
+      count = Weights.plus(count, Weights.times(rows.weight(), in.readLong()));
+      for (int i = 0; i < sums.length; i++) {
+        sums[i] += rows.weight() * in.readLong();
+      }
+    }
+    return this;
+  }
+
+  /** Writes the row to save, or none if the key has no rows. */
+  void settle(RowWriter row) {
+    if (count < 0) {
+      throw Failures.belowZero();
+    } else if (count == 0) {
+      row.truncate(0);
+    } else {
+      write(row);
+    }
+  }
+
+  private void write(RowWriter row) {
+    row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
+    row.writeLong(count);
+    for (long sum : sums) {
+      row.writeLong(sum);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package dev.deltaforge.engine.operator.reduce;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.SetCursor;
+
+/**
+ * Counts and sums whose saved rows are their results. So if the results are published, its set is
+ * the table's, and they are neither sent, sorted, looked up nor saved a second time.
+ *
+ * @param home the leading fields of the key that say where it lives
+ */
+public record Totals<T>(
+    String name,
+    String set,
+    Tally.Format format,
+    Shape home,
+    Codec<T> results,
+    Sink.Factory<T> output)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return Kind.INVERTIBLE;
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    SetCursor saved = step.saved(set);
+    SetWriter changes = step.changes(set);
+    Sink<T> sink = output.open(step);
+    Group group = new Group(delta, format.key());
+    Tally tally = new Tally(group, format);
+    RowWriter oldRow = new RowWriter();
+    RowWriter newRow = new RowWriter();
+    RowReader in = new RowReader();
+    Runnable update =
+        () -> {
+          tally.reset().add(group.in(saved)).settle(oldRow);
+          tally.add(group).settle(newRow);
+          if (changes.replace(oldRow, newRow)) {
+            passOn(oldRow, -1, in, sink);
+            passOn(newRow, 1, in, sink);
+          }
+        };
+    for (int homeEnd = Integer.MAX_VALUE; group.nextKey(); ) {
+      // No other lane has keys that start like this one, so together they are one source.
+      if (delta.shared() < homeEnd) {
+        home.skip(in.reset(delta.row(), Partitions.PREFIX));
+        homeEnd = in.position();
+        step.nextSource();
+      }
+      group.withKey(name, update);
+    }
+  }
+
+  @Override
+  public Cursor combine(Cursor rows) {
+    return format.combine(rows);
+  }
+
+  private void passOn(RowWriter row, int weight, RowReader in, Sink<T> sink) {
+    if (row.length() > 0) {
+      sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
+    }
+  }
+}
