@@ -5,31 +5,26 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.operator.Outlet;
 import dev.deltaforge.store.sorted.Partitions;
-import java.nio.ByteBuffer;
 
 /**
- * Watches what one record maps to, and can hold it back until it is known to be news.
+ * Watches what a record maps to. It can hold the rows back, to drop them all if they are no news,
+ * or else to pass on only the difference from the old record's.
  *
  * <p>Outputs with the same hash are taken to be the same, so nobody may be able to aim at one: rows
  * are hashed under the store's secret. The hash depends on neither their order nor their routes.
  */
 final class MapOutput implements Outlet {
-  /** A record that maps to more is passed on as it comes. */
-  private static final int MOST_HELD_BYTES = 256 << 10;
-
-  /** A held row follows its channel, its way and its length. */
-  private static final int HEADER = 3 * Integer.BYTES;
-
   private static final Hasher64 MIXER = Hashing.komihash5_0();
 
   private final Outlet next;
+  private final Outlet counted = this::passOn;
   private final Hasher64 secretHash;
-  private final Difference difference = new Difference();
-  private final ByteBuffer held = ByteBuffer.allocate(MOST_HELD_BYTES);
-  private final RowWriter released = new RowWriter();
+  private final HeldRows held = new HeldRows();
   private boolean holding;
+  private boolean holdsAll;
   private long hash;
   private long rows;
+  private long passedOn;
 
   MapOutput(Outlet next, long salt) {
     this.next = next;
@@ -42,51 +37,42 @@ final class MapOutput implements Outlet {
     rows = 0;
   }
 
-  /** Holds back the rows to come, which must have weight 1. */
+  /** Holds back the rows to come, as far as they fit, until they are dropped or released. */
   void hold() {
     holding = true;
+    holdsAll = true;
   }
 
-  /** Forgets the record's rows, and returns true; unless they have been passed on. */
+  /** Forgets the rows and returns true, unless some have been passed on. */
   boolean tryToDrop() {
-    boolean dropped = holding;
-    holding = false;
-    held.clear();
-    return dropped;
+    if (holdsAll) {
+      holding = false;
+      held.clear();
+    }
+    return holdsAll;
   }
 
-  /** Passes on what is held, and holds no more. */
-  void release() {
+  /** Passes on what is held, and returns how many rows have been since the last release. */
+  long release() {
     holding = false;
-    for (held.flip(); held.hasRemaining(); ) {
-      int channel = held.getInt();
-      int via = held.getInt();
-      int end = held.getInt() + held.position();
-      released.truncate(0).writeBytes(held.array(), held.position(), end);
-      held.position(end);
-      next.send(channel, via, released, 1);
-    }
-    held.clear();
+    held.release(counted);
+    long changedRows = passedOn;
+    passedOn = 0;
+    return changedRows;
   }
 
   @Override
   public void send(int channel, int via, RowWriter row, long weight) {
-    int length = row.length();
+    int length = row.length() - Partitions.PREFIX;
+    long content = secretHash.hashBytesToLong(row.bytes(), Partitions.PREFIX, length);
+    long rowHash = MIXER.hashLongLongToLong(content, channel);
     if (channel != ASIDE) {
-      long content =
-          secretHash.hashBytesToLong(row.bytes(), Partitions.PREFIX, length - Partitions.PREFIX);
-      long rowHash = MIXER.hashLongLongToLong(content, channel);
       hash += rowHash;
       rows++;
-      difference.add(rowHash, weight);
     }
-    if (holding && HEADER + length > held.remaining()) {
-      release();
-    }
-    if (holding) {
-      held.putInt(channel).putInt(via).putInt(length).put(row.bytes(), 0, length);
-    } else {
-      next.send(channel, via, row, weight);
+    if (!holding || !tryToHold(rowHash, channel, via, row, weight)) {
+      holdsAll = false;
+      passOn(channel, via, row, weight);
     }
   }
 
@@ -98,8 +84,14 @@ final class MapOutput implements Outlet {
     return rows;
   }
 
-  /** Returns how many of the rows since the last call did not cancel. */
-  long takeChangedRows() {
-    return difference.take();
+  /** The old record is mapped last, so a retraction that finds no twin never will. */
+  private boolean tryToHold(long rowHash, int channel, int via, RowWriter row, long weight) {
+    return held.addToTwin(rowHash, channel, via, row, weight)
+        || (weight > 0 && held.add(rowHash, channel, via, row, weight));
+  }
+
+  private void passOn(int channel, int via, RowWriter row, long weight) {
+    passedOn += channel == ASIDE ? 0 : Math.abs(weight);
+    next.send(channel, via, row, weight);
   }
 }

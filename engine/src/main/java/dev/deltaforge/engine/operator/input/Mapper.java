@@ -101,12 +101,10 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       }
       Volume fresh = map(newRecord, keyEnd, 1, newPrint);
       if (existed && made.hash() == Trace.outputHash(savedPrint) && made.tryToDrop()) {
-        made.takeChangedRows();
         count(new Work(new Volume(oldRecord.length(), fresh.rows()), fresh, fresh.bytes(), 0));
       } else {
-        made.release();
         Volume old = takeBack(keyEnd);
-        count(new Work(old, fresh, old.bytes() + fresh.bytes(), made.takeChangedRows()));
+        count(new Work(old, fresh, old.bytes() + fresh.bytes(), made.release()));
       }
       fingerprintChanges.replace(savedPrint, newPrint);
     }
