@@ -3,6 +3,7 @@ package dev.deltaforge.testkit;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
@@ -26,6 +27,7 @@ import java.io.File;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -174,10 +176,22 @@ public final class JobDriver implements AutoCloseable {
     try (SegmentReader reader = new SegmentReader(store.storage())) {
       var segments = store.state(store.head().number()).segments(Table.setOf(table));
       for (Cursor row = Merge.of(segments.stream().map(reader::cursor).toList()); row.next(); ) {
+        checkPlace(row, table, codec);
         T value = codec.read(new RowReader().reset(row.row(), Partitions.PREFIX));
         rows.addAll(Collections.nCopies(Math.toIntExact(row.weight()), value));
       }
     }
     return Rerun.sorted(rows, codec);
+  }
+
+  /** A row in another partition than its first field's would be missed by a reader's lookup. */
+  private void checkPlace(Cursor row, String table, Codec<?> codec) {
+    RowReader in = new RowReader().reset(row.row(), Partitions.PREFIX);
+    ((Shape.Struct) codec.shape()).first(1).skip(in);
+    byte[] routed = Arrays.copyOf(row.row(), in.position());
+    Partitions.route(routed, routed.length, store.partitions());
+    if (Partitions.of(routed) != Partitions.of(row.row())) {
+      throw new AssertionError("Table '%s' has a row in the wrong partition.".formatted(table));
+    }
   }
 }

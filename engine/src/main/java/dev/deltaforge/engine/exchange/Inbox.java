@@ -19,6 +19,7 @@ public final class Inbox {
   private final Map<Integer, Deque<Stretch>> stretches = new HashMap<>();
   private final long budget;
   private final Spool spool;
+  private final int lane;
 
   /** Sorted rows, and the length of the longest. */
   private record Stretch(SpooledRows rows, int longestRow) {
@@ -30,18 +31,13 @@ public final class Inbox {
   public Inbox(TaskContext context, int lane, Spool spool) {
     this.budget = context.memoryBytes() / 3;
     this.spool = spool;
-    for (Block block : context.inbox()) {
-      BlockWriter.Header header = BlockWriter.Header.of(block);
-      if (header.lane() != lane) {
-        throw new DeltaForgeException(
-            ErrorCode.AUDIT_FAILED,
-            "Lane %d was given a block for lane %d. Nothing was published."
-                .formatted(lane, header.lane()));
-      }
-      stretches
-          .computeIfAbsent(header.channel(), channel -> new ArrayDeque<>())
-          .add(new Stretch(new SpooledRows(List.of(block)), header.longestRow()));
-    }
+    this.lane = lane;
+    context.inbox().forEach(this::add);
+  }
+
+  /** Returns whether a channel has rows. */
+  public boolean has(int channel) {
+    return stretches.containsKey(channel);
   }
 
   /**
@@ -64,5 +60,27 @@ public final class Inbox {
       }
       waiting.add(new Stretch(SpooledRows.of(sum, spool), longestRow));
     }
+  }
+
+  int lane() {
+    return lane;
+  }
+
+  /** Takes a block that the task has made for itself. */
+  void keep(byte[] block) {
+    add(spool.add(block));
+  }
+
+  private void add(Block block) {
+    BlockWriter.Header header = BlockWriter.Header.of(block);
+    if (header.lane() != lane) {
+      throw new DeltaForgeException(
+          ErrorCode.AUDIT_FAILED,
+          "Lane %d was given a block for lane %d. Nothing was published."
+              .formatted(lane, header.lane()));
+    }
+    stretches
+        .computeIfAbsent(header.channel(), channel -> new ArrayDeque<>())
+        .add(new Stretch(new SpooledRows(List.of(block)), header.longestRow()));
   }
 }

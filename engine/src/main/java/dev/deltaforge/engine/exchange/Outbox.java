@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
@@ -9,7 +11,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Takes the rows that a task makes, and sends them sorted whenever its memory is full. */
+/**
+ * Takes the rows that a task makes, and sends them sorted whenever its memory is full. Those for a
+ * step that the task can run itself go straight to its own inbox.
+ */
 public final class Outbox {
   /**
    * A larger buffer misses the processor's caches more than it saves in merging; but it grows with
@@ -22,6 +27,8 @@ public final class Outbox {
   private final TaskContext context;
   private final List<? extends Channel> channels;
   private final Lanes lanes;
+  private final int stage;
+  private final Inbox inbox;
   private final long budget;
   private final SortBuffer[] buffers;
   private final RowSorter sorter = new RowSorter();
@@ -29,8 +36,11 @@ public final class Outbox {
   private final Map<Integer, Sent> sent = new HashMap<>();
   private long held;
 
-  public Outbox(TaskContext context, List<? extends Channel> channels, Lanes lanes) {
+  public Outbox(
+      TaskContext context, List<? extends Channel> channels, Lanes lanes, int stage, Inbox inbox) {
     this.context = context;
+    this.stage = stage;
+    this.inbox = inbox;
     this.channels = channels;
     this.lanes = lanes;
     this.budget =
@@ -55,17 +65,34 @@ public final class Outbox {
     return sent;
   }
 
+  /** Sends what it holds for one channel. */
+  public void flush(int channel) {
+    SortBuffer buffer = buffers[channel];
+    if (buffer == null) {
+      return;
+    }
+    Channel to = channels.get(channel);
+    boolean stays =
+        to.nearStage() == stage
+            && buffer.isWithin(lanes.first(inbox.lane()), lanes.last(inbox.lane()));
+    if (to.stage() == stage && !stays) {
+      throw new DeltaForgeException(
+          ErrorCode.NON_DETERMINISTIC,
+          """
+          A key of the job's changed as it was read back and written again. Nothing was published, \
+          and the batches stay pending. A record's constructor must leave its own values as they are.""");
+    }
+    send(channel, to.combine(buffer.drain(sorter)), stays);
+  }
+
   private void flush() {
     for (int channel = 0; channel < buffers.length; channel++) {
-      if (buffers[channel] != null) {
-        send(channel, channels.get(channel).combine(buffers[channel].drain(sorter)));
-      }
+      flush(channel);
     }
     held = 0;
   }
 
-  private void send(int channel, Cursor rows) {
-    int stage = channels.get(channel).stage();
+  private void send(int channel, Cursor rows, boolean stays) {
     Digest.Sum digest = new Digest.Sum();
     BitSet reached = new BitSet();
     long grossWeight = 0;
@@ -78,8 +105,12 @@ public final class Outbox {
         grossWeight = Weights.plus(grossWeight, Math.abs(rows.weight()));
         more = rows.next();
       } while (more && Partitions.of(rows.row()) <= last && !block.isFull());
-      context.send(stage, lane, block.finish(channel, lane));
-      reached.set(lane);
+      if (stays) {
+        inbox.keep(block.finish(channel, lane));
+      } else {
+        context.send(channels.get(channel).stage(), lane, block.finish(channel, lane));
+        reached.set(lane);
+      }
     }
     sent.merge(channel, new Sent(digest.digest(), grossWeight, reached), Sent::plus);
   }

@@ -21,6 +21,8 @@ final class SortBuffer {
   private final Bucket[] buckets;
   private final int shift;
   private int rows;
+  private int lowestPartition = Partitions.MAX;
+  private int highestPartition;
 
   /** Each slot is the high half of a row's hash, and the row's offset in its bucket; or zero. */
   private long[] recent = new long[FEWEST_RECENT];
@@ -33,7 +35,10 @@ final class SortBuffer {
   /** Adds a row, and returns how much more memory the buffer needs for it. */
   int add(byte[] row, int length, long weight) {
     long hash = HASH.hashBytesToLong(row, 0, length);
-    int number = Partitions.of(row) >> shift;
+    int partition = Partitions.of(row);
+    lowestPartition = Math.min(lowestPartition, partition);
+    highestPartition = Math.max(highestPartition, partition);
+    int number = partition >> shift;
     if (buckets[number] == null) {
       buckets[number] = new Bucket();
     }
@@ -49,6 +54,11 @@ final class SortBuffer {
     }
     recent[(int) hash & recent.length - 1] = tag << Integer.SIZE | bucket.add(row, length, weight);
     return Bucket.HEADER + length;
+  }
+
+  /** Returns whether every row that it was ever given is of one of these partitions. */
+  boolean isWithin(int first, int last) {
+    return first <= lowestPartition && highestPartition <= last;
   }
 
   /** Empties the buffer into a cursor, which must be read to its end before a row is added. */

@@ -30,12 +30,31 @@ public interface Operator {
     return List.of();
   }
 
+  default Placement placement() {
+    return Placement.AFTER_SENDERS;
+  }
+
   /** Takes all of one lane's change. */
   void run(Cursor delta, Step step);
 
   /** As {@link dev.deltaforge.engine.exchange.Channel#combine}. */
   default Cursor combine(Cursor rows) {
     return rows;
+  }
+
+  /** When an operator can run. A task runs its operators in this order. */
+  enum Placement {
+    /** In a stage after all that send to it. */
+    AFTER_SENDERS,
+
+    /** The same, but only hot keys come this way. So its stage is mostly skipped, or narrow. */
+    DETOUR,
+
+    /** In the stage of the last that sends to it: their keys are its own, and so in its lane. */
+    WITH_SENDERS,
+
+    /** After its senders; but as it needs no two rows together, a sender may run it at once. */
+    ROW_BY_ROW
   }
 
   /** What an operator is, as reports call it. */

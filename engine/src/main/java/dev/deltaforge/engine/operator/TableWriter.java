@@ -29,6 +29,11 @@ public record TableWriter(String table, Shape firstField) implements Operator {
   }
 
   @Override
+  public Placement placement() {
+    return Placement.ROW_BY_ROW;
+  }
+
+  @Override
   public void run(Cursor delta, Step step) {
     SetCursor saved = step.saved(set());
     Group rows = new Group(delta, firstField).savedTo(step.changes(set()));

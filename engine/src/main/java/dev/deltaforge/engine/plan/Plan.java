@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Channel;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.store.sorted.Cursor;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -17,7 +18,8 @@ public record Plan(List<Station> stations) {
   public static final int MAP = 3;
 
   /** An operator in its place, with the channels that it sends to. */
-  public record Station(int channel, int stage, Operator operator, List<Integer> sendsTo)
+  public record Station(
+      int channel, int stage, int nearStage, Operator operator, List<Integer> sendsTo)
       implements Channel {
     @Override
     public Cursor combine(Cursor rows) {
@@ -37,11 +39,20 @@ public record Plan(List<Station> stations) {
     return stations.stream().filter(station -> station.stage() == stage).toList();
   }
 
-  /** Returns the stages that a stage sends to. */
+  /** Returns the stations that a stage's tasks may run, each after those that feed it. */
+  public List<Station> runBy(int stage) {
+    return stations.stream()
+        .filter(station -> station.stage() == stage || station.nearStage() == stage)
+        .sorted(Comparator.comparing(station -> station.operator().placement()))
+        .toList();
+  }
+
+  /** Returns the later stages that a stage sends to. */
   public List<Integer> stagesAfter(int stage) {
     return inStage(stage).stream()
         .flatMap(station -> station.sendsTo().stream())
         .map(channel -> stations.get(channel).stage())
+        .filter(later -> later > stage)
         .distinct()
         .sorted()
         .toList();

@@ -163,8 +163,7 @@ final class Planner {
     Flow<Pair<K, R>> results = new Flow<>();
     int home = stations.add(new Contract<>(name, groups.keys(), how, results), results);
     String spreadName = stations.uniqueName(name + " (hot keys)");
-    int spread =
-        stations.addDetour(new Spread<>(spreadName, groups.keys().shape(), how, home), home);
+    int spread = stations.add(new Spread<>(spreadName, groups.keys().shape(), how, home), home);
     Feeds.Detour detour = new Feeds.Detour(spread, spreadName, how.mostSurvivors());
     flowOf(groups.from()).into(Feeds.spreading(groups, value, home, detour), home, spread);
     return results;
@@ -184,7 +183,7 @@ final class Planner {
       feed(totals.groups(), value, home);
     } else {
       String gatherName = stations.uniqueName(name + " (hot keys)");
-      int gather = stations.addDetour(new Gather(gatherName, format, first, home), home);
+      int gather = stations.add(new Gather(gatherName, format, first, home), home);
       flowOf(totals.groups().from())
           .into(Feeds.gathering(totals.groups(), first, value, home, gather), home, gather);
     }

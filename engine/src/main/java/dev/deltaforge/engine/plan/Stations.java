@@ -6,20 +6,15 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/**
- * Numbers the operators of a plan, and puts each in the first stage after all that feed it. The
- * detours of hot keys have stages to themselves, which most runs skip or cross with a few tasks.
- */
+/** Numbers the operators of a plan, and puts each in the first stage that it can have. */
 final class Stations {
   private final List<Operator> operators = new ArrayList<>();
   private final List<Flow<?>> outputs = new ArrayList<>();
-  private final BitSet detours = new BitSet();
   private final Set<String> names = new HashSet<>();
 
   /**
@@ -36,13 +31,6 @@ final class Stations {
   /** Adds an operator that sends straight to these channels. */
   int add(Operator operator, int... sendsTo) {
     return add(operator, Flow.straightTo(sendsTo));
-  }
-
-  /** Adds an operator that only the rows of hot keys go through, on their way home. */
-  int addDetour(Operator operator, int home) {
-    int channel = add(operator, home);
-    detours.set(channel);
-    return channel;
   }
 
   /** Returns the name, numbered if another step has it. */
@@ -65,20 +53,42 @@ final class Stations {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "The job chains more than " + Stage.LIMIT + " stages.");
     }
+    int[] stages = Arrays.stream(levels).map(used::indexOf).toArray();
     return new Plan(
-        IntStream.range(0, levels.length)
+        IntStream.range(0, stages.length)
             .mapToObj(
-                i -> new Plan.Station(i, used.indexOf(levels[i]), operators.get(i), sendsTo.get(i)))
+                i ->
+                    new Plan.Station(
+                        i,
+                        stages[i],
+                        nearStage(i, sendsTo, stages),
+                        operators.get(i),
+                        sendsTo.get(i)))
             .toList());
   }
 
   /** Detours take the odd levels, and all others the even ones. */
   private void pushBack(int channel, List<List<Integer>> sendsTo, int[] levels) {
     for (int next : sendsTo.get(channel)) {
-      if (levels[next] <= levels[channel]) {
-        levels[next] = levels[channel] + (detours.get(next) == detours.get(channel) ? 2 : 1);
+      int level =
+          switch (operators.get(next).placement()) {
+            case WITH_SENDERS -> levels[channel];
+            case DETOUR -> levels[channel] + 1 | 1;
+            case AFTER_SENDERS, ROW_BY_ROW -> (levels[channel] | 1) + 1;
+          };
+      if (levels[next] < level) {
+        levels[next] = level;
         pushBack(next, sendsTo, levels);
       }
     }
+  }
+
+  /** Where two operators send to one, a row of one may cancel a row of the other's. */
+  private int nearStage(int channel, List<List<Integer>> sendsTo, int[] stages) {
+    int[] senders =
+        IntStream.range(0, stages.length).filter(i -> sendsTo.get(i).contains(channel)).toArray();
+    boolean runsAtOnce =
+        operators.get(channel).placement() == Operator.Placement.ROW_BY_ROW && senders.length == 1;
+    return stages[runsAtOnce ? senders[0] : channel];
   }
 }

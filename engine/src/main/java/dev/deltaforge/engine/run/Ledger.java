@@ -80,7 +80,7 @@ final class Ledger {
             times.length,
             seconds(times[times.length / 2]),
             seconds(times[times.length - 1]),
-            plan.inStage(stage).stream().map(this::report).toList()));
+            stepReports(stage, results)));
   }
 
   Account of(int channel) {
@@ -144,8 +144,18 @@ final class Ledger {
         .map(station -> of(station.channel()));
   }
 
-  private StepReport report(Plan.Station station) {
-    Account account = of(station.channel());
+  private List<StepReport> stepReports(int stage, List<TaskResult> results) {
+    Map<Integer, Account> ran = new HashMap<>();
+    results.stream()
+        .flatMap(result -> result.steps().stream())
+        .forEach(step -> ran.computeIfAbsent(step.channel(), channel -> new Account()).add(step));
+    return plan.runBy(stage).stream()
+        .filter(station -> ran.containsKey(station.channel()))
+        .map(station -> report(station, ran.get(station.channel())))
+        .toList();
+  }
+
+  private static StepReport report(Plan.Station station, Account account) {
     return new StepReport(
         station.operator().name(),
         station.operator().kind().label(),

@@ -38,9 +38,13 @@ record StageTask(int stage, Assignment assignment, Destination destination)
         TaskFiles files = new TaskFiles(context.files(), destination, lane());
         Spool spool = new Spool(context.scratch(), new AtomicLong(context.memoryBytes() / 8))) {
       Inbox inbox = new Inbox(context, lane(), spool);
-      Outbox outbox = new Outbox(context, plan.stations(), assignment.lanes());
+      Outbox outbox = new Outbox(context, plan.stations(), assignment.lanes(), stage, inbox);
       List<TaskResult.OfStep> steps = new ArrayList<>();
-      for (Plan.Station station : plan.inStage(stage)) {
+      for (Plan.Station station : plan.runBy(stage)) {
+        outbox.flush(station.channel());
+        if (station.stage() != stage && !inbox.has(station.channel())) {
+          continue;
+        }
         Step step =
             new Step(
                 station.operator().name(),

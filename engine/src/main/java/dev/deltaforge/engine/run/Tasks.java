@@ -95,7 +95,7 @@ record Tasks(
   }
 
   private List<String> setsReadIn(int stage) {
-    return plan.inStage(stage).stream()
+    return plan.runBy(stage).stream()
         .flatMap(station -> station.operator().sets().stream())
         .filter(set -> !full || Sets.isPrecious(set))
         .toList();

@@ -8,19 +8,23 @@ export function drawGraph({ explanation, versions, chosen, activity }) {
   if (!explanation) return;
   const run = (versions.find(({ version }) => version === chosen) ?? versions[0])?.run;
   const reports = new Map(
-    (run?.stages ?? []).flatMap((stage) => stage.steps.map((step) => [step.name, { step, stage }])),
+    (run?.stages ?? []).flatMap((stage) => stage.steps.map((step) => [step.name, step])),
   );
+  const stageOf = new Map(explanation.steps.map(({ name, stage }) => [name, stage]));
+  const stageReports = new Map((run?.stages ?? []).map((stage) => [stageOf.get(stage.steps[0]?.name), stage]));
   const longest = Math.max(...(run?.stages ?? []).map((stage) => stage.wall_s));
-  const { places, paths } = layOut(explanation.steps);
+  const { places, paths } = layOut(setApart(explanation.steps));
   for (const place of places) {
-    place.element = place.step ? box(place.step, reports.get(place.step.name)?.step) : h("i");
+    place.element = place.step ? box(place.step, reports.get(place.step.name)) : h("i");
   }
 
-  const columns = arrange(places).map((column, i) => {
-    const stage = column.map(({ step }) => reports.get(step?.name)?.stage).find(Boolean);
-    const time = h("p", h("span.quiet", `Stage ${i + 1}`), stage ? duration(stage.wall_s) : "");
+  const columns = arrange(places).map((column) => {
+    const number = column[0].stage;
+    const stage = stageReports.get(number);
+    const title = Number.isInteger(number) ? `Stage ${number + 1}` : "then";
+    const time = h("p", h("span.quiet", title), stage ? duration(stage.wall_s) : "");
     return h(
-      activity?.running?.stage === column[0].stage ? "div.stage.live" : "div.stage",
+      activity?.running?.stage === Math.floor(number) ? "div.stage.live" : "div.stage",
       h("div", time, meter(stage?.wall_s / longest)),
       h("div.steps", column.map(({ element }) => element)),
     );
@@ -41,6 +45,12 @@ function box(step, report) {
     h(`div.step.${isOutput ? "output" : ""}.${busy ? "" : "idle"}`, h("b", step.name), busy && h("span", text)),
     `${step.name} (${step.kind})\nCost of a change: ${step.cost_of_change}\nSaved: ${count(step.saved_bytes)} bytes`,
   );
+}
+
+/** Moves a step that is fed within its own stage half a stage on, into a column of its own. */
+function setApart(steps) {
+  const isFedWithin = ({ name, stage }) => steps.some((from) => from.stage === stage && from.sends_to.includes(name));
+  return steps.map((step) => (isFedWithin(step) ? { ...step, stage: step.stage + 0.5 } : step));
 }
 
 /** Gives each step a place, and each exchange one in every stage that it skips, to pass between boxes. */

@@ -28,6 +28,11 @@ public record Zip<K, T>(String name, Node.Zip<K, T> zip, Sink.Factory<T> output)
   }
 
   @Override
+  public Placement placement() {
+    return Placement.WITH_SENDERS;
+  }
+
+  @Override
   public void run(Cursor delta, Step step) {
     SetCursor saved = step.saved(set());
     Sink<T> sink = output.open(step);

@@ -27,6 +27,11 @@ public record Gather(String name, Tally.Format format, Shape firstField, int hom
   }
 
   @Override
+  public Placement placement() {
+    return Placement.DETOUR;
+  }
+
+  @Override
   public void run(Cursor delta, Step step) {
     RowWriter row = new RowWriter();
     RowReader in = new RowReader();

@@ -29,6 +29,11 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
   }
 
   @Override
+  public Placement placement() {
+    return Placement.DETOUR;
+  }
+
+  @Override
   public void run(Cursor delta, Step step) {
     Group group = new Group(delta, key);
     Contraction.Pass<V> pass = contraction.open(step, set(), group);

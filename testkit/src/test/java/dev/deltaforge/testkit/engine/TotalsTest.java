@@ -1,0 +1,162 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.codec.Unit;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.RandomJob.Item;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class TotalsTest {
+  record Cell(String tag, long column) {}
+
+  record CellCount(String tag, long column, long count) {}
+
+  record CellSums(String tag, long column, long count, long amount, long wrapping) {}
+
+  record TagSum(String tag, long count, long amount) {}
+
+  record GrandTotal(long count, long amount) {}
+
+  record Most(String tag, long count) {}
+
+  /** Totals that are published once, twice or not at all, with keys of no, one and two fields. */
+  record AllKinds() implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      Rows<Item> left = pipeline.input(Input.of("left", Item.class, "id"));
+      Rows<Item> items = left.union(pipeline.input(Input.of("right", Item.class, "id")));
+      var cells = items.groupBy(Cell.class, item -> new Cell(item.tag(), item.id() % 9));
+      Rows<CellCount> counts = cells.totals("counts", CellCount.class);
+      Rows<CellSums> sums =
+          cells.totals("sums", CellSums.class, Item::amount, item -> item.id() << 60);
+      Rows<CellCount> unpublished = cells.totals("unpublished", CellCount.class);
+      pipeline.output(
+          "most",
+          counts
+              .groupBy(String.class, CellCount::tag)
+              .reduce("most", Reducers.max(Long.class, CellCount::count))
+              .map(Most.class, Most::new),
+          "tag");
+      pipeline.output("counts", counts, "tag", "column");
+      pipeline.output("again", counts, "tag");
+      pipeline.output("sums", sums, "tag", "column");
+      pipeline.output(
+          "tags",
+          unpublished
+              .groupBy(String.class, CellCount::tag)
+              .totals("tags", TagSum.class, CellCount::count),
+          "tag");
+      pipeline.output(
+          "all",
+          left.groupBy(Unit.class, item -> new Unit())
+              .totals("all", GrandTotal.class, Item::amount),
+          "count");
+    }
+  }
+
+  static LongStream seeds() {
+    return Drivers.seeds(16);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    try (JobDriver driver = Drivers.anyShape(new AllKinds(), folder, random, same -> same)) {
+      for (int version = 1; version <= 10; version++) {
+        RandomPipelinesTest.submitSome(driver, random);
+        Mode mode = version == 1 ? Mode.FULL : Mode.INCREMENTAL;
+
+        assertThat(driver.run(mode).mode()).isEqualTo(mode);
+
+        driver.checkAgainstRerun();
+        driver.engine().prepare(driver.job());
+      }
+      assertThat(driver.engine().verify(driver.job(), 10).ok()).isTrue();
+    }
+  }
+
+  @Test
+  void theRowsOfAHotFirstFieldMeetByTheirWholeKeyBeforeTheyGoHome(@TempDir Path folder) {
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 64);
+    var threads = new ThreadRunner(store.storage(), 4, 64 << 10);
+    try (JobDriver driver =
+        new JobDriver(new AllKinds(), store, new LanesBySize(threads, bytes -> 8))) {
+      driver.submit("left", items(0, 5000));
+      RunReport build = driver.run(Mode.FULL);
+      assertThat(rowsInto("counts (hot keys)", build)).isEqualTo(9);
+      assertThat(rowsInto("sums (hot keys)", build)).isPositive();
+      driver.checkAgainstRerun();
+
+      driver.submit("left", items(0, 4000).stream().map(c -> Change.delete(c.record())).toList());
+      assertThat(rowsInto("counts (hot keys)", driver.run(Mode.INCREMENTAL))).isEqualTo(9);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void aTableThatIsKeyedLikeItsReducerNeedsNoStageOfItsOwn(@TempDir Path folder) {
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 64);
+    var threads = new ThreadRunner(store.storage(), 4);
+    try (JobDriver driver =
+        new JobDriver(new AllKinds(), store, new LanesBySize(threads, bytes -> 8))) {
+      driver.submit("left", RandomJob.anyChanges(new Random(1), 200));
+
+      assertThat(driver.run(Mode.FULL).stages())
+          .map(stage -> stage.steps().stream().map(RunReport.StepReport::name).toList())
+          .filteredOn(steps -> steps.contains("table most"))
+          .singleElement()
+          .matches(steps -> steps.contains("most"));
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void aResultThatIsNotTheKeyAndItsLongsIsRefusedAtOnce() {
+    Job job =
+        pipeline ->
+            pipeline
+                .input(Input.of("left", Item.class, "id"))
+                .groupBy(String.class, Item::tag)
+                .totals("tags", TagSum.class);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Pipeline.graphOf(job))
+        .withMessageContaining("'tags', TagSum must have the fields of the key");
+  }
+
+  private static List<Change> items(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(id -> Change.upsert(new Item(id, "hot", id)))
+        .toList();
+  }
+
+  private static long rowsInto(String step, RunReport report) {
+    return report.stages().stream()
+        .flatMap(stage -> stage.steps().stream())
+        .filter(ran -> ran.name().equals(step))
+        .mapToLong(RunReport.StepReport::rowsIn)
+        .sum();
+  }
+}
