@@ -1,6 +1,6 @@
 package dev.deltaforge.client;
 
-import static dev.deltaforge.store.json.Mapping.WIRE;
+import static dev.deltaforge.store.json.Json.WIRE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -213,7 +213,7 @@ public final class Client {
   }
 
   private <T> T ask(Request request, Class<T> type) {
-    return Json.read(servers.send(request, BodyHandlers.ofByteArray()), type);
+    return Answers.read(servers.send(request, BodyHandlers.ofByteArray()), type);
   }
 
   private static URI parse(String url) {

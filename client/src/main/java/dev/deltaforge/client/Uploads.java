@@ -1,6 +1,6 @@
 package dev.deltaforge.client;
 
-import static dev.deltaforge.store.json.Mapping.WIRE;
+import static dev.deltaforge.store.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -39,7 +39,7 @@ final class Uploads {
 
   Accepted submit(NewBatch batch, List<Path> files) {
     if (files.size() == 1) {
-      return Json.read(upload(request("PUT", batch), files.get(0), 0), Accepted.class);
+      return Answers.read(upload(request("PUT", batch), files.get(0), 0), Accepted.class);
     }
     ExecutorService pool = Executors.newFixedThreadPool(AT_ONCE);
     try {
@@ -60,13 +60,13 @@ final class Uploads {
 
   String stage(String input, Path file, int offset) {
     byte[] answer = upload(new Request("POST", "/v1/inputs/%s/files", input), file, offset);
-    return Json.read(answer, JsonNode.class).path("receipt").asText();
+    return Answers.read(answer, JsonNode.class).path("receipt").asText();
   }
 
   Accepted accept(NewBatch batch, List<String> receipts) {
     String body = WIRE.mapper().valueToTree(Map.of("receipts", receipts)).toString();
     Request request = request("POST", batch).sending(BodyPublishers.ofString(body));
-    return Json.read(servers.send(request, BodyHandlers.ofByteArray()), Accepted.class);
+    return Answers.read(servers.send(request, BodyHandlers.ofByteArray()), Accepted.class);
   }
 
   private byte[] upload(Request request, Path file, int offset) {

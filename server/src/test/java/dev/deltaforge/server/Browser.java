@@ -1,10 +1,10 @@
 package dev.deltaforge.server;
 
+import static dev.deltaforge.store.json.Json.WIRE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.store.log.Json;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -87,9 +87,9 @@ final class Browser implements AutoCloseable {
 
   private JsonNode post(String url, Object body) throws Exception {
     var request =
-        HttpRequest.newBuilder(URI.create(url)).POST(BodyPublishers.ofByteArray(Json.write(body)));
+        HttpRequest.newBuilder(URI.create(url)).POST(BodyPublishers.ofByteArray(WIRE.write(body)));
     var answer = http.send(request.build(), BodyHandlers.ofByteArray());
-    JsonNode value = Json.read(answer.body(), JsonNode.class).get("value");
+    JsonNode value = WIRE.read(answer.body(), JsonNode.class).get("value");
     assertThat(answer.statusCode()).as(value.path("message").asText()).isEqualTo(200);
     return value;
   }

@@ -1,6 +1,7 @@
 package dev.deltaforge.server;
 
 import static dev.deltaforge.server.Rig.submit;
+import static dev.deltaforge.store.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Instant.EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,6 @@ import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
 import dev.deltaforge.server.election.ZooKeeperCouncil;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.log.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -134,7 +134,7 @@ class ElectionTest extends ServerCase {
   void leaderCorrectsWhatADeposedOneAnnouncesLate() throws Exception {
     viaSecond.run("auto");
     String board = "/deltaforge-test/news/activity";
-    byte[] stale = Json.write(new Activity(new Activity.Running(EPOCH, 0, 1, "old"), null, null));
+    byte[] stale = WIRE.write(new Activity(new Activity.Running(EPOCH, 0, 1, "old"), null, null));
     try (var deposed =
         CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
       deposed.start();
@@ -146,7 +146,7 @@ class ElectionTest extends ServerCase {
 
       deposed.setData().forPath(board, stale);
 
-      await(() -> Json.read(deposed.getData().forPath(board), Activity.class).running() == null);
+      await(() -> WIRE.read(deposed.getData().forPath(board), Activity.class).running() == null);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.server;
 
+import static dev.deltaforge.store.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,7 +20,6 @@ import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.log.Json;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -104,7 +104,7 @@ final class Rig implements AutoCloseable {
   }
 
   static byte[] document(String id, String text) {
-    return (new String(Json.write(new Document(id, text)), UTF_8) + "\n").getBytes(UTF_8);
+    return (new String(WIRE.write(new Document(id, text)), UTF_8) + "\n").getBytes(UTF_8);
   }
 
   static void submit(Client client, String id, String text) {
@@ -114,7 +114,7 @@ final class Rig implements AutoCloseable {
   /** An answer as it came over the wire. */
   record Raw(int status, String head, String body) {
     JsonNode json() {
-      return Json.read(body.getBytes(UTF_8), JsonNode.class);
+      return WIRE.read(body.getBytes(UTF_8), JsonNode.class);
     }
   }
 

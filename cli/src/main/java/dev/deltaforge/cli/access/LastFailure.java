@@ -1,6 +1,6 @@
 package dev.deltaforge.cli.access;
 
-import static dev.deltaforge.store.json.Mapping.WIRE;
+import static dev.deltaforge.store.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.Store;

@@ -1,6 +1,6 @@
 package dev.deltaforge.cli.command;
 
-import static dev.deltaforge.store.json.Mapping.WIRE;
+import static dev.deltaforge.store.json.Json.WIRE;
 
 import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.store.error.DeltaForgeException;

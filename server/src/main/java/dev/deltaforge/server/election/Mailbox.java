@@ -1,9 +1,10 @@
 package dev.deltaforge.server.election;
 
+import static dev.deltaforge.store.json.Json.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.log.Json;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
@@ -44,14 +45,14 @@ final class Mailbox {
   }
 
   JsonNode ask(Order order) throws Exception {
-    byte[] written = Json.write(order);
+    byte[] written = WIRE.write(order);
     if (written.length > LONGEST_NODE_BYTES) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "The request is too long to pass on. Name a folder, not its files.");
     }
     String path = FOLDER + "/" + UUID.randomUUID();
     try {
-      Reply reply = Json.read(awaitReply(path, written), Reply.class);
+      Reply reply = WIRE.read(awaitReply(path, written), Reply.class);
       if (reply.code() != null) {
         throw new DeltaForgeException(reply.code(), reply.message());
       }
@@ -101,7 +102,7 @@ final class Mailbox {
       return;
     }
     leader
-        .obey(Json.read(node.getData(), Order.class))
+        .obey(WIRE.read(node.getData(), Order.class))
         .whenCompleteAsync(
             (result, failure) -> {
               if (failure instanceof DeltaForgeException known) {
@@ -113,8 +114,8 @@ final class Mailbox {
   }
 
   private void reply(ChildData node, Reply reply, Leader leader) {
-    byte[] whole = Json.write(reply);
-    byte[] written = whole.length > LONGEST_NODE_BYTES ? Json.write(TOO_LONG) : whole;
+    byte[] whole = WIRE.write(reply);
+    byte[] written = whole.length > LONGEST_NODE_BYTES ? WIRE.write(TOO_LONG) : whole;
     try {
       zookeeper.setData().withVersion(UNANSWERED).forPath(node.getPath(), written);
     } catch (KeeperException.NoNodeException | KeeperException.BadVersionException e) {

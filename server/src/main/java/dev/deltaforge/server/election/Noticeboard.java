@@ -1,6 +1,7 @@
 package dev.deltaforge.server.election;
 
-import dev.deltaforge.store.log.Json;
+import static dev.deltaforge.store.json.Json.WIRE;
+
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.slf4j.Logger;
@@ -41,7 +42,7 @@ final class Noticeboard implements AutoCloseable {
 
   synchronized void announce(Activity activity) {
     own = activity;
-    post(ACTIVITY, Json.write(activity));
+    post(ACTIVITY, WIRE.write(activity));
   }
 
   /** Leaves the board to the next leader. */
@@ -72,7 +73,7 @@ final class Noticeboard implements AutoCloseable {
 
   private Activity posted() {
     return news.get(ACTIVITY)
-        .map(node -> Json.read(node.getData(), Activity.class))
+        .map(node -> WIRE.read(node.getData(), Activity.class))
         .orElse(Activity.NONE);
   }
 

@@ -1,8 +1,9 @@
 package dev.deltaforge.server.http;
 
+import static dev.deltaforge.store.json.Json.WIRE;
+
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.log.Json;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
 import io.javalin.http.HttpResponseException;
@@ -70,7 +71,7 @@ final class Problems {
     if (problem.isWorthRetrying()) {
       request.header(Header.RETRY_AFTER, "1");
     }
-    request.status(problem.status()).contentType(TYPE).result(Json.write(problem));
+    request.status(problem.status()).contentType(TYPE).result(WIRE.write(problem));
   }
 
   /** Answers a request that Jetty refused before any route saw it. */
@@ -81,7 +82,7 @@ final class Problems {
     if (problem.isWorthRetrying()) {
       response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
     }
-    response.write(true, ByteBuffer.wrap(Json.write(problem)), callback);
+    response.write(true, ByteBuffer.wrap(WIRE.write(problem)), callback);
     return true;
   }
 

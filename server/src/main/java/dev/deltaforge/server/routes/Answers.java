@@ -1,8 +1,9 @@
 package dev.deltaforge.server.routes;
 
+import static dev.deltaforge.store.json.Json.WIRE;
+
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.log.Json;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -15,7 +16,7 @@ final class Answers {
   private Answers() {}
 
   static void json(Context request, Object value) throws IOException {
-    bytes(request, ContentType.JSON, Json.write(value));
+    bytes(request, ContentType.JSON, WIRE.write(value));
   }
 
   static void bytes(Context request, String type, byte[] body) throws IOException {

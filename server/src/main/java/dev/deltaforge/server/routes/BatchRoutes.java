@@ -1,5 +1,6 @@
 package dev.deltaforge.server.routes;
 
+import static dev.deltaforge.store.json.Json.WIRE;
 import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 import static io.javalin.http.HandlerType.PUT;
@@ -14,7 +15,6 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
-import dev.deltaforge.store.log.Json;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.Header;
@@ -65,13 +65,13 @@ public final class BatchRoutes {
     Staged staged =
         ingest.stage(
             request.pathParam("input"), name(request), packing(request), request.bodyInputStream());
-    Answers.json(request, Map.of("receipt", receipts.issue(Json.write(staged))));
+    Answers.json(request, Map.of("receipt", receipts.issue(WIRE.write(staged))));
   }
 
   private void accept(Context request) throws IOException {
     Submission submission = submission(request);
     List<Staged> files =
-        receipts.redeemAll(request.bodyInputStream(), signed -> Json.read(signed, Staged.class));
+        receipts.redeemAll(request.bodyInputStream(), signed -> WIRE.read(signed, Staged.class));
     answer(request, ingest.accept(submission, files));
   }
 

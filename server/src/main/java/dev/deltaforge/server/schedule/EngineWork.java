@@ -1,5 +1,7 @@
 package dev.deltaforge.server.schedule;
 
+import static dev.deltaforge.store.json.Json.WIRE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.export.Exporter;
@@ -15,7 +17,6 @@ import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
@@ -76,7 +77,7 @@ public final class EngineWork implements Work {
 
   @Override
   public JsonNode carryOut(Order order, Progress progress) {
-    return Json.read(Json.write(resultOf(order, progress)), JsonNode.class);
+    return WIRE.tree(resultOf(order, progress));
   }
 
   @Override

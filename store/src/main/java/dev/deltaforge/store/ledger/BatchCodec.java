@@ -1,7 +1,7 @@
 package dev.deltaforge.store.ledger;
 
 import com.github.luben.zstd.Zstd;
-import dev.deltaforge.store.log.Json;
+import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import java.util.HashSet;
@@ -13,12 +13,12 @@ final class BatchCodec {
   private BatchCodec() {}
 
   static byte[] encode(List<Batch> batches) {
-    return Zstd.compress(Json.write(batches), 1);
+    return Zstd.compress(SavedJson.write(batches), 1);
   }
 
   static List<Batch> decode(byte[] bytes) {
     byte[] json = Zstd.decompress(bytes, Math.toIntExact(Zstd.getFrameContentSize(bytes)));
-    return List.of(Json.read(json, Batch[].class));
+    return List.of(SavedJson.read(json, Batch[].class));
   }
 
   /** Returns all that a batch needs directly within uploads: files, and folders of originals. */

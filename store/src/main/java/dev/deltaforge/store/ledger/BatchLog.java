@@ -5,9 +5,9 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Log;
 import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class BatchLog implements AutoCloseable {
   }
 
   static void create(Storage storage, String folder) {
-    Log.create(storage, folder, Json.write(BatchEntry.FIRST), new byte[0]);
+    Log.create(storage, folder, SavedJson.write(BatchEntry.FIRST), new byte[0]);
   }
 
   /** Returns the confirmed last entry. */

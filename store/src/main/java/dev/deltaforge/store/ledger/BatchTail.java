@@ -3,9 +3,9 @@ package dev.deltaforge.store.ledger;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Log;
 import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.HashMap;
@@ -44,7 +44,7 @@ final class BatchTail implements AutoCloseable {
       }
       long slot = nextSlot();
       Optional<BatchEntry> entry =
-          log.read(slot, file -> Json.read(file.summary(), BatchEntry.class));
+          log.read(slot, file -> SavedJson.read(file.summary(), BatchEntry.class));
       if (entry.isPresent()) {
         add(slot, entry.get());
       } else if (!followFold()) {

@@ -2,9 +2,9 @@ package dev.deltaforge.store.ledger;
 
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Log;
 import dev.deltaforge.store.log.Rounds;
+import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -140,7 +140,7 @@ final class Committer {
 
   private boolean append(long slot, BatchEntry entry, List<Batch> batches) {
     boolean won =
-        log.append(slot, Json.write(entry), BatchCodec.encode(batches)) == Log.Outcome.WON;
+        log.append(slot, SavedJson.write(entry), BatchCodec.encode(batches)) == Log.Outcome.WON;
     if (won) {
       tail.appended(slot, entry);
     }

@@ -6,8 +6,8 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Mirror;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
-import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.log.SavedJson;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,7 +39,8 @@ public record Ledger(
     Folders.DATA.forEach(storage::makeFolder);
     String logs = UNBORN + Folders.uniqueName(0);
     storage.makeFolder(logs);
-    storage.putIfAbsent(logs + CHARTER, EntryFile.encode(0, 0, Json.write(charter), new byte[0]));
+    storage.putIfAbsent(
+        logs + CHARTER, EntryFile.encode(0, 0, SavedJson.write(charter), new byte[0]));
     BatchLog.create(storage, logs + BATCHES);
     VersionLog.create(storage, logs + VERSIONS, now);
     Register.create(storage, logs + UPKEEP, Upkeep.NEW);
@@ -62,7 +63,7 @@ public record Ledger(
     try (EntryFile charter = new EntryFile(storage, logs + CHARTER, 0)) {
       Register<Upkeep> upkeep = new Register<>(storage, logs + UPKEEP, Upkeep.class);
       return new Ledger(
-          Json.read(charter.summary(), Charter.class),
+          SavedJson.read(charter.summary(), Charter.class),
           new BatchLog(storage, logs + BATCHES, upkeep),
           new VersionLog(storage, logs + VERSIONS),
           upkeep,

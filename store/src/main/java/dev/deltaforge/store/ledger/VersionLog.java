@@ -5,8 +5,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
-import dev.deltaforge.store.log.Json;
 import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
@@ -32,7 +32,7 @@ public final class VersionLog {
   static void create(Storage storage, String folder, Instant now) {
     Version empty =
         new Version(0, 0, now, List.of(), "", List.of(), JsonNodeFactory.instance.objectNode());
-    Log.create(storage, folder, Json.write(empty), StateCodec.encode(State.EMPTY));
+    Log.create(storage, folder, SavedJson.write(empty), StateCodec.encode(State.EMPTY));
   }
 
   /** Returns the confirmed last version. */
@@ -61,7 +61,7 @@ public final class VersionLog {
 
   /** Returns a published version, unless its entry is gone. */
   public Optional<Version> version(long number) {
-    return cached(versions, number, entry -> Json.read(entry.summary(), Version.class));
+    return cached(versions, number, entry -> SavedJson.read(entry.summary(), Version.class));
   }
 
   /** Returns a published version's state, unless its entry is gone. */
@@ -72,7 +72,7 @@ public final class VersionLog {
   /** Tries to publish a version. If this throws, the outcome is unknown. */
   public Log.Outcome append(Version version, State state) {
     byte[] body = StateCodec.encode(state);
-    Log.Outcome outcome = log.append(version.number(), Json.write(version), body);
+    Log.Outcome outcome = log.append(version.number(), SavedJson.write(version), body);
     if (outcome == Log.Outcome.WON) {
       versions.put(version.number(), version);
       // A copy, which the caller cannot change.

@@ -22,7 +22,7 @@ public final class Register<T> {
 
   /** Makes a register in a folder that no other process knows yet. */
   public static void create(Storage storage, String folder, Object value) {
-    Log.create(storage, folder, Json.write(value), NO_BODY);
+    Log.create(storage, folder, SavedJson.write(value), NO_BODY);
   }
 
   /** Returns the confirmed value. */
@@ -46,7 +46,7 @@ public final class Register<T> {
       if (after.value.equals(before.value)) {
         return before.value;
       }
-      if (log.append(after.number, Json.write(after.value), NO_BODY) == Log.Outcome.WON) {
+      if (log.append(after.number, SavedJson.write(after.value), NO_BODY) == Log.Outcome.WON) {
         held = after;
         if (Log.firstSpared(after.number) == after.number) {
           log.dropBefore(after.number);
@@ -64,7 +64,7 @@ public final class Register<T> {
         return last;
       }
       Optional<Held<T>> read =
-          log.read(number, entry -> new Held<>(number, Json.read(entry.summary(), type)));
+          log.read(number, entry -> new Held<>(number, SavedJson.read(entry.summary(), type)));
       if (read.isPresent()) {
         held = read.get();
         return read.get();

@@ -2,31 +2,24 @@ package dev.deltaforge.store.log;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationContext;
-import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.store.json.Mapping;
-import java.io.IOException;
-import java.time.Instant;
+import dev.deltaforge.store.json.Json;
 
-/** Writes and reads the records in log entries. Their names are part of the store's format. */
-public final class Json {
-  private static final Mapping SAVED =
-      new Mapping(
+/**
+ * The JSON of log entries. Unlike {@link Json#WIRE} it is part of the store's format, and refuses a
+ * field that it does not know.
+ */
+public final class SavedJson {
+  private static final Json SAVED =
+      new Json(
           new ObjectMapper()
               .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
               .addMixIn(Shape.class, ShapeKinds.class)
-              .registerModule(
-                  new SimpleModule()
-                      .addSerializer(Instant.class, ToStringSerializer.instance)
-                      .addDeserializer(Instant.class, new InstantReader())));
+              .registerModule(Json.isoTimes()));
 
-  private Json() {}
+  private SavedJson() {}
 
   public static byte[] write(Object value) {
     return SAVED.write(value);
@@ -47,11 +40,4 @@ public final class Json {
     @JsonSubTypes.Type(name = "struct", value = Shape.Struct.class)
   })
   private interface ShapeKinds {}
-
-  private static final class InstantReader extends JsonDeserializer<Instant> {
-    @Override
-    public Instant deserialize(JsonParser in, DeserializationContext context) throws IOException {
-      return Instant.parse(in.getText());
-    }
-  }
 }

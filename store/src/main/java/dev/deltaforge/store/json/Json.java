@@ -1,8 +1,11 @@
 package dev.deltaforge.store.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -15,10 +18,13 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 
 /** One way of turning values into JSON and back. Thread-safe. */
-public record Mapping(ObjectMapper mapper) {
-  /** As the servers write it: names in snake_case, times in ISO 8601, every digit kept. */
-  public static final Mapping WIRE =
-      new Mapping(
+public record Json(ObjectMapper mapper) {
+  /**
+   * What servers, clients and commands say to each other: names in snake_case, times in ISO 8601,
+   * every digit kept.
+   */
+  public static final Json WIRE =
+      new Json(
           JsonMapper.builder(
                   JsonFactory.builder()
                       .streamReadConstraints(
@@ -27,12 +33,26 @@ public record Mapping(ObjectMapper mapper) {
                               .build())
                       .build())
               .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-              .addModule(
-                  new SimpleModule().addSerializer(Instant.class, ToStringSerializer.instance))
+              .addModule(isoTimes())
               .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
               .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
               .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .build());
+
+  /** Returns the module that writes and reads an {@link Instant} in ISO 8601. */
+  public static SimpleModule isoTimes() {
+    return new SimpleModule()
+        .addSerializer(Instant.class, ToStringSerializer.instance)
+        .addDeserializer(
+            Instant.class,
+            new JsonDeserializer<>() {
+              @Override
+              public Instant deserialize(JsonParser in, DeserializationContext context)
+                  throws IOException {
+                return Instant.parse(in.getText());
+              }
+            });
+  }
 
   public byte[] write(Object value) {
     try {

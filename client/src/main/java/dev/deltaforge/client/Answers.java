@@ -1,14 +1,14 @@
 package dev.deltaforge.client;
 
-import static dev.deltaforge.store.json.Mapping.WIRE;
+import static dev.deltaforge.store.json.Json.WIRE;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
 
 /** Reads answers. Decimals keep every digit, and a newer server's extra fields are ignored. */
-final class Json {
-  private Json() {}
+final class Answers {
+  private Answers() {}
 
   static <T> T read(byte[] answer, Class<T> type) {
     try {
