@@ -1,10 +1,10 @@
 package dev.deltaforge.cli;
 
-import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.Names;
+import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
@@ -67,7 +67,7 @@ final class Failures {
   private static String explain(Throwable failure) {
     if (failure instanceof DamagedFileException damaged) {
       return failure.getMessage()
-          + (Store.isDerived(damaged.path())
+          + (Folders.isDerived(damaged.path())
               ? "\nIt can be computed again from the kept input: use run --mode full."
               : "\nNothing was changed. It cannot be computed again: restore it from a backup.");
     }

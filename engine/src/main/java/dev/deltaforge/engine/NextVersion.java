@@ -12,6 +12,7 @@ import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -85,7 +86,7 @@ final class NextVersion implements AutoCloseable {
           .withOverdueMerges(run.merger(), destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
-      if (choice.isFull() || !Store.isDerived(e.path())) {
+      if (choice.isFull() || !Folders.isDerived(e.path())) {
         throw e;
       }
       return compute(run, pending, Choice.full("saved state is damaged: " + e.getMessage()));

@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
-/** One clean-up: commit the fence, delete what lies behind it, record that, shorten the logs. */
+/**
+ * One clean-up, in four steps: commit which versions have expired, delete the files that nothing
+ * needs any more, record that progress, and shorten the logs.
+ */
 final class Cleaner {
   /** An upload that is not accepted within this time is taken for abandoned. */
   private static final Duration PATIENCE = Duration.ofDays(1);

@@ -11,8 +11,8 @@ import dev.deltaforge.store.model.Version;
 import java.util.Set;
 
 /**
- * An attempt at the version after its base: folders for new files, and one commit. It may stay open
- * for as long as it likes, and clean-up leaves it alone until that version is published.
+ * An attempt to publish the version after its base: folders for new files, and one commit. It may
+ * stay open for any length of time, and clean-up leaves it alone until that version is published.
  */
 public final class Draft implements AutoCloseable {
   private final VersionLog versions;
@@ -35,7 +35,9 @@ public final class Draft implements AutoCloseable {
     return base;
   }
 
-  /** Returns the folder for kept input, which is precious. Files lie directly in it. */
+  /**
+   * Returns the folder for kept input, which cannot be computed again. Files lie directly in it.
+   */
   public String inputFolder() {
     return workspace.made(inputFolder);
   }
@@ -77,7 +79,7 @@ public final class Draft implements AutoCloseable {
     workspace.tidy();
   }
 
-  /** Clean-up relies on all of this. */
+  /** Refuses a commit that would break what clean-up assumes of every version. */
   private void check(Version version, State state) {
     if (offered) {
       throw new IllegalStateException("A draft is committed only once.");

@@ -5,13 +5,12 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.Charter;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
-import dev.deltaforge.store.sorted.Partitions;
-import java.security.SecureRandom;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,10 +27,9 @@ import java.util.function.Supplier;
  * processes may have the same store open: none is special, and none holds a lock.
  *
  * <p>A <em>confirmed</em> answer is durable, and at least as new as any that a process got before
- * the call began. Concurrent callers share the barrier that this takes.
+ * the call began. That takes one sync of the storage, which concurrent callers share.
  */
 public final class Store implements AutoCloseable {
-  private static final int SECRET_BYTES = 32;
 
   private final Storage storage;
   private final Clock clock;
@@ -45,16 +43,7 @@ public final class Store implements AutoCloseable {
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
   public static Store create(Storage storage, int partitions) {
-    if (partitions < 1 || partitions > Partitions.MAX) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "A store has from 1 to %d partitions, not %d.".formatted(Partitions.MAX, partitions));
-    }
-    byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
-    Ledger.Charter charter =
-        new Ledger.Charter(partitions, Base64.getEncoder().encodeToString(secret));
-    Ledger.create(storage, charter, Clock.systemUTC().instant());
+    Ledger.create(storage, Charter.draw(partitions), Clock.systemUTC().instant());
     return open(storage);
   }
 
@@ -68,11 +57,6 @@ public final class Store implements AutoCloseable {
     return new Store(storage, clock);
   }
 
-  /** Returns whether the loss of this file would cost only a rebuild. */
-  public static boolean isDerived(String path) {
-    return Folders.isDerived(path);
-  }
-
   public Storage storage() {
     return storage;
   }
@@ -83,7 +67,7 @@ public final class Store implements AutoCloseable {
 
   /** Returns the random bytes that salt this store's fingerprints. */
   public byte[] secret() {
-    return Base64.getDecoder().decode(ledger.charter().secret());
+    return ledger.charter().secretBytes();
   }
 
   /** Returns a name that only this store and its copies have, and that may be shown. */
@@ -124,7 +108,10 @@ public final class Store implements AutoCloseable {
     return ledger.batches().receipt(id).map(Receipt::number);
   }
 
-  /** Returns the batches after one input version, up to another. Only pending ones surely exist. */
+  /**
+   * Returns the batches after one input version, up to another. Those that are published may have
+   * been cleaned up, and then this throws {@code EXPIRED}.
+   */
   public List<Batch> batches(long after, long upTo) {
     return ledger.batches().between(after, upTo);
   }
@@ -219,7 +206,10 @@ public final class Store implements AutoCloseable {
     return new Draft(storage, ledger.versions(), base);
   }
 
-  /** Keeps a version from expiring, or throws {@code NOT_FOUND} or {@code EXPIRED}. A commit. */
+  /**
+   * Keeps a version from expiring, or throws {@code NOT_FOUND} or {@code EXPIRED}. This writes to
+   * the store.
+   */
   public Pin pin(long version, Duration lease) {
     checkPublished(version);
     Pin pin = new Pin(ledger.upkeep(), clock, version);
@@ -247,7 +237,7 @@ public final class Store implements AutoCloseable {
     }
   }
 
-  /** The newest known version is spared the look at the fence: most reads are of that one. */
+  /** Only an older version is checked for expiry beforehand, since most reads are of the newest. */
   private <T> T kept(long number, LongFunction<Optional<T>> lookup) {
     checkPublished(number);
     if (ledger.versions().isSuperseded(number)) {

@@ -1,6 +1,6 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.clean.Taken;
+import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -37,7 +37,7 @@ public final class Upload implements AutoCloseable {
     return folder() + "/" + files.incrementAndGet() + ".seg";
   }
 
-  /** Spares the files when this closes, for a batch of another upload to adopt within a day. */
+  /** Keeps the files when this closes, for a batch of another upload to adopt within a day. */
   public synchronized void keep() {
     offeredId = "";
     workspace.mayBeNamed(true);
@@ -45,7 +45,7 @@ public final class Upload implements AutoCloseable {
 
   /** Returns where {@link #take} puts what it takes under this name. */
   public String placeOf(String name) {
-    return Taken.pathIn(folder(), name);
+    return TakenFiles.pathIn(folder(), name);
   }
 
   /**

@@ -1,9 +1,17 @@
 /**
  * A store is a directory: immutable files, and logs that name them. {@link
- * dev.deltaforge.store.Store} is the way in.
+ * dev.deltaforge.store.Store} is the way in, and {@code docs/store.md} gives the protocol.
  *
- * <p>The layers, each on those before it: {@code error}; {@code io}, the directory; {@code sorted},
- * the files; {@code model}; {@code log}, agreement on numbered entries; {@code ledger}, what the
- * entries mean; {@code clean}; this package; and {@code read}.
+ * <p>The layers, each built on those before it:
+ *
+ * <ul>
+ *   <li>{@code error} and {@code json}, which the client shares;
+ *   <li>{@code io}, the directory, and {@code sorted}, the files in it;
+ *   <li>{@code model}, the values that the logs record;
+ *   <li>{@code log}, agreement on numbered entries, and {@code ledger}, what the entries mean;
+ *   <li>{@code clean}, which finds the files that nothing needs;
+ *   <li>this package: uploads, drafts of versions, pins and backups;
+ *   <li>{@code read}, with {@code text} and {@code cache}: tables for readers.
+ * </ul>
  */
 package dev.deltaforge.store;

@@ -2,7 +2,7 @@ package dev.deltaforge.engine.export;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.store.model.Table;
-import dev.deltaforge.store.read.RowJson;
+import dev.deltaforge.store.text.RowJson;
 import java.io.IOException;
 import java.io.OutputStream;
 

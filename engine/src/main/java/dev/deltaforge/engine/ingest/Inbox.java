@@ -5,7 +5,7 @@ import dev.deltaforge.engine.ingest.source.StoredFile;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.clean.Taken;
+import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -118,7 +118,9 @@ final class Inbox {
 
   /** Returns where a path's files are: in the inbox, or where an earlier try took them. */
   private Optional<String> find(String path) {
-    return storage.stamp(path).isPresent() ? Optional.of(path) : Taken.find(storage, nameOf(path));
+    return storage.stamp(path).isPresent()
+        ? Optional.of(path)
+        : TakenFiles.find(storage, nameOf(path));
   }
 
   /** Ends as the path does, because a file's name tells its format. */

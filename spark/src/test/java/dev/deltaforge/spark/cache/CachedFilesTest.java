@@ -8,6 +8,7 @@ import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.io.WatchedFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -15,7 +16,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,11 +28,11 @@ class CachedFilesTest {
 
   @TempDir Path cache;
   @TempDir Path folder;
-  private Remote remote;
+  private WatchedFiles remote;
 
   @BeforeEach
   void start() {
-    remote = new Remote(new LocalStorage(folder));
+    remote = new WatchedFiles(new LocalStorage(folder));
   }
 
   @Test
@@ -40,7 +40,7 @@ class CachedFilesTest {
     write(process(), "a", CONTENT);
 
     assertThat(read(process(), "a", 0, CONTENT.length)).isEqualTo(CONTENT);
-    assertThat(remote.opens).hasValue(0);
+    assertThat(remote.opened).isEmpty();
     assertThat(read(remote, "a", 0, CONTENT.length)).isEqualTo(CONTENT);
   }
 
@@ -58,8 +58,8 @@ class CachedFilesTest {
       }
     }
 
-    assertThat(remote.opens).hasValue(1);
-    assertThat(remote.bytes).hasValue(2 * Copy.PAGE_BYTES + 12_345);
+    assertThat(remote.opened).hasSize(1);
+    assertThat(remote.bytesRead).hasValue(2 * Copy.PAGE_BYTES + 12_345);
   }
 
   @Test
@@ -81,10 +81,10 @@ class CachedFilesTest {
         copy.write(crash % 2 == 0 ? new byte[4096] : randomBytes(4096, crash));
         copy.setLength(crash % 3 == 0 ? random.nextInt(MIB) : copy.length());
       }
-      long fetched = remote.bytes.get();
+      long fetched = remote.bytesRead.get();
 
       assertThat(read(process(), "a", 0, CONTENT.length)).isEqualTo(CONTENT);
-      assertThat(remote.bytes.get()).isGreaterThan(fetched);
+      assertThat(remote.bytesRead.get()).isGreaterThan(fetched);
     }
   }
 
@@ -128,9 +128,9 @@ class CachedFilesTest {
           .isLessThanOrEqualTo(4 * MIB);
     }
 
-    assertThat(remote.opens).hasValue(0);
+    assertThat(remote.opened).isEmpty();
     assertThat(read(files, "file1", 0, CONTENT.length)).isEqualTo(CONTENT);
-    assertThat(remote.opens).hasValue(1);
+    assertThat(remote.opened).hasSize(1);
   }
 
   @Test
@@ -207,39 +207,5 @@ class CachedFilesTest {
     byte[] bytes = new byte[length];
     new Random(seed).nextBytes(bytes);
     return bytes;
-  }
-
-  /** Counts what is asked of a store. */
-  private static final class Remote implements FileSystem {
-    final AtomicLong opens = new AtomicLong();
-    final AtomicLong bytes = new AtomicLong();
-    private final FileSystem files;
-
-    Remote(FileSystem files) {
-      this.files = files;
-    }
-
-    @Override
-    public NewFile create(String path) {
-      return files.create(path);
-    }
-
-    @Override
-    public OpenFile open(String path) {
-      opens.incrementAndGet();
-      OpenFile file = files.open(path);
-      return new OpenFile() {
-        @Override
-        public void read(long position, byte[] into, int offset, int length) {
-          file.read(position, into, offset, length);
-          bytes.addAndGet(length);
-        }
-
-        @Override
-        public void close() {
-          file.close();
-        }
-      };
-    }
   }
 }

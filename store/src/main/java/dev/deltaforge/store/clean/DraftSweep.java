@@ -26,8 +26,8 @@ public final class DraftSweep {
   private final VersionLog versions;
   private final Progress done;
   private final Progress goal;
-  private long judge = -1;
-  private Optional<Map<String, Set<String>>> namedByJudge;
+  private long lastAsked = -1;
+  private Optional<Map<String, Set<String>>> namedByLastAsked;
 
   public DraftSweep(Storage storage, VersionLog versions, Progress done, Progress goal) {
     this.storage = storage;
@@ -46,7 +46,7 @@ public final class DraftSweep {
       if (version > goal.version() || (version > goal.oldestKept() && !isNew)) {
         continue;
       }
-      // A judge whose entry is gone means that another cleaner has been here.
+      // If that version's entry is gone, another cleaner has dealt with this folder.
       namedBy(Math.max(version, goal.oldestKept()))
           .ifPresent(
               named -> {
@@ -70,11 +70,11 @@ public final class DraftSweep {
 
   /** Returns the files that a version names, by their folder. */
   private Optional<Map<String, Set<String>>> namedBy(long version) {
-    if (version != judge) {
-      judge = version;
-      namedByJudge = versions.state(version).map(DraftSweep::byFolder);
+    if (version != lastAsked) {
+      lastAsked = version;
+      namedByLastAsked = versions.state(version).map(DraftSweep::byFolder);
     }
-    return namedByJudge;
+    return namedByLastAsked;
   }
 
   private static Map<String, Set<String>> byFolder(State state) {

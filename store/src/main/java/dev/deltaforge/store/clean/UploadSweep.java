@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Finds the uploads that are folded into the kept input, or abandoned.
+ * Finds the uploads whose batches are published, and those that were abandoned.
  *
  * <p>The clock only chooses which uploads to give up. What makes that safe is the fence in the
  * batch log: an upload behind it was accepted before, where the sweep sees it, or never will be.
@@ -63,7 +63,7 @@ public final class UploadSweep {
       if (released.contains(upload)) {
         garbage.add(upload);
       } else if (Folders.numberIn(upload) < head.uploadFence()) {
-        Taken.giveBack(storage, upload).ifPresent(garbage::add);
+        TakenFiles.giveBack(storage, upload).ifPresent(garbage::add);
       }
     }
     head.snapshots().forEach((input, snapshot) -> garbage.addAll(leftBehindBy(snapshot, input)));
@@ -87,7 +87,7 @@ public final class UploadSweep {
     head.snapshots().values().forEach(snapshot -> inSnapshots.addAll(snapshot.uploads()));
   }
 
-  /** Notes uploads that are needed until {@code batch} is folded. */
+  /** Notes uploads that are needed until {@code batch} is published. */
   private void classify(long batch, Set<String> uploads) {
     if (batch > goal.inputVersion()) {
       pending.addAll(uploads);

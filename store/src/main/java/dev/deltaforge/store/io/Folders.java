@@ -12,7 +12,7 @@ public final class Folders {
   /** The store's description and its logs. */
   public static final String LOGS = "logs";
 
-  /** A folder for each batch that is on its way in, or not yet folded into the kept input. */
+  /** A folder for each batch that is on its way in, or not yet published. */
   public static final String UPLOADS = "uploads";
 
   /** Where producers may write files, for a batch to take over. Never cleaned. */

@@ -9,30 +9,26 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Supplier;
 
 /** A directory on a local POSIX file system, where create-if-absent is a hard link. */
 public final class LocalStorage implements Storage {
-  /** A folder is moved here before it is emptied, so that nobody finds it half deleted. */
-  private static final String TRASH = ".trash";
-
   private final Path root;
+  private final Trash trash;
 
   public LocalStorage(Path root) {
     this.root = root.toAbsolutePath().normalize();
+    this.trash = new Trash(this.root.resolve(".trash"));
   }
 
   @Override
@@ -177,33 +173,14 @@ public final class LocalStorage implements Storage {
 
   @Override
   public void delete(Collection<String> paths) {
-    Path trash = root.resolve(TRASH);
-    Set<Path> parents = new HashSet<>();
     try {
-      for (String name : paths) {
-        Path path = resolve(name);
-        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-          // An empty folder goes in one step as it is.
-          if (!path.toFile().delete()) {
-            discard(path, Files.createDirectories(trash));
-          }
-          parents.add(path.getParent());
-        } else {
-          Files.deleteIfExists(path);
-        }
-      }
-      for (Path parent : parents) {
-        syncFolder(parent);
-      }
+      trash.delete(paths.stream().map(this::resolve).toList());
     } catch (IOException e) {
       throw failure("delete files in", root, e);
     }
-    if (!parents.isEmpty()) {
-      empty(trash.toFile());
-    }
   }
 
-  /** A local disk has no deposed twin. */
+  /** A local disk has no second copy that could be behind, so one look is enough. */
   @Override
   public <T> T confirm(Supplier<T> look) {
     return look.get();
@@ -223,24 +200,5 @@ public final class LocalStorage implements Storage {
 
   private Path resolve(String path) {
     return root.resolve(Folders.checkInside(path));
-  }
-
-  private static void discard(Path folder, Path trash) throws IOException {
-    try {
-      Files.move(
-          folder, trash.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
-    } catch (NoSuchFileException gone) {
-      // Another cleaner was first.
-    }
-  }
-
-  /** Others may empty the trash too, and what stays in it now goes the next time. */
-  private static void empty(File folder) {
-    for (File child : Objects.requireNonNullElse(folder.listFiles(), new File[0])) {
-      if (!child.delete()) {
-        empty(child);
-        child.delete();
-      }
-    }
   }
 }

@@ -33,7 +33,10 @@ public record Mirror(Storage source, Storage target) {
     return whole;
   }
 
-  /** A listing of a growing log can show an entry, yet miss the one before. Two alike cannot. */
+  /**
+   * One listing of a growing log can show an entry and miss the one before it. So a log is listed
+   * until a listing adds nothing.
+   */
   private Set<String> namesIn(String folder) {
     Set<String> names = new TreeSet<>(source.list(folder));
     while (folder.startsWith(Folders.LOGS) && names.addAll(source.list(folder))) {

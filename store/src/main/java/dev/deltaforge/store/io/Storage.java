@@ -91,13 +91,14 @@ public interface Storage extends FileSystem, AutoCloseable {
   void delete(Collection<String> paths);
 
   /**
-   * Returns the result of {@code look} once it is sure that the look saw the present, not the past
-   * of a deposed server. May look more than once.
+   * Runs a read of the storage, and returns its result once that is known to be current, and not
+   * the stale view of a server that has been replaced, such as a former NameNode. May run it more
+   * than once.
    */
   <T> T confirm(Supplier<T> look);
 
   /**
-   * Within a look: has the names now in the folder made durable before {@link #confirm} returns.
+   * Called inside {@link #confirm}: makes the names now in the folder durable before that returns.
    */
   void sync(String folder);
 

@@ -12,7 +12,7 @@ import java.util.Set;
  * @param receipts the batches that this entry adds, in order
  * @param uploadFence no later entry accepts an upload whose name has a number below this one
  * @param snapshots the newest snapshot batch of each input, up to and with this entry
- * @param claimed further uploads that are needed until these batches are folded, and no longer:
+ * @param claimed further uploads that are needed until these batches are published, and no longer:
  *     those that they adopt, and those of the snapshots that they replace
  */
 public record BatchEntry(

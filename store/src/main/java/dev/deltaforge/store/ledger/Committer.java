@@ -3,8 +3,8 @@ package dev.deltaforge.store.ledger;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.Log;
-import dev.deltaforge.store.log.Rounds;
 import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.log.SharedStep;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +31,8 @@ final class Committer {
   private final Storage storage;
   private final Log log;
   private final BatchTail tail;
-  private final Rounds<Offer, Map<String, Receipt>> rounds = new Rounds<>(this::commitInTurn);
+  private final SharedStep<Offer, Map<String, Receipt>> commits =
+      new SharedStep<>(this::commitInTurn);
   private long pauseNanos;
 
   Committer(Storage storage, Log log, BatchTail tail) {
@@ -40,9 +41,12 @@ final class Committer {
     this.tail = tail;
   }
 
-  /** Returns the receipt for the offer's id, whoever earned it, or none if the offer is refused. */
+  /**
+   * Returns the receipt for the offer's id, be it of this offer or an earlier one, or none if the
+   * offer is refused.
+   */
   Optional<Receipt> offer(Offer offer) {
-    return Optional.ofNullable(rounds.join(offer).get(offer.batch().id()));
+    return Optional.ofNullable(commits.join(offer).get(offer.batch().id()));
   }
 
   /** Returns once the log accepts no more uploads with a number below {@code fence}. */
@@ -60,8 +64,9 @@ final class Committer {
   }
 
   /**
-   * A winner knows of its win first, and under load would win every race. So with a queue behind
-   * it, it leaves a gap of up to one commit for the other processes.
+   * The process that made the last entry learns of it first, and under load would win the race for
+   * every next slot. So while more offers wait here, it pauses for up to the time of one commit, to
+   * give other processes a turn.
    */
   private Map<String, Receipt> commitInTurn(List<Offer> offers) {
     LockSupport.parkNanos(pauseNanos);
@@ -70,7 +75,7 @@ final class Committer {
       Optional<Map<String, Receipt>> receipts = tryCommit(offers);
       if (receipts.isPresent()) {
         long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
-        pauseNanos = rounds.hasQueue() ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
+        pauseNanos = commits.hasQueue() ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
         return receipts.get();
       }
     }

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * An input's newest snapshot batch. Its files are kept after it is folded, because the next
+ * An input's newest snapshot batch. Its files are kept after it is published, because the next
  * snapshot may name them again.
  *
  * @param manifest a file in its upload that holds the batch, and outlasts its log entry

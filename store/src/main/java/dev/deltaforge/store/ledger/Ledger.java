@@ -12,7 +12,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** All that one store has on record: what was fixed at its birth, and its four logs. */
+/** All that one store has on record: what was fixed when it was made, and its four logs. */
 public record Ledger(
     Charter charter,
     BatchLog batches,
@@ -24,10 +24,7 @@ public record Ledger(
   private static final String VERSIONS = "/versions";
   private static final String UPKEEP = "/upkeep";
   private static final String DEPLOYMENT = "/deployment";
-  private static final String UNBORN = ".new-";
-
-  /** What never changes in a store. The secret is in Base64. */
-  public record Charter(int partitions, String secret) {}
+  private static final String UNFINISHED = ".new-";
 
   /** The description of the current job in Base64, or null before the first. */
   public record Deployment(String job) {}
@@ -37,7 +34,7 @@ public record Ledger(
     storage.makeRoot();
     refuseIfUsed(storage);
     Folders.DATA.forEach(storage::makeFolder);
-    String logs = UNBORN + Folders.uniqueName(0);
+    String logs = UNFINISHED + Folders.uniqueName(0);
     storage.makeFolder(logs);
     storage.putIfAbsent(
         logs + CHARTER, EntryFile.encode(0, 0, SavedJson.write(charter), new byte[0]));
@@ -54,7 +51,7 @@ public record Ledger(
   /** Reads the charter, and nothing else until it is asked for. */
   public static Ledger open(Storage storage) {
     String logs = Folders.LOGS;
-    if (!storage.confirm(() -> isBorn(storage))) {
+    if (!storage.confirm(() -> exists(storage))) {
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND,
           "There is no store at %s. Make one with `deltaforge init`."
@@ -81,17 +78,17 @@ public record Ledger(
         .allMatch(name -> mirror.update(Folders.LOGS + name, folder + name));
   }
 
-  private static boolean isBorn(Storage storage) {
-    boolean born = storage.stamp(Folders.LOGS + CHARTER).isPresent();
-    if (born) {
+  private static boolean exists(Storage storage) {
+    boolean exists = storage.stamp(Folders.LOGS + CHARTER).isPresent();
+    if (exists) {
       storage.sync("");
     }
-    return born;
+    return exists;
   }
 
   /** Clean-up deletes in the data folders, so they must not be somebody else's. */
   private static void refuseIfUsed(Storage storage) {
-    if (isBorn(storage)) {
+    if (exists(storage)) {
       throw alreadyThere(storage);
     }
     for (String name : storage.list("")) {

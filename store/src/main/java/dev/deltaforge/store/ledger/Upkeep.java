@@ -10,7 +10,7 @@ import java.util.Map;
  * What clean-up may delete, and how far it has come. Pins and the fence share this one record, so
  * that a pin either comes before the fence and holds it back, or comes after it and sees it.
  *
- * @param oldestKept the fence: all versions before it have expired
+ * @param oldestKept the version fence: all versions before it have expired
  * @param pins the leases that readers hold, by a name of their choice
  */
 public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, FoldedIds ids) {

@@ -21,7 +21,7 @@ public final class Log {
 
   private final Storage storage;
   private final Slots slots;
-  private final Rounds<Void, Long> barriers = new Rounds<>(waiting -> confirm());
+  private final SharedStep<Void, Long> barriers = new SharedStep<>(waiting -> confirm());
   private final AtomicLong confirmed = new AtomicLong(-1);
 
   /** How a commit ended. */
@@ -55,8 +55,8 @@ public final class Log {
   }
 
   /**
-   * Returns a confirmed number, with a barrier only if it sees something new. So it is cheap to
-   * poll, but a deposed server may hide the newest entries from it.
+   * Returns a confirmed number, and syncs only if it sees something new. So it is cheap to poll,
+   * but during a failover of the storage it may miss the newest entries.
    */
   public long peek() {
     long known = knownHead();
@@ -116,7 +116,9 @@ public final class Log {
     slots.dropBefore(number);
   }
 
-  /** Sees the last entry, passes a barrier, and sees that the entry is still the same. */
+  /**
+   * Finds the last entry, has the storage make it durable, and checks that it is still the same.
+   */
   private long confirm() {
     long known = confirmed.get();
     Slots.Seen seen;

@@ -7,7 +7,8 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * Where a log's entries lie: {@value #EPOCH} to a folder, which is named after its first slot.
+ * Where a log's entries lie: a <em>slot</em> is the path of one entry, and an <em>epoch</em> is a
+ * folder of {@value #EPOCH} slots, named after the first.
  *
  * <p>Invariant: a slot is filled at most once, ever. An epoch goes whole, and only after the one
  * before it. And an epoch is born only by a rename out of the one before it, so once it is gone,
@@ -16,7 +17,10 @@ import java.util.OptionalLong;
 final class Slots {
   static final int EPOCH = 32;
 
-  /** A listing can miss all, if the epochs turn over meanwhile, but not time after time. */
+  /**
+   * A listing can miss every entry if old epochs go and new ones come meanwhile, so it is tried
+   * this often.
+   */
   private static final int LISTINGS = 5;
 
   private final Storage storage;

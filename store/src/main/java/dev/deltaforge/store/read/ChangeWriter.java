@@ -12,6 +12,7 @@ import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.text.RowJson;
 import java.io.IOException;
 import java.util.List;
 

@@ -6,6 +6,7 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.text.RowJson;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -17,13 +18,13 @@ import java.util.function.Supplier;
  * one of them, or its fields differ, then all its rows go before all the new ones come.
  */
 public final class Changes {
-  private final Snapshot from;
-  private final Snapshot to;
+  private final VersionTables from;
+  private final VersionTables to;
   private final Optional<TableFiles> before;
   private final Optional<TableFiles> after;
   private final Supplier<SegmentReader> readers;
 
-  Changes(String table, Snapshot from, Snapshot to, Supplier<SegmentReader> readers) {
+  Changes(String table, VersionTables from, VersionTables to, Supplier<SegmentReader> readers) {
     this.from = from;
     this.to = to;
     this.before = from.find(table);

@@ -6,6 +6,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.text.FieldText;
 import java.util.List;
 
 /** Turns key fields that are given as text into the bytes that their rows start with. */

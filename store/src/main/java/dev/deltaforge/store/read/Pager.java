@@ -6,6 +6,7 @@ import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
+import dev.deltaforge.store.text.RowJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

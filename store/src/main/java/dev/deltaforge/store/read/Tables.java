@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.cache.RecentReads;
+import dev.deltaforge.store.cache.SharedFiles;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
@@ -15,14 +17,14 @@ import java.util.Optional;
 /** Reads the tables of a store's kept versions. Thread-safe, and meant to be kept and shared. */
 public final class Tables implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 16_384;
-  private static final int MOST_SNAPSHOTS = 8;
+  private static final int CACHED_VERSIONS = 8;
   private static final int HEAP_SHARE = 32;
 
   private final Store store;
   private final SharedFiles files;
   private final RecentReads recent;
-  private final Cache<Long, Snapshot> snapshots =
-      Caffeine.newBuilder().maximumSize(MOST_SNAPSHOTS).executor(Runnable::run).build();
+  private final Cache<Long, VersionTables> versions =
+      Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).executor(Runnable::run).build();
 
   public Tables(Store store) {
     this(store, store.storage());
@@ -45,12 +47,12 @@ public final class Tables implements AutoCloseable {
       throw new DeltaForgeException(ErrorCode.BAD_USAGE, "The limit must be at least 1.");
     }
     Optional<Bookmark> after = query.after().map(token -> Bookmark.decode(token, query));
-    Snapshot snapshot = at(versionOf(query, after));
-    Pager pager = new Pager(snapshot.version(), snapshot.table(query.table()), query);
+    VersionTables tables = at(versionOf(query, after));
+    Pager pager = new Pager(tables.version(), tables.table(query.table()), query);
     try (SegmentReader reader = new SegmentReader(recent)) {
       return pager.read(reader, after);
     } catch (DeltaForgeException failure) {
-      snapshot.requireKept();
+      tables.requireKept();
       throw failure;
     }
   }
@@ -75,8 +77,8 @@ public final class Tables implements AutoCloseable {
     return store.version(after.get().version());
   }
 
-  private Snapshot at(Version version) {
-    return snapshots.get(version.number(), number -> new Snapshot(store, version));
+  private VersionTables at(Version version) {
+    return versions.get(version.number(), number -> new VersionTables(store, version));
   }
 
   private SegmentReader reader() {

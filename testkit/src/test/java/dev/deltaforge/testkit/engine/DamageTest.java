@@ -9,6 +9,7 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.testkit.Change;
@@ -45,7 +46,7 @@ class DamageTest {
       driver.run();
       for (int round = 0; rebuilds < 5; round++) {
         assertThat(round).isLessThan(300);
-        List<String> derived = files().stream().filter(Store::isDerived).toList();
+        List<String> derived = files().stream().filter(Folders::isDerived).toList();
         Path victim = folder.resolve(derived.get(random.nextInt(derived.size())));
         byte[] sound = damage(victim, random);
         try {
@@ -73,7 +74,7 @@ class DamageTest {
     try (JobDriver driver = start(new Pages(new AtomicLong()), 0)) {
       driver.submit("pages", Pages.range(0, 100, Change::upsert));
       driver.run();
-      String victim = files().stream().filter(file -> !Store.isDerived(file)).findFirst().get();
+      String victim = files().stream().filter(file -> !Folders.isDerived(file)).findFirst().get();
       Path backup = Files.move(folder.resolve(victim), folder.resolve("backup"));
       driver.submit("pages", Pages.range(0, 100, page -> Change.upsert(page.relinked())));
 

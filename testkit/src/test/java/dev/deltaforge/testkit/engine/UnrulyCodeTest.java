@@ -13,10 +13,8 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.io.NewFile;
-import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.io.WatchedFiles;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -181,30 +179,8 @@ class UnrulyCodeTest {
   /** Starts a job whose tasks show each buffer to {@code watcher} before they read into it. */
   private JobDriver watchingReads(Job job, Consumer<byte[]> watcher) {
     Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
-    return new JobDriver(job, store, new ThreadRunner(new Watched(store.storage(), watcher), 1));
-  }
-
-  private record Watched(FileSystem files, Consumer<byte[]> watcher) implements FileSystem {
-    @Override
-    public NewFile create(String path) {
-      return files.create(path);
-    }
-
-    @Override
-    public OpenFile open(String path) {
-      OpenFile file = files.open(path);
-      return new OpenFile() {
-        @Override
-        public void read(long position, byte[] into, int offset, int length) {
-          watcher.accept(into);
-          file.read(position, into, offset, length);
-        }
-
-        @Override
-        public void close() {
-          file.close();
-        }
-      };
-    }
+    WatchedFiles files = new WatchedFiles(store.storage());
+    files.beforeRead = watcher;
+    return new JobDriver(job, store, new ThreadRunner(files, 1));
   }
 }

@@ -8,12 +8,12 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The tables of one version, each indexed when it is first read. Thread-safe. */
-final class Snapshot {
+final class VersionTables {
   private final Store store;
   private final Version version;
   private final Map<String, TableFiles> indexed = new ConcurrentHashMap<>();
 
-  Snapshot(Store store, Version version) {
+  VersionTables(Store store, Version version) {
     this.store = store;
     this.version = version;
   }

@@ -1,4 +1,4 @@
-package dev.deltaforge.store.read;
+package dev.deltaforge.store.text;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -22,7 +22,7 @@ public final class FieldText {
   /**
    * Encodes a scalar written without quotes, {@code null} for none, or a list or record in JSON.
    */
-  static void encode(Shape shape, String text, RowWriter out) {
+  public static void encode(Shape shape, String text, RowWriter out) {
     encode(shape, parse(shape, text), out);
   }
 

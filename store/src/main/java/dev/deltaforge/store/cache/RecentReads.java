@@ -1,4 +1,4 @@
-package dev.deltaforge.store.read;
+package dev.deltaforge.store.cache;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -11,7 +11,7 @@ import java.util.Arrays;
  * Remembers the small ranges that readers keep coming back to: indexes, and the blocks of popular
  * keys. Without it they would queue at those few files. Files never change, so nothing goes stale.
  */
-final class RecentReads implements FileSystem {
+public final class RecentReads implements FileSystem {
   private static final int LARGEST_RANGE_BYTES = 64 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 128;
 
@@ -20,7 +20,7 @@ final class RecentReads implements FileSystem {
   private final FileSystem files;
   private final Cache<Range, byte[]> ranges;
 
-  RecentReads(FileSystem files, long maxBytes) {
+  public RecentReads(FileSystem files, long maxBytes) {
     this.files = files;
     this.ranges =
         Caffeine.newBuilder()

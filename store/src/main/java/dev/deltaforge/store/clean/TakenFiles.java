@@ -12,10 +12,10 @@ import java.util.stream.Stream;
  * <p>Invariant: they are deleted only with an upload that an accepted batch names. From any other
  * upload they go back to the inbox.
  */
-public final class Taken {
+public final class TakenFiles {
   private static final String PREFIX = "taken-";
 
-  private Taken() {}
+  private TakenFiles() {}
 
   /** Returns where an upload puts what it takes under this name. */
   public static String pathIn(String upload, String name) {

@@ -1,4 +1,4 @@
-package dev.deltaforge.store.read;
+package dev.deltaforge.store.cache;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -16,14 +16,14 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>What {@link #open} returns holds the real file only during a read, so a reader may have any
  * number of them. A real file is closed once it has left the cache and its last read has ended.
  */
-final class SharedFiles implements FileSystem, AutoCloseable {
+public final class SharedFiles implements FileSystem, AutoCloseable {
   /** A file that clean-up deleted takes up its disk space for as long as it is open. */
   private static final Duration IDLE = Duration.ofMinutes(2);
 
   private final FileSystem files;
   private final LoadingCache<String, Counted> open;
 
-  SharedFiles(FileSystem files, long maxOpen) {
+  public SharedFiles(FileSystem files, long maxOpen) {
     this.files = files;
     this.open =
         Caffeine.newBuilder()
@@ -97,8 +97,8 @@ final class SharedFiles implements FileSystem, AutoCloseable {
       try {
         counted.file.read(position, into, offset, length);
       } catch (DeltaForgeException maybeStale) {
-        // An interrupt of any one reader closes a channel for all, so only a file of one's own
-        // tells the truth.
+        // An interrupt of any one reader closes a channel for all, so the read is repeated on
+        // a file that nobody shares.
         open.asMap().remove(path, counted);
         try (OpenFile own = files.open(path)) {
           own.read(position, into, offset, length);

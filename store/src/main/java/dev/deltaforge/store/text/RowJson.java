@@ -1,4 +1,4 @@
-package dev.deltaforge.store.read;
+package dev.deltaforge.store.text;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;

@@ -9,12 +9,12 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
-class RoundsTest {
+class SharedStepTest {
   @Test
   void thoseWhoArriveDuringAStepAllShareTheNext() throws Exception {
     Semaphore steps = new Semaphore(0);
-    Rounds<Integer, List<Integer>> rounds =
-        new Rounds<>(
+    SharedStep<Integer, List<Integer>> rounds =
+        new SharedStep<>(
             requests -> {
               steps.acquireUninterruptibly();
               return List.copyOf(requests);
@@ -40,8 +40,8 @@ class RoundsTest {
 
   @Test
   void failedStepDoesNotHoldUpTheNext() {
-    Rounds<Boolean, String> rounds =
-        new Rounds<>(
+    SharedStep<Boolean, String> rounds =
+        new SharedStep<>(
             fail -> {
               if (fail.get(0)) {
                 throw new IllegalStateException();

@@ -5,18 +5,18 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Lets concurrent callers share a slow step, such as a barrier or a commit. One of them takes it
- * for all who arrived while the step before was under way.
+ * Lets concurrent callers share a slow step, such as a sync or a commit. One of them takes it for
+ * all who arrived while the step before was under way.
  *
  * <p>Invariant: a request is served by a step that started after it arrived. A caller waits for at
  * most two steps, and an interrupt does not cut the wait short.
  */
-public final class Rounds<Q, R> {
+public final class SharedStep<Q, R> {
   private final Function<List<Q>, R> step;
   private Round boarding = new Round();
   private boolean underWay;
 
-  public Rounds(Function<List<Q>, R> step) {
+  public SharedStep(Function<List<Q>, R> step) {
     this.step = step;
   }
 

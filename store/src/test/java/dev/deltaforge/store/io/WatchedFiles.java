@@ -1,0 +1,52 @@
+package dev.deltaforge.store.io;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/** Passes everything on to real files, and records what was asked of them. */
+public final class WatchedFiles implements FileSystem {
+  public final List<String> opened = new CopyOnWriteArrayList<>();
+  public final AtomicInteger open = new AtomicInteger();
+  public final AtomicInteger mostOpen = new AtomicInteger();
+  public final AtomicLong bytesRead = new AtomicLong();
+  public volatile Runnable beforeOpen = () -> {};
+
+  /** Is given the array that a read is about to fill. */
+  public volatile Consumer<byte[]> beforeRead = into -> {};
+
+  private final FileSystem files;
+
+  public WatchedFiles(FileSystem files) {
+    this.files = files;
+  }
+
+  @Override
+  public NewFile create(String path) {
+    return files.create(path);
+  }
+
+  @Override
+  public OpenFile open(String path) {
+    beforeOpen.run();
+    opened.add(path);
+    OpenFile file = files.open(path);
+    mostOpen.accumulateAndGet(open.incrementAndGet(), Math::max);
+    return new OpenFile() {
+      @Override
+      public void read(long position, byte[] into, int offset, int length) {
+        beforeRead.accept(into);
+        file.read(position, into, offset, length);
+        bytesRead.addAndGet(length);
+      }
+
+      @Override
+      public void close() {
+        open.decrementAndGet();
+        file.close();
+      }
+    };
+  }
+}
