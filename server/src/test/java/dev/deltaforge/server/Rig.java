@@ -18,6 +18,8 @@ import dev.deltaforge.server.http.Address;
 import dev.deltaforge.server.http.Tokens;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
@@ -33,6 +35,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** Real servers in this process, on one store whose job counts words, with hooks for faults. */
@@ -148,7 +151,9 @@ final class Rig implements AutoCloseable {
     pipeline.output("words", counts, "word");
   }
 
+  /** A stopped server may finish a merge, which must not make files while a test's are deleted. */
   private Storage hooked(Storage real) {
+    var closed = new AtomicBoolean();
     return (Storage)
         Proxy.newProxyInstance(
             Storage.class.getClassLoader(),
@@ -156,7 +161,17 @@ final class Rig implements AutoCloseable {
             (proxy, method, arguments) -> {
               onStorage.accept(method.getName());
               try {
-                return method.invoke(real, arguments);
+                if (!method.getName().matches("close|create|makeFolder|move|putIfAbsent")) {
+                  return method.invoke(real, arguments);
+                }
+                synchronized (closed) {
+                  if (method.getName().equals("close")) {
+                    closed.set(true);
+                  } else if (closed.get()) {
+                    throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The test is over.");
+                  }
+                  return method.invoke(real, arguments);
+                }
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }
