@@ -9,7 +9,6 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.FoldedIds;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.model.Version;
-import java.time.Duration;
 import java.util.List;
 
 /**
@@ -21,7 +20,6 @@ import java.util.List;
  * store.
  */
 record Backup(Store store, Ledger ledger, Storage target) {
-  private static final Duration LEASE = Duration.ofDays(1);
   private static final int ATTEMPTS = 1000;
   private static final String ASIDE = ".new-" + Folders.LOGS;
 
@@ -37,7 +35,8 @@ record Backup(Store store, Ledger ledger, Storage target) {
     }
     Folders.DATA.forEach(target::makeFolder);
     Mirror mirror = new Mirror(store.storage(), target);
-    try (Pin pin = pinOldest()) {
+    Pin pin = pinOldest();
+    try (Hold unused = new Hold(pin)) {
       long head = copyLogsAndBatches(mirror);
       List.of(Folders.JOBS, Folders.INPUT, Folders.STATE).forEach(it -> mirror.update(it, it));
       store.requireKept(pin.version());
@@ -55,7 +54,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
   private Pin pinOldest() {
     while (true) {
       try {
-        return store.pin(store.oldestKept(), LEASE);
+        return store.pin(store.oldestKept(), Hold.LEASE);
       } catch (DeltaForgeException e) {
         if (e.code() != ErrorCode.EXPIRED) {
           throw e;

@@ -14,8 +14,9 @@ import org.slf4j.LoggerFactory;
  * at worst the version expires.
  */
 final class Hold implements AutoCloseable {
+  static final Duration LEASE = Duration.ofMinutes(10);
+
   private static final Logger LOG = LoggerFactory.getLogger(Hold.class);
-  private static final Duration LEASE = Duration.ofMinutes(10);
   private static final long RENEWAL_MILLIS = LEASE.toMillis() / 4;
 
   private final Pin pin;

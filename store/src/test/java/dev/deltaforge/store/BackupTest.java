@@ -5,11 +5,16 @@ import static dev.deltaforge.store.Fixtures.run;
 import static dev.deltaforge.store.Fixtures.submit;
 import static dev.deltaforge.store.Fixtures.wordsOf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.store.hostile.Crash;
 import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.hostile.HostileStorage;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +54,22 @@ class BackupTest {
       assertUsable(Store.open(spare.connect()), accepted);
     }
     assertThat(step).isGreaterThan(50);
+  }
+
+  @Test
+  void aBackupThatDiesDoesNotHoldUpCleanUpForLong() {
+    Disk disk = new Disk(1);
+    Store writer = Store.create(disk.connect(), 1);
+    advance(writer, "old", 3);
+    HostileStorage copier = disk.connect();
+    Store source = Store.open(copier);
+    copier.faults().crashAt(60);
+
+    assertThatThrownBy(() -> source.copyTo(new Disk(2).connect())).isInstanceOf(Crash.class);
+
+    assertThat(writer.clean(1).oldestKept()).isZero();
+    Clock later = Clock.offset(Clock.systemUTC(), Duration.ofHours(1));
+    assertThat(Store.open(disk.connect(), later).clean(1).oldestKept()).isEqualTo(3);
   }
 
   private static void assertUsable(Store copy, List<String> accepted) {
