@@ -44,11 +44,18 @@ public final class Main {
       @Parameters(paramLabel = "URLS", description = "Joined by commas.") String urls,
       @Option(names = "--seconds", paramLabel = "N", defaultValue = "60") int seconds,
       @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
-      @Option(names = "--history", paramLabel = "FILE", defaultValue = "history.jsonl") Path file)
+      @Option(names = "--history", paramLabel = "FILE", defaultValue = "history.jsonl") Path file,
+      @Option(
+              names = "--errands",
+              description = "Also pin, and send snapshots, which DELETE all other records.")
+          boolean errands)
       throws IOException {
     Http http = new Http(System.getenv("DELTAFORGE_TOKEN"));
     try (Load load = new Load(List.of(urls.split(",")), http, seed, file)) {
       load.awaitProgress();
+      if (errands) {
+        load.addSnapshotsAndPins();
+      }
       System.err.printf("The load is running, for %d s.%n", seconds);
       Clock.pause(seconds * 1000L);
       load.finish(Load.TIME_TO_FINISH);
@@ -79,10 +86,13 @@ public final class Main {
       @Option(names = "--minutes", paramLabel = "N", defaultValue = "20") double minutes,
       @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
       @Option(names = "--overlap", paramLabel = "N", defaultValue = "1") int overlap,
-      @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only)
+      @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only,
+      @Option(names = "--errands", description = "Also send snapshots, pin, back up and deploy.")
+          boolean errands)
       throws IOException {
     Duration length = Duration.ofSeconds((long) (minutes * 60));
-    LongRun run = new LongRun(Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only);
+    LongRun run =
+        new LongRun(Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands);
     return verdict(target == Target.CLUSTER ? run.onCluster() : run.onLocalStore());
   }
 

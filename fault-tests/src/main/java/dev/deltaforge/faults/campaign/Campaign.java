@@ -40,6 +40,12 @@ public final class Campaign implements AutoCloseable {
     load.awaitProgress();
   }
 
+  /** Adds snapshots, pins, backups and deployments to the load. */
+  public void addErrands() {
+    load.addSnapshotsAndPins();
+    load.addOperator(deployment.access(), historyFile.getParent());
+  }
+
   public Load load() {
     return load;
   }

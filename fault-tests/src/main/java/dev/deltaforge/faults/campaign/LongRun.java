@@ -23,8 +23,10 @@ import java.util.regex.Pattern;
  *
  * @param overlap the most faults in one round
  * @param only picks faults by their kind and aims, as in {@code freeze [JOURNAL]}
+ * @param errands whether the load has snapshots, pins, backups and deployments too
  */
-public record LongRun(Cli cli, Path folder, long seed, Duration length, int overlap, Pattern only) {
+public record LongRun(
+    Cli cli, Path folder, long seed, Duration length, int overlap, Pattern only, boolean errands) {
   private static final Map<String, Integer> DAEMONS_WITH_DISKS =
       Map.of(
           "zookeeper",
@@ -89,7 +91,11 @@ public record LongRun(Cli cli, Path folder, long seed, Duration length, int over
 
   private Campaign begin(Deployment deployment) throws IOException {
     deployment.start(Map.of());
-    return new Campaign(deployment, seed, folder.resolve("history.jsonl"));
+    Campaign campaign = new Campaign(deployment, seed, folder.resolve("history.jsonl"));
+    if (errands) {
+      campaign.addErrands();
+    }
+    return campaign;
   }
 
   /** A system that does not recover ends the run, and what was recorded is still checked. */

@@ -38,6 +38,7 @@ public final class Checker {
     checker.checkVersions();
     checker.checkPublication();
     checker.checkFailures();
+    Errands.check(history, checker.findings);
     Timeline.check(history, checker.findings);
     Contents.check(history, new InputOrder(history, checker.findings), checker.findings);
     return checker.findings;

@@ -1,5 +1,6 @@
 package dev.deltaforge.faults.check;
 
+import static dev.deltaforge.faults.check.Promise.BACKED_UP;
 import static dev.deltaforge.faults.check.Promise.CHANGES;
 import static dev.deltaforge.faults.check.Promise.EXACT;
 
@@ -11,6 +12,8 @@ import dev.deltaforge.faults.history.Event.Described;
 import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Head;
 import dev.deltaforge.faults.history.Event.Read;
+import dev.deltaforge.faults.history.Event.Restored;
+import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.history.Tally;
 import dev.deltaforge.faults.oracle.Crawl;
@@ -45,6 +48,9 @@ final class Contents {
       contents.crawls.put(changed.from().inputVersion(), Crawl.EMPTY);
       contents.plan(changed.to(), () -> contents.checkChanges(changed));
     }
+    history
+        .all(Restored.class)
+        .forEach(backup -> contents.plan(backup.head(), () -> contents.checkBackup(backup)));
     if (!history.beginning().shared()) {
       history
           .all(Described.class)
@@ -52,7 +58,7 @@ final class Contents {
           .distinct()
           .forEach(version -> contents.plan(version.head(), () -> contents.checkSizes(version)));
     }
-    contents.replay(order.lines());
+    contents.replay(order.batches());
     List.copyOf(contents.checksByInput.values()).parallelStream()
         .forEach(checks -> checks.forEach(Runnable::run));
   }
@@ -63,13 +69,19 @@ final class Contents {
   }
 
   /** Fills in the crawl of each input version that some check needs. */
-  private void replay(NavigableMap<Long, String> lines) {
+  private void replay(NavigableMap<Long, Sent> batches) {
     Crawl crawl = Crawl.EMPTY;
     long reached = 0;
     for (var wanted : crawls.entrySet()) {
-      crawl =
-          crawl.after(
-              String.join("\n", lines.subMap(reached, false, wanted.getKey(), true).values()));
+      List<String> lines = new ArrayList<>();
+      for (Sent batch : batches.subMap(reached, false, wanted.getKey(), true).values()) {
+        if (batch.snapshot()) {
+          crawl = Crawl.EMPTY;
+          lines.clear();
+        }
+        lines.add(batch.lines());
+      }
+      crawl = crawl.after(String.join("\n", lines));
       reached = wanted.getKey();
       wanted.setValue(crawl);
     }
@@ -91,6 +103,15 @@ final class Contents {
     Tally came = Tally.of(to.rowsNotIn(from, changed.table()));
     boolean held = went.equals(changed.went()) && came.equals(changed.came());
     findings.expect(CHANGES, held, "The changes are not the oracle's", changed, went, came);
+  }
+
+  private void checkBackup(Restored backup) {
+    for (String table : Tables.NAMES) {
+      Tally right = Tally.of(truthOf(backup.head()).rows(table));
+      boolean held = right.equals(backup.tables().get(table));
+      findings.expect(
+          BACKED_UP, held, "A backup's rows are not the oracle's", backup, table, right);
+    }
   }
 
   private void checkSizes(Description version) {

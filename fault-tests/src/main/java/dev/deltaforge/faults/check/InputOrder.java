@@ -51,16 +51,16 @@ final class InputOrder {
     }
   }
 
-  /** Returns the lines of this load's batches, by their places. */
-  NavigableMap<Long, String> lines() {
-    NavigableMap<Long, String> lines = new TreeMap<>();
+  /** Returns this load's batches, by their places. */
+  NavigableMap<Long, Sent> batches() {
+    NavigableMap<Long, Sent> batches = new TreeMap<>();
     idAt.forEach(
         (place, id) -> {
           if (sent.containsKey(id)) {
-            lines.put(place, sent.get(id).lines());
+            batches.put(place, sent.get(id));
           }
         });
-    return lines;
+    return batches;
   }
 
   private void placeBatchesOf(Described version) {

@@ -15,5 +15,11 @@ public enum Promise {
   /** The changes between two versions turn the first into the second. */
   CHANGES,
   /** A sound request may be put off, but is never called wrong, and is served once faults end. */
-  SERVED
+  SERVED,
+  /** A pinned version outlasts every clean-up until its lease ends. */
+  PINNED,
+  /** A backup has every batch that was accepted before it began, with its id, and is exact. */
+  BACKED_UP,
+  /** A run that is asked for after a deployment uses the new code. */
+  DEPLOYED
 }

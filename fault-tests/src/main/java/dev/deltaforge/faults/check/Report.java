@@ -2,6 +2,7 @@ package dev.deltaforge.faults.check;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ascii;
 import dev.deltaforge.faults.check.Findings.Breach;
@@ -12,7 +13,10 @@ import dev.deltaforge.faults.history.Event.Changed;
 import dev.deltaforge.faults.history.Event.Described;
 import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Failed;
+import dev.deltaforge.faults.history.Event.Fenced;
+import dev.deltaforge.faults.history.Event.Pinned;
 import dev.deltaforge.faults.history.Event.Read;
+import dev.deltaforge.faults.history.Event.Restored;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Sighting;
 import dev.deltaforge.faults.history.Event.Struck;
@@ -22,6 +26,7 @@ import java.util.Formatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -59,6 +64,9 @@ public record Report(History history, Findings findings) {
     writeOutages(out);
     writeCounts(out);
     for (Promise promise : Promise.values()) {
+      if (findings.checks(promise) == 0) {
+        continue;
+      }
       List<Breach> breaches =
           findings.breaches().stream().filter(one -> one.promise() == promise).toList();
       out.format(
@@ -129,6 +137,12 @@ public record Report(History history, Findings findings) {
             .map(Read::heads)
             .distinct()
             .count());
+    Set<Long> fences = history.all(Fenced.class).map(Fenced::oldestKept).collect(toSet());
+    out.format(
+        "Snapshots: %,d. Backups restored: %,d. Pins that held clean-up back: %,d.%n",
+        history.all(Sent.class).filter(Sent::snapshot).count(),
+        history.all(Restored.class).count(),
+        history.all(Pinned.class).filter(pin -> fences.contains(pin.version())).count());
     out.format(
         "Reads: %,d. Failed requests by status, where 0 is no answer: %s.%n",
         history.all(Read.class).count(), count(failures.stream(), Failed::status));

@@ -1,11 +1,13 @@
 package dev.deltaforge.faults.check;
 
+import static dev.deltaforge.faults.check.Promise.BACKED_UP;
 import static dev.deltaforge.faults.check.Promise.MONOTONIC;
 import static dev.deltaforge.faults.check.Promise.PUBLISHED;
 
 import dev.deltaforge.faults.history.Event.Acknowledged;
 import dev.deltaforge.faults.history.Event.Call;
 import dev.deltaforge.faults.history.Event.Ran;
+import dev.deltaforge.faults.history.Event.Restored;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Sighting;
 import dev.deltaforge.faults.history.Event.Status;
@@ -80,6 +82,11 @@ final class Timeline {
           "A run left out an accepted batch",
           earlier,
           run);
+    }
+    for (Restored backup : history.all(Restored.class).toList()) {
+      Mark earlier = accepted.before(backup.call().startUs());
+      boolean held = backup.head().inputVersion() >= earlier.value();
+      findings.expect(BACKED_UP, held, "A backup lacks an accepted batch", earlier, backup);
     }
 
     Map<String, Long> sentUs = new HashMap<>();

@@ -27,8 +27,12 @@ public sealed interface Event {
    */
   record Began(long atUs, String tag, boolean shared) implements Event {}
 
-  /** A batch, before it was first sent. */
-  record Sent(long atUs, String id, String lines) implements Event {}
+  /** A batch, before it was first sent. A snapshot replaces the whole input. */
+  record Sent(long atUs, String id, String lines, boolean snapshot) implements Event {
+    public Sent(long atUs, String id, String lines) {
+      this(atUs, id, lines, false);
+    }
+  }
 
   record Acknowledged(Call call, String id, long inputVersion, boolean duplicate)
       implements Event {}
@@ -58,6 +62,27 @@ public sealed interface Event {
       implements Event {}
 
   record Described(Call call, Description description) implements Event {}
+
+  /** A version was pinned, at least until then. */
+  record Pinned(long version, long untilUs) implements Event {}
+
+  /** By then, all versions before {@code oldestKept} had expired. */
+  record Fenced(long atUs, long oldestKept) implements Event {}
+
+  /**
+   * What a backup held, once its pending batches were published.
+   *
+   * @param call the making of the backup
+   * @param knowsIds whether it called the first crawl a duplicate
+   */
+  record Restored(Call call, Head head, Map<String, Tally> tables, boolean knowsIds)
+      implements Event {}
+
+  /** A backup was said to be made, but a command failed on it. */
+  record Unrestorable(Call call, String why) implements Event {}
+
+  /** A run that was asked for after {@code jar} was deployed led to a version of {@code job}. */
+  record Redeployed(String jar, Head head, String job) implements Event {}
 
   /** A fault struck, and was undone. */
   record Struck(String kind, String victim, long startUs, long endUs) implements Event {}

@@ -12,10 +12,12 @@ import dev.deltaforge.faults.history.Event.Ran;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.Recorder;
+import dev.deltaforge.faults.oracle.Json;
 import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.product.Http.Answer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -25,6 +27,7 @@ final class Calls {
   private static final Duration WRITE_PATIENCE = Duration.ofSeconds(4);
 
   private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final int UPLOAD_AGAIN = 503;
 
   private final List<String> servers;
   private final Http http;
@@ -88,29 +91,57 @@ final class Calls {
     return record(new Status(answer.call(), headOf(status), status.required("accepted").asLong()));
   }
 
-  void run(String server, String mode) {
-    String path = "/v1/runs?mode=" + mode;
-    Answer answer = succeeded(path, http.send(server, "POST", path, new byte[0], PATIENCE));
-    record(new Ran(answer.call(), headOf(answer.json())));
+  Answer post(String server, String path, String body) {
+    return succeeded(path, http.send(server, "POST", path, body.getBytes(UTF_8), PATIENCE));
+  }
+
+  Head run(String server, String mode) {
+    Answer answer = post(server, "/v1/runs?mode=" + mode, "");
+    return record(new Ran(answer.call(), headOf(answer.json()))).head();
   }
 
   void submit(String server, Sent batch) {
-    Answer answer = succeeded("PUT " + batch.id(), put(server, batch.id(), batch.lines()));
-    long place = answer.json().required("input_version").asLong();
-    record(
-        new Acknowledged(
-            answer.call(), batch.id(), place, answer.json().required("duplicate").asBoolean()));
-    newestAcknowledged.accumulateAndGet(place, Math::max);
+    acknowledge(batch, write(server, "PUT", "batches/" + batch.id(), batch.lines()));
+  }
+
+  /** Returns the receipt for one file of a batch. */
+  String stage(String server, String lines) {
+    Answer answer = succeeded("a staged file", write(server, "POST", "files", lines));
+    return answer.json().required("receipt").asText();
+  }
+
+  Acknowledged accept(String server, Sent batch, List<String> receipts) {
+    String query = batch.snapshot() ? "?snapshot=true&confirm=true" : "";
+    return acknowledge(batch, offer(server, batch.id() + query, receipts));
+  }
+
+  /** Offers the files of an accepted batch under another id. */
+  void acceptSpent(String server, String id, List<String> receipts) {
+    Answer answer = offer(server, id, receipts);
+    record(new Misused(answer.call(), id, UPLOAD_AGAIN, answer.status()));
   }
 
   void misuse(String server, String id, String lines, int expectedStatus) {
-    Answer answer = put(server, id, lines);
+    Answer answer = write(server, "PUT", "batches/" + id, lines);
     record(new Misused(answer.call(), id, expectedStatus, answer.status()));
   }
 
-  private Answer put(String server, String id, String lines) {
+  private Acknowledged acknowledge(Sent batch, Answer answer) {
+    JsonNode body = succeeded("PUT " + batch.id(), answer).json();
+    long place = body.required("input_version").asLong();
+    boolean duplicate = body.required("duplicate").asBoolean();
+    Acknowledged ack = record(new Acknowledged(answer.call(), batch.id(), place, duplicate));
+    newestAcknowledged.accumulateAndGet(place, Math::max);
+    return ack;
+  }
+
+  private Answer offer(String server, String id, List<String> receipts) {
+    return write(server, "POST", "batches/" + id, Json.write(Map.of("receipts", receipts)));
+  }
+
+  private Answer write(String server, String method, String path, String body) {
     return http.send(
-        server, "PUT", "/v1/inputs/crawl/batches/" + id, lines.getBytes(UTF_8), WRITE_PATIENCE);
+        server, method, "/v1/inputs/crawl/" + path, body.getBytes(UTF_8), WRITE_PATIENCE);
   }
 
   private Answer succeeded(String request, Answer answer) {

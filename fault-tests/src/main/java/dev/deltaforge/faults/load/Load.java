@@ -9,12 +9,14 @@ import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.Recorder;
 import dev.deltaforge.faults.oracle.Tables;
 import dev.deltaforge.faults.product.Http;
+import dev.deltaforge.faults.product.StoreAccess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -29,13 +31,18 @@ public final class Load implements AutoCloseable {
   private static final long WRITE_PAUSE_MILLIS = 250;
   private static final long READ_PAUSE_MILLIS = 30;
   private static final long RUN_PAUSE_MILLIS = 1000;
+  private static final long ERRAND_PAUSE_MILLIS = 10_000;
+  private static final int BAD_USAGE = 400;
 
   private final Recorder recorder;
   private final Calls calls;
   private final Began began;
   private final Web web;
   private final Auditor auditor;
+  private final Sent firstCrawl;
+  private final Random seeds;
   private final List<Writer> writers = new ArrayList<>();
+  private final List<Stager> stagers = new ArrayList<>();
   private final Crew writing = new Crew();
   private final Crew reading = new Crew();
 
@@ -48,21 +55,43 @@ public final class Load implements AutoCloseable {
     began = calls.record(new Began(Clock.nowUs(), tag, base.accepted() > 0));
     web = new Web(tag);
     auditor = new Auditor(calls, base.head().version());
-    Sent crawl = calls.record(new Sent(Clock.nowUs(), tag + "-first", web.firstCrawl()));
+    firstCrawl = calls.record(new Sent(Clock.nowUs(), tag + "-first", web.firstCrawl()));
     Clock.await(
-        "an acknowledgement", () -> Crew.succeeds(() -> calls.submit(calls.anyServer(), crawl)));
+        "an acknowledgement",
+        () -> Crew.succeeds(() -> calls.submit(calls.anyServer(), firstCrawl)));
     Clock.await("a first version", () -> Crew.succeeds(() -> calls.run(calls.anyServer(), "auto")));
 
-    Random seeds = new Random(seed);
+    seeds = new Random(seed);
     for (String server : servers) {
-      hire(() -> server, seeds);
-      hire(calls::anyServer, seeds);
+      hire(() -> server);
+      hire(calls::anyServer);
     }
     // Asking for the delta path keeps a fallback to full runs from hiding a broken one.
     Random modes = new Random(seeds.nextLong());
     writing.hire(
         RUN_PAUSE_MILLIS,
         () -> calls.run(calls.anyServer(), modes.nextInt(40) == 0 ? "full" : "incremental"));
+    Random changes = new Random(seeds.nextLong());
+    hireStager(WRITE_PAUSE_MILLIS, id -> new Sent(Clock.nowUs(), id, web.orderedChanges(changes)));
+  }
+
+  /** Adds snapshots, which delete all rows but this load's, and pins, which need true clocks. */
+  public void addSnapshotsAndPins() {
+    Random pages = new Random(seeds.nextLong());
+    hireStager(ERRAND_PAUSE_MILLIS, id -> new Sent(Clock.nowUs(), id, web.snapshot(pages), true));
+    String unconfirmed = began.tag() + "-unconfirmed?snapshot=true";
+    writing.hire(
+        ERRAND_PAUSE_MILLIS,
+        () -> calls.misuse(calls.anyServer(), unconfirmed, web.forbiddenLine(), BAD_USAGE));
+    Reads reads = new Reads(calls, began, calls::anyServer);
+    writing.hire(RUN_PAUSE_MILLIS, new Pinner(calls, reads, new Random(seeds.nextLong()))::step);
+  }
+
+  /** Adds backups and deployments, on a store that has no other load. */
+  public void addOperator(StoreAccess store, Path scratch) {
+    Operator operator = new Operator(calls, store, scratch, firstCrawl);
+    writing.hire(ERRAND_PAUSE_MILLIS, operator::backUp);
+    writing.hire(2 * ERRAND_PAUSE_MILLIS, operator::deploy);
   }
 
   /** Adds to the history what happened outside the clients. */
@@ -93,6 +122,7 @@ public final class Load implements AutoCloseable {
     long stoppedUs = Clock.nowUs();
     writing.stop();
     if (eventually(patience, () -> writers.forEach(Writer::finish))
+        && eventually(patience, () -> stagers.forEach(Stager::finish))
         && eventually(patience, () -> calls.run(calls.anyServer(), "auto"))) {
       Clock.within(patience, auditor::hasCaughtUp);
       Reads reads = new Reads(calls, began, calls::anyServer);
@@ -112,7 +142,7 @@ public final class Load implements AutoCloseable {
     }
   }
 
-  private void hire(Supplier<String> server, Random seeds) {
+  private void hire(Supplier<String> server) {
     Writer writer =
         new Writer(calls, web, began.tag() + "-" + writers.size(), server, seeds.nextLong());
     writers.add(writer);
@@ -121,6 +151,13 @@ public final class Load implements AutoCloseable {
     Reads reads = new Reads(calls, began, server);
     reading.hire(READ_PAUSE_MILLIS, () -> read(reads, random));
     reading.hire(READ_PAUSE_MILLIS, () -> auditor.step(reads));
+  }
+
+  private void hireStager(long pauseMillis, Function<String, Sent> batchNamed) {
+    String name = began.tag() + "-staged" + stagers.size();
+    Stager stager = new Stager(calls, batchNamed, name, seeds.nextLong());
+    stagers.add(stager);
+    writing.hire(pauseMillis, stager::step);
   }
 
   private void read(Reads reads, Random random) {

@@ -45,6 +45,21 @@ final class Web {
     return lines.toString();
   }
 
+  /** Returns changes that give one page two contents, so that their order shows. */
+  String orderedChanges(Random random) {
+    int page = anyPage(random);
+    return upsert(page, 1) + changes(random) + changes(random) + upsert(page, 2);
+  }
+
+  /** Returns nine in ten of the pages. */
+  String snapshot(Random random) {
+    StringBuilder lines = new StringBuilder();
+    for (int page = 0; page < PAGES; page++) {
+      lines.append(random.nextInt(10) == 0 ? "" : upsert(page, random.nextInt(10) == 0 ? 1 : 0));
+    }
+    return lines.toString();
+  }
+
   /** Returns a line that no accepted batch has, and that would show in the tables. */
   String forbiddenLine() {
     return upsert(PAGES, 0);

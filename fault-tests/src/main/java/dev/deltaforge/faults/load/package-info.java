@@ -1,5 +1,5 @@
 /**
  * The clients: writers who retry, readers who hop between servers, and auditors who follow every
- * version. They judge nothing. They only record.
+ * version, and those who pin, back up and deploy. They judge nothing. They only record.
  */
 package dev.deltaforge.faults.load;

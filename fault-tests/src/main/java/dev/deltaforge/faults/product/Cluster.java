@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,14 @@ public final class Cluster implements Deployment {
   @Override
   public List<String> servers() {
     return status.required("servers").valueStream().map(JsonNode::asText).toList();
+  }
+
+  @Override
+  public StoreAccess access() {
+    Map<String, String> variables = new HashMap<>();
+    cli.json("cluster", "env", folder)
+        .forEachEntry((name, value) -> variables.put(name, value.asText()));
+    return new StoreAccess(cli.with(variables), variables.get("DELTAFORGE_STORE"));
   }
 
   @Override

@@ -16,6 +16,8 @@ public interface Deployment extends AutoCloseable {
 
   List<String> servers();
 
+  StoreAccess access();
+
   /** Returns the daemons as they were at the end of the last {@link #start}. */
   List<Daemon> daemons();
 

@@ -68,6 +68,11 @@ public final class SharedFolder implements Deployment {
   }
 
   @Override
+  public StoreAccess access() {
+    return new StoreAccess(cli, store().toString());
+  }
+
+  @Override
   public List<Daemon> daemons() {
     return IntStream.range(0, processes.length)
         .mapToObj(

@@ -2,6 +2,7 @@ package dev.deltaforge.faults.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import dev.deltaforge.faults.history.Event;
 import dev.deltaforge.faults.history.Event.Acknowledged;
 import dev.deltaforge.faults.history.Event.Began;
@@ -9,16 +10,23 @@ import dev.deltaforge.faults.history.Event.Call;
 import dev.deltaforge.faults.history.Event.Changed;
 import dev.deltaforge.faults.history.Event.Ended;
 import dev.deltaforge.faults.history.Event.Failed;
+import dev.deltaforge.faults.history.Event.Fenced;
 import dev.deltaforge.faults.history.Event.Head;
 import dev.deltaforge.faults.history.Event.Latest;
 import dev.deltaforge.faults.history.Event.Misused;
+import dev.deltaforge.faults.history.Event.Pinned;
 import dev.deltaforge.faults.history.Event.Ran;
 import dev.deltaforge.faults.history.Event.Read;
+import dev.deltaforge.faults.history.Event.Restored;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.history.Tally;
+import dev.deltaforge.faults.oracle.Crawl;
+import dev.deltaforge.faults.oracle.Json;
+import dev.deltaforge.faults.oracle.Tables;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -116,6 +124,24 @@ class CheckerTest {
   }
 
   @Test
+  void aVersionMayExpireOnlyAfterItsPinHasLapsed() {
+    assertThat(brokenBy(new Pinned(1, 20), new Fenced(19, 1), new Fenced(21, 2))).isEmpty();
+    assertThat(brokenBy(new Pinned(1, 20), new Fenced(19, 2))).containsExactly(Promise.PINNED);
+  }
+
+  @Test
+  void aBackupNeedsEveryEarlierBatchWithItsIdAndItsRows() {
+    Map<String, Tally> old = tablesAfter("old");
+    assertThat(brokenBy(new Restored(during(5, 20), FIRST, old, true))).isEmpty();
+    assertThat(
+            List.of(
+                new Restored(during(8, 20), FIRST, old, true),
+                new Restored(during(5, 20), FIRST, old, false),
+                new Restored(during(5, 20), SECOND, old, true)))
+        .allSatisfy(backup -> assertThat(brokenBy(backup)).containsExactly(Promise.BACKED_UP));
+  }
+
+  @Test
   void anOutageCountsInItsWholeLength() {
     assertThat(new Outages(SOUND).around(5_000_000, 6_000_000))
         .isEqualTo(new Outages.Gaps(6, 5, 6));
@@ -131,6 +157,12 @@ class CheckerTest {
 
   private static Read read(Tally rows, Head... heads) {
     return new Read(during(10, 11), "domain_terms", "a.com", List.of(heads), rows);
+  }
+
+  private static Map<String, Tally> tablesAfter(String html) {
+    Tables tables =
+        Crawl.EMPTY.after(Json.write(Map.of("url", "http://a.com/", "html", html))).index();
+    return Maps.toMap(Tables.NAMES, table -> Tally.of(tables.rows(table)));
   }
 
   private static Tally term(String term) {

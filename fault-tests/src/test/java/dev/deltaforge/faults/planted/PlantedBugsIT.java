@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -89,15 +90,69 @@ class PlantedBugsIT {
         .containsAnyOf(Promise.ONCE, Promise.MONOTONIC, Promise.PUBLISHED);
   }
 
+  @Test
+  void withNoBugEveryPromiseHoldsThroughTheErrands() throws IOException {
+    Report report = run(Campaign::addErrands);
+
+    assertThat(brokenIn(report)).isEmpty();
+    assertThat(Promise.values()).allMatch(promise -> report.findings().checks(promise) > 0);
+  }
+
+  @Test
+  void theFilesOfABatchInTheWrongOrder() throws IOException {
+    String accept = "answer(request, ingest.accept(submission, files));";
+    String reversed = "java.util.Collections.reverse(files);" + accept;
+    assertThat(brokenBy(new Bug("server", "BatchRoutes", accept, reversed)))
+        .contains(Promise.EXACT, Promise.CHANGES);
+  }
+
+  @Test
+  void aSnapshotThatDeletesNothing() throws IOException {
+    Bug bug = new Bug("engine", "Pending", "replaced.add(batch.input());", "");
+    assertThat(brokenIn(run(campaign -> campaign.load().addSnapshotsAndPins(), bug)))
+        .contains(Promise.EXACT);
+  }
+
+  /** Each is caught as a promise of its own, so one run shows all three. */
+  @Test
+  void aPinThatLapsesABackupWithoutItsInputAndADeploymentThatIsIgnored() throws IOException {
+    Report report =
+        run(
+            Campaign::addErrands,
+            new Bug(
+                "server",
+                "VersionRoutes",
+                "store.pin(version, length)",
+                "store.pin(version, Duration.ZERO)"),
+            new Bug(
+                "store",
+                "Backup",
+                "target.move(ASIDE,",
+                "target.delete(List.of(Folders.INPUT)); target.move(ASIDE,"),
+            new Bug(
+                "cli",
+                "DeployCommand",
+                "Jobs.deploy(store, job.pipeline, job.jars)",
+                "Jobs.current(store)"));
+
+    assertThat(brokenIn(report))
+        .containsExactlyInAnyOrder(Promise.PINNED, Promise.BACKED_UP, Promise.DEPLOYED);
+  }
+
   private Set<Promise> brokenBy(Bug... bugs) throws IOException {
+    return brokenIn(run(campaign -> {}, bugs));
+  }
+
+  private Report run(Consumer<Campaign> moreLoad, Bug... bugs) throws IOException {
     try (SharedFolder servers =
         new SharedFolder(Bug.plant(folder.resolve("product"), bugs), folder, 2)) {
       servers.start(Map.of());
       try (Campaign campaign = new Campaign(servers, 1, folder.resolve("history.jsonl"))) {
+        moreLoad.accept(campaign);
         for (int round = 0; round < ROUNDS; round++) {
           campaign.load().awaitProgress();
         }
-        return brokenIn(campaign.finish());
+        return campaign.finish();
       }
     }
   }
