@@ -19,6 +19,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Publishes versions of one store. Any number of engines may try at once, in any process: each
@@ -39,15 +40,20 @@ public final class Engine {
     this.runner = runner;
   }
 
-  /** As {@link #run(JobCode, Mode, Progress)}, in silence. */
+  /** As {@link #run(Supplier, Mode, Progress)}, with one job and in silence. */
   public RunReport run(JobCode job, Mode mode) {
-    return run(job, mode, Progress.IGNORED);
+    return run(() -> job, mode, Progress.IGNORED);
   }
 
-  /** Returns once a version that reflects every batch accepted before the call is published. */
-  public synchronized RunReport run(JobCode job, Mode mode, Progress progress) {
+  /**
+   * Returns once a version that reflects every batch accepted before the call is published.
+   *
+   * @param job asked anew for each head, so that a run which was overtaken brings no old code back
+   */
+  public synchronized RunReport run(Supplier<JobCode> job, Mode mode, Progress progress) {
     long start = System.nanoTime();
-    return store.atHead(head -> advance(head, Run.on(store, runner, job, progress), mode, start));
+    return store.atHead(
+        head -> advance(head, Run.on(store, runner, job.get(), progress), mode, start));
   }
 
   /**

@@ -14,7 +14,6 @@ import dev.deltaforge.engine.ingest.BatchFiles;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
-import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Explanation;
@@ -69,9 +68,8 @@ final class StoreTarget implements Target {
 
   @Override
   public RunReport run(Mode mode, Progress progress) {
-    JobCode job = Jobs.current(store);
     try (Runner runner = runner()) {
-      return new Engine(store, runner).run(job, mode, progress);
+      return new Engine(store, runner).run(() -> Jobs.current(store), mode, progress);
     } catch (DeltaForgeException failure) {
       LastFailure.record(store, failure);
       throw failure;

@@ -140,7 +140,7 @@ public final class EngineWork implements Work {
     Instant started = Instant.now();
     RunReport report;
     try {
-      report = connected().engine().run(job.get(), mode, progress);
+      report = connected().engine().run(job, mode, progress);
     } catch (RuntimeException e) {
       metrics.ran("failed", Duration.between(started, Instant.now()));
       throw e;

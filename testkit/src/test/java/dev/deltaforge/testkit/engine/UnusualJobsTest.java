@@ -15,6 +15,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
@@ -23,7 +24,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -156,6 +159,22 @@ class UnusualJobsTest {
       driver.engine().run(narrower, Mode.AUTO);
       driver.run();
       driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void aRunThatNewCodeOvertakesDoesNotBringTheOldCodeBack() {
+    Job copy = pipeline -> pipeline.output("items", pipeline.input(ITEMS), "id");
+    try (JobDriver driver = JobDriver.of(copy)) {
+      driver.submit("items", range(0, 3));
+      var deployed = new AtomicReference<>(JobCode.of("old", copy));
+      Supplier<JobCode> overtaken =
+          () -> {
+            driver.run();
+            return deployed.getAndSet(driver.job());
+          };
+
+      assertThat(driver.engine().run(overtaken, Mode.AUTO, Progress.IGNORED).version()).isOne();
     }
   }
 
