@@ -20,6 +20,6 @@ public enum Promise {
   PINNED,
   /** A backup has every batch that was accepted before it began, with its id, and is exact. */
   BACKED_UP,
-  /** A run that is asked for after a deployment uses the new code. */
+  /** A run that is asked for after a deployment uses the new code, and the old never returns. */
   DEPLOYED
 }

@@ -93,8 +93,9 @@ public sealed interface Event {
   /** The faults are over, and the load has given the system its time to finish. */
   record Ended(long loadStoppedUs) implements Event {}
 
-  /** What a version says of itself. */
-  record Description(Head head, List<String> batchIds, Map<String, Table> tables, Run run) {}
+  /** What a version says of itself. The name of its job is long, so {@code job} is its hash. */
+  record Description(
+      Head head, int job, List<String> batchIds, Map<String, Table> tables, Run run) {}
 
   record Table(long rows, String digest) {}
 

@@ -74,6 +74,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
     JsonNode run = version.path("run");
     return new Description(
         Calls.headOf(version),
+        version.path("job").asText().hashCode(),
         version.required("batches").valueStream().map(JsonNode::asText).toList(),
         tables,
         new Run(

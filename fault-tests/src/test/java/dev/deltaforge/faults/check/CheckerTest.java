@@ -8,6 +8,8 @@ import dev.deltaforge.faults.history.Event.Acknowledged;
 import dev.deltaforge.faults.history.Event.Began;
 import dev.deltaforge.faults.history.Event.Call;
 import dev.deltaforge.faults.history.Event.Changed;
+import dev.deltaforge.faults.history.Event.Described;
+import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Ended;
 import dev.deltaforge.faults.history.Event.Failed;
 import dev.deltaforge.faults.history.Event.Fenced;
@@ -18,6 +20,7 @@ import dev.deltaforge.faults.history.Event.Pinned;
 import dev.deltaforge.faults.history.Event.Ran;
 import dev.deltaforge.faults.history.Event.Read;
 import dev.deltaforge.faults.history.Event.Restored;
+import dev.deltaforge.faults.history.Event.Run;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.History;
@@ -142,6 +145,13 @@ class CheckerTest {
   }
 
   @Test
+  void replacedCodeThatReturnsIsABreach() {
+    assertThat(brokenBy(madeBy(3, 7), madeBy(4, 8), madeBy(5, 8))).isEmpty();
+    assertThat(brokenBy(madeBy(3, 7), madeBy(4, 8), madeBy(5, 7)))
+        .containsExactly(Promise.DEPLOYED);
+  }
+
+  @Test
   void anOutageCountsInItsWholeLength() {
     assertThat(new Outages(SOUND).around(5_000_000, 6_000_000))
         .isEqualTo(new Outages.Gaps(6, 5, 6));
@@ -163,6 +173,12 @@ class CheckerTest {
     Tables tables =
         Crawl.EMPTY.after(Json.write(Map.of("url", "http://a.com/", "html", html))).index();
     return Maps.toMap(Tables.NAMES, table -> Tally.of(tables.rows(table)));
+  }
+
+  private static Described madeBy(long version, int job) {
+    Run run = new Run("full", "", 0, 0);
+    return new Described(
+        during(20, 21), new Description(new Head(version, 2), job, List.of(), Map.of(), run));
   }
 
   private static Tally term(String term) {
