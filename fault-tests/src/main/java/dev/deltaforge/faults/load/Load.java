@@ -43,6 +43,7 @@ public final class Load implements AutoCloseable {
   private final Random seeds;
   private final List<Writer> writers = new ArrayList<>();
   private final List<Stager> stagers = new ArrayList<>();
+  private final Crew errands = new Crew();
   private final Crew writing = new Crew();
   private final Crew reading = new Crew();
 
@@ -72,26 +73,30 @@ public final class Load implements AutoCloseable {
         RUN_PAUSE_MILLIS,
         () -> calls.run(calls.anyServer(), modes.nextInt(40) == 0 ? "full" : "incremental"));
     Random changes = new Random(seeds.nextLong());
-    hireStager(WRITE_PAUSE_MILLIS, id -> new Sent(Clock.nowUs(), id, web.orderedChanges(changes)));
+    writing.hire(
+        WRITE_PAUSE_MILLIS,
+        stager(id -> new Sent(Clock.nowUs(), id, web.orderedChanges(changes)))::step);
   }
 
   /** Adds snapshots, which delete all rows but this load's, and pins, which need true clocks. */
   public void addSnapshotsAndPins() {
     Random pages = new Random(seeds.nextLong());
-    hireStager(ERRAND_PAUSE_MILLIS, id -> new Sent(Clock.nowUs(), id, web.snapshot(pages), true));
+    errands.hire(
+        ERRAND_PAUSE_MILLIS,
+        stager(id -> new Sent(Clock.nowUs(), id, web.snapshot(pages), true))::step);
     String unconfirmed = began.tag() + "-unconfirmed?snapshot=true";
-    writing.hire(
+    errands.hire(
         ERRAND_PAUSE_MILLIS,
         () -> calls.misuse(calls.anyServer(), unconfirmed, web.forbiddenLine(), BAD_USAGE));
     Reads reads = new Reads(calls, began, calls::anyServer);
-    writing.hire(RUN_PAUSE_MILLIS, new Pinner(calls, reads, new Random(seeds.nextLong()))::step);
+    errands.hire(RUN_PAUSE_MILLIS, new Pinner(calls, reads, new Random(seeds.nextLong()))::step);
   }
 
   /** Adds backups and deployments, on a store that has no other load. */
   public void addOperator(StoreAccess store, Path scratch) {
     Operator operator = new Operator(calls, store, scratch, firstCrawl);
-    writing.hire(ERRAND_PAUSE_MILLIS, operator::backUp);
-    writing.hire(2 * ERRAND_PAUSE_MILLIS, operator::deploy);
+    errands.hire(ERRAND_PAUSE_MILLIS, operator::backUp);
+    errands.hire(2 * ERRAND_PAUSE_MILLIS, operator::deploy);
   }
 
   /** Adds to the history what happened outside the clients. */
@@ -119,6 +124,7 @@ public final class Load implements AutoCloseable {
 
   /** Stops writing, and lets the system finish. If it does not, the history shows that. */
   public void finish(Duration patience) {
+    errands.stop();
     long stoppedUs = Clock.nowUs();
     writing.stop();
     if (eventually(patience, () -> writers.forEach(Writer::finish))
@@ -137,6 +143,7 @@ public final class Load implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (recorder) {
+      errands.stop();
       writing.stop();
       reading.stop();
     }
@@ -153,11 +160,11 @@ public final class Load implements AutoCloseable {
     reading.hire(READ_PAUSE_MILLIS, () -> auditor.step(reads));
   }
 
-  private void hireStager(long pauseMillis, Function<String, Sent> batchNamed) {
+  private Stager stager(Function<String, Sent> batchNamed) {
     String name = began.tag() + "-staged" + stagers.size();
     Stager stager = new Stager(calls, batchNamed, name, seeds.nextLong());
     stagers.add(stager);
-    writing.hire(pauseMillis, stager::step);
+    return stager;
   }
 
   private void read(Reads reads, Random random) {
