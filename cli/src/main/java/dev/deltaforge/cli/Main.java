@@ -1,25 +1,25 @@
 package dev.deltaforge.cli;
 
-import dev.deltaforge.cli.cluster.ClusterCommand;
-import dev.deltaforge.cli.cluster.NodeCommand;
-import dev.deltaforge.cli.command.BackupCommand;
-import dev.deltaforge.cli.command.ChangesCommand;
-import dev.deltaforge.cli.command.CleanCommand;
 import dev.deltaforge.cli.command.CompletionCommand;
-import dev.deltaforge.cli.command.DemoCommand;
-import dev.deltaforge.cli.command.DeployCommand;
-import dev.deltaforge.cli.command.ExplainCommand;
-import dev.deltaforge.cli.command.ExportCommand;
-import dev.deltaforge.cli.command.GenerateCommand;
-import dev.deltaforge.cli.command.GetCommand;
-import dev.deltaforge.cli.command.HistoryCommand;
-import dev.deltaforge.cli.command.InitCommand;
-import dev.deltaforge.cli.command.PinCommand;
-import dev.deltaforge.cli.command.RunCommand;
-import dev.deltaforge.cli.command.ServeCommand;
-import dev.deltaforge.cli.command.StatusCommand;
-import dev.deltaforge.cli.command.SubmitCommand;
-import dev.deltaforge.cli.command.VerifyCommand;
+import dev.deltaforge.cli.command.cluster.ClusterCommand;
+import dev.deltaforge.cli.command.cluster.NodeCommand;
+import dev.deltaforge.cli.command.operate.BackupCommand;
+import dev.deltaforge.cli.command.operate.CleanCommand;
+import dev.deltaforge.cli.command.operate.DeployCommand;
+import dev.deltaforge.cli.command.operate.InitCommand;
+import dev.deltaforge.cli.command.operate.PinCommand;
+import dev.deltaforge.cli.command.operate.ServeCommand;
+import dev.deltaforge.cli.command.publish.RunCommand;
+import dev.deltaforge.cli.command.publish.SubmitCommand;
+import dev.deltaforge.cli.command.read.ChangesCommand;
+import dev.deltaforge.cli.command.read.ExplainCommand;
+import dev.deltaforge.cli.command.read.ExportCommand;
+import dev.deltaforge.cli.command.read.GetCommand;
+import dev.deltaforge.cli.command.read.HistoryCommand;
+import dev.deltaforge.cli.command.read.StatusCommand;
+import dev.deltaforge.cli.command.read.VerifyCommand;
+import dev.deltaforge.cli.command.sample.DemoCommand;
+import dev.deltaforge.cli.command.sample.GenerateCommand;
 import dev.deltaforge.cli.terminal.Output;
 import java.io.OutputStream;
 import java.util.List;
@@ -93,7 +93,10 @@ public final class Main {
     }
   }
 
-  /** Describing a command is slow in a cold JVM, so only those that can matter are described. */
+  /**
+   * Picocli's reflection over a command is slow in a cold JVM, so it gets only the one that was
+   * asked for, where there is one.
+   */
   private static List<Class<?>> commandsFor(String... args) {
     for (Class<?> command : COMMANDS) {
       boolean asked =

@@ -29,7 +29,7 @@ record Download(Client client, long version, Format format) {
   private static final int MOST_SHARDS = 2_000;
   private static final int AT_ONCE = 8;
 
-  /** A pin that a server took cannot be given back, so it is kept short. */
+  /** A pin made through a server cannot be ended early, so its lease is short. */
   private static final Duration LEASE = Duration.ofHours(1);
 
   private record Fetched(String table, String file, long rows) {}

@@ -3,7 +3,6 @@ package dev.deltaforge.cli.command;
 import picocli.AutoComplete;
 import picocli.CommandLine.Command;
 
-/** {@code completion}. */
 @Command(
     name = "completion",
     header = "Print a completion script for bash or zsh.",

@@ -6,7 +6,7 @@ import java.util.Optional;
 import picocli.CommandLine.Parameters;
 
 /** A command whose first argument is a store, or its servers. */
-abstract class TargetCommand extends Subcommand {
+public abstract class TargetCommand extends Subcommand {
   @Parameters(
       index = "0",
       paramLabel = "TARGET",
@@ -20,14 +20,14 @@ abstract class TargetCommand extends Subcommand {
     }
   }
 
-  abstract int call(Target target) throws IOException;
+  protected abstract int call(Target target) throws IOException;
 
   Optional<String> sparkUrl() {
     return Optional.empty();
   }
 
   /** Returns the version that was asked for, or else the newest. */
-  static long orNewest(Long version, Target target) {
+  protected static long orNewest(Long version, Target target) {
     return version != null ? version : target.status().version();
   }
 }

@@ -4,7 +4,7 @@ import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** A command that runs tasks: on this machine's cores, or on a cluster. */
-abstract class WorkCommand extends TargetCommand {
+public abstract class WorkCommand extends TargetCommand {
   @Option(
       names = "--spark",
       paramLabel = "URL",

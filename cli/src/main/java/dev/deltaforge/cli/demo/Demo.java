@@ -8,6 +8,7 @@ import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.cli.text.ReportText;
+import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.corpus.Batch;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
@@ -106,9 +107,7 @@ public final class Demo {
   private RunReport publish(String batch, String doing) {
     progress.show("Submitting " + batch);
     target.submit(Submission.fresh().withId(batch), List.of(folder.resolve(batch).toString()));
-    return target.run(
-        Mode.AUTO,
-        (stage, stages, name) -> progress.show(doing + ": " + name, (double) stage / stages));
+    return target.run(Mode.AUTO, RunText.progress(progress, doing));
   }
 
   private static String published(RunReport run, Cost cost) {

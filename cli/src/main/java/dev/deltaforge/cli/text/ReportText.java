@@ -9,7 +9,7 @@ import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Verification;
 
-/** What {@code verify}, {@code explain} and {@code export} found. */
+/** The text for the results of {@code verify}, {@code explain} and {@code export}. */
 public final class ReportText {
   private ReportText() {}
 

@@ -4,16 +4,18 @@ import static dev.deltaforge.cli.terminal.Words.count;
 import static dev.deltaforge.cli.terminal.Words.seconds;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.TaskCounts;
 import java.time.Instant;
 import java.util.stream.Collectors;
 
-/** Runs: one that just ended, those before, and whether another is due. */
+/** The text for a run, for the history of runs, and for the status of a store. */
 public final class RunText {
   private RunText() {}
 
@@ -28,6 +30,11 @@ public final class RunText {
             .add("changed", count(run.changedRecords(), "record"))
             .add("holds", count(run.records(), "record"))
             .add("work", work(run));
+  }
+
+  /** Returns what shows each stage of a run on {@code line}, after a word such as "Running". */
+  public static Progress progress(ProgressLine line, String doing) {
+    return (stage, stages, name) -> line.show(doing + ": " + name, (double) stage / stages);
   }
 
   /** Returns where the run's time went, and how many changes each step took in and passed on. */

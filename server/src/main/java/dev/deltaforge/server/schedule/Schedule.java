@@ -4,25 +4,12 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
-import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** When runs start without being asked for: on a period, on arrival, or never. */
 public record Schedule(@JsonValue String text, Optional<Duration> period) {
   public static final Schedule NOW = new Schedule("now", Optional.empty());
   public static final Schedule OFF = new Schedule("off", Optional.empty());
-
-  private static final Pattern PERIOD = Pattern.compile("([1-9]\\d{0,4})(ms|s|m|h|d)");
-  private static final Map<String, ChronoUnit> UNITS =
-      Map.of(
-          "ms", ChronoUnit.MILLIS,
-          "s", ChronoUnit.SECONDS,
-          "m", ChronoUnit.MINUTES,
-          "h", ChronoUnit.HOURS,
-          "d", ChronoUnit.DAYS);
 
   private static final Duration TIME_FOR_A_RUN = Duration.ofMinutes(2);
 
@@ -32,10 +19,9 @@ public record Schedule(@JsonValue String text, Optional<Duration> period) {
   }
 
   public static Schedule parse(String text) {
-    Matcher period = PERIOD.matcher(text);
-    if (period.matches()) {
-      Duration length = Duration.of(Long.parseLong(period.group(1)), UNITS.get(period.group(2)));
-      return new Schedule(text, Optional.of(length));
+    Optional<Duration> period = Durations.parse(text);
+    if (period.isPresent()) {
+      return new Schedule(text, period);
     }
     return switch (text) {
       case "now" -> NOW;

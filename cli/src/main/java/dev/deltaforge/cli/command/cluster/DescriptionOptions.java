@@ -1,0 +1,69 @@
+package dev.deltaforge.cli.command.cluster;
+
+import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.server.schedule.Schedule;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The options that go into a cluster's description. */
+final class DescriptionOptions {
+  @Option(
+      names = "--pipeline",
+      paramLabel = "NAME",
+      description = "The job of a new store, as for init. Default: webindex.")
+  String pipeline;
+
+  @Option(names = "--jar", paramLabel = "JAR", description = "A jar of that job, as for init.")
+  List<Path> jars;
+
+  @Option(names = "--partitions", paramLabel = "N", description = "Of a new store, as for init.")
+  Integer partitions;
+
+  @Option(
+      names = "--every",
+      paramLabel = "30m|now|off",
+      description = "When to run, as for serve. Default: 30m.")
+  String every;
+
+  @Option(names = "--cores", paramLabel = "N", description = "Of each worker. Default: 1.")
+  Integer cores;
+
+  @Option(
+      names = "--serve-option",
+      paramLabel = "WORD",
+      description = "A further argument of serve, such as --serve-option=--keep=100.")
+  List<String> serveOptions;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of Spark (spark.*), ZooKeeper (zookeeper.*) or Hadoop.")
+  Map<String, String> settings;
+
+  @Option(
+      names = "--jvm",
+      paramLabel = "ROLE=OPTIONS",
+      description = "JVM options for a role, or for 'executor'.")
+  Map<String, String> jvm;
+
+  Description description() {
+    List<String> jarPaths =
+        jars == null ? null : jars.stream().map(jar -> jar.toAbsolutePath().toString()).toList();
+    // Refused here, or else only the servers would say so, after all else has started.
+    String schedule = every == null ? null : Schedule.parse(every).text();
+    return new Description(
+        null,
+        pipeline,
+        jarPaths,
+        partitions,
+        schedule,
+        serveOptions,
+        cores,
+        null,
+        null,
+        settings,
+        jvm);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.deltaforge.cli.command.cluster;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.deltaforge.cluster.daemon.Access;
+import dev.deltaforge.cluster.description.Site;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "env",
+    header = "Print the variables and tokens with which other commands reach a cluster.",
+    description = {
+      "  eval \"$(deltaforge cluster env DIR)\"",
+      "  deltaforge status $DELTAFORGE_SERVERS",
+      "  deltaforge history $DELTAFORGE_STORE"
+    })
+final class EnvCommand extends FolderCommand {
+  @Mixin HostOption host;
+
+  @Override
+  public Integer call() throws IOException {
+    Site site = Site.open(folder);
+    String name = site.topology().isOnLoopback() ? "127.0.0.1" : host.name();
+    Map<String, String> variables = Access.operatorEnvironment(site, name);
+    return report(
+        variables,
+        () ->
+            variables.entrySet().stream()
+                .map(
+                    one ->
+                        "export %s='%s'"
+                            .formatted(one.getKey(), one.getValue().replace("'", "'\\''")))
+                .collect(joining("\n")));
+  }
+}

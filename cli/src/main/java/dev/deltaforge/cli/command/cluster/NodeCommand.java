@@ -1,0 +1,51 @@
+package dev.deltaforge.cli.command.cluster;
+
+import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.cluster.Node;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs in the foreground, as a service manager expects. */
+@Command(
+    name = "node",
+    header = "Run this machine's part of a cluster.",
+    description = "Restarts daemons that die, and stops them when it is told to end.")
+public final class NodeCommand extends Subcommand {
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The description from 'cluster new', with cluster.secret beside it.")
+  Path description;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      required = true,
+      description = "Where data is kept that must last.")
+  Path folder;
+
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "Where caches and shuffle files go, if not under --dir.")
+  Path scratch;
+
+  @Option(names = "--logs", paramLabel = "DIR", description = "Where logs go, if not under --dir.")
+  Path logs;
+
+  @Mixin HostOption host;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Map<String, Path> elsewhere = new HashMap<>();
+    elsewhere.compute("scratch", (name, unset) -> scratch);
+    elsewhere.compute("logs", (name, unset) -> logs);
+    new Node(folder, host.name()).run(description, elsewhere);
+    return DONE;
+  }
+}

@@ -1,0 +1,38 @@
+package dev.deltaforge.cli.command.cluster;
+
+import dev.deltaforge.cluster.LocalCluster;
+import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.cluster.watch.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.OptionalInt;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    header = "Start a whole cluster on this machine, or what of it is not running.",
+    description = "Waits until all is healthy. Options are saved in DIR/cluster.toml.")
+final class UpCommand extends FolderCommand {
+  @Option(names = "--workers", paramLabel = "N", description = "May grow later. Default: 3.")
+  Integer workers;
+
+  @Mixin DescriptionOptions options;
+
+  @Option(names = "--wait", paramLabel = "SECONDS", description = "At most. Default: 600.")
+  int waitSeconds = 600;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Description changes = options.description();
+    err().printf("Starting the cluster. Its logs are in %s%n", folder.resolve("logs"));
+    Status status =
+        new LocalCluster(folder)
+            .up(
+                workers == null ? OptionalInt.empty() : OptionalInt.of(workers),
+                changes,
+                Duration.ofSeconds(waitSeconds));
+    return report(status, () -> ClusterStatusCommand.text(status));
+  }
+}

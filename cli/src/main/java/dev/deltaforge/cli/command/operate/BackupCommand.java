@@ -1,0 +1,38 @@
+package dev.deltaforge.cli.command.operate;
+
+import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Version;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "backup",
+    header = "Copy a store, even while it is in use.",
+    description = {
+      "The copy has every kept version, and every batch that was accepted before it began.",
+      "It is a store itself: to restore it, use it as it is, or copy it back with this command."
+    })
+public final class BackupCommand extends Subcommand {
+  @Parameters(index = "0", paramLabel = "STORE", description = "A folder, or hdfs://…")
+  String source;
+
+  @Parameters(index = "1", paramLabel = "COPY", description = "An empty folder, or hdfs://…")
+  String copy;
+
+  record Copied(long version, long inputVersion, String copy) {}
+
+  @Override
+  public Integer call() {
+    try (Store store = Store.open(Storage.at(source));
+        Storage target = Storage.at(copy)) {
+      Version head = store.copyTo(target);
+      return report(
+          new Copied(head.number(), head.inputVersion(), target.location()),
+          () ->
+              "Copied the store at version %d. To check the copy: deltaforge verify %s"
+                  .formatted(head.number(), copy));
+    }
+  }
+}

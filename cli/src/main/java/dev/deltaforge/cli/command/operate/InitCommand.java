@@ -1,0 +1,81 @@
+package dev.deltaforge.cli.command.operate;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.cli.terminal.TextTable;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Storage;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "init", header = "Create a store for a job.")
+public final class InitCommand extends Subcommand {
+  public static final int USUAL_PARTITIONS = 64;
+
+  @Mixin JobOptions job;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "The most tasks that can ever work at once. Default: ${DEFAULT-VALUE}.")
+  int partitions = USUAL_PARTITIONS;
+
+  record Created(
+      String store, String pipeline, int partitions, List<String> inputs, List<String> tables) {}
+
+  @Override
+  public Integer call() {
+    Jobs.check(job.pipeline, job.jars);
+    try (Store store = withoutJob(Storage.at(job.store))) {
+      JobCode code = Jobs.deploy(store, job.pipeline, job.jars);
+      Created created =
+          new Created(
+              store.storage().location(),
+              code.className(),
+              store.partitions(),
+              code.graph().inputs().stream().map(Input::name).toList(),
+              code.graph().tables().stream().map(Graph.Table::name).toList());
+      return report(created, () -> describe(created));
+    }
+  }
+
+  /** Makes the store, or takes over one that an interrupted {@code init} left without a job. */
+  private Store withoutJob(Storage storage) {
+    Store store;
+    try {
+      store = Store.open(storage);
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      return Store.create(storage, partitions);
+    }
+    if (store.deployment().isPresent() || store.partitions() != partitions) {
+      store.close();
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s is a store already, and was left as it is. To give it another job, use deploy."
+              .formatted(job.store));
+    }
+    return store;
+  }
+
+  private String describe(Created created) {
+    return "Created %s for %s.\n%sNext: deltaforge submit %s PATH..."
+        .formatted(
+            job.store,
+            job.pipeline,
+            new TextTable("", "")
+                .add("inputs", String.join(", ", created.inputs))
+                .add("tables", String.join(", ", created.tables))
+                .add("partitions", created.partitions),
+            job.store);
+  }
+}

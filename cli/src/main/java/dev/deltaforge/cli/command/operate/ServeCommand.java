@@ -1,0 +1,137 @@
+package dev.deltaforge.cli.command.operate;
+
+import dev.deltaforge.cli.command.KeepOption;
+import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.RunnerProvider;
+import dev.deltaforge.server.Server;
+import dev.deltaforge.server.Settings;
+import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.election.SoleCouncil;
+import dev.deltaforge.server.election.ZooKeeperCouncil;
+import dev.deltaforge.server.http.Address;
+import dev.deltaforge.server.http.Tokens;
+import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.sorted.NativeCode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import sun.misc.Signal;
+
+/** Serves a store until the process is told to stop. */
+@Command(
+    name = "serve",
+    header = "Serve the HTTP API and the console, and publish versions on a schedule.",
+    description = "Any number of servers may share a store. Each takes any request.",
+    footer = {
+      "%nEnvironment:",
+      "  DELTAFORGE_READ_TOKEN, DELTAFORGE_WRITE_TOKEN, DELTAFORGE_ADMIN_TOKEN",
+      "      Bearer tokens; each allows what those before it do. Required off loopback.",
+      "  DELTAFORGE_TLS_PASSWORD       The keystore's password.",
+      "  DELTAFORGE_ZOOKEEPER_SECRET   Shuts others out of the election."
+    })
+public final class ServeCommand extends Subcommand {
+  @Parameters(paramLabel = "STORE", description = "A directory, or hdfs://….")
+  String location;
+
+  @Option(names = "--port", paramLabel = "P", description = "Default: 8080. 0 takes a free one.")
+  int port = 8080;
+
+  @Option(names = "--host", paramLabel = "H", description = "Default: 127.0.0.1.")
+  String host = "127.0.0.1";
+
+  @Option(
+      names = "--every",
+      paramLabel = "30m|now|off",
+      description = "Run on a period, on arrival, or only when asked. Default: 30m.")
+  String every = "30m";
+
+  @Mixin KeepOption keep;
+
+  @Option(names = "--spark", paramLabel = "URL", description = "Run on this Spark master.")
+  Optional<String> spark;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "For batches, and for runs without Spark. Default: one for each core.")
+  int threads = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--zookeeper",
+      paramLabel = "HOST:PORT,…",
+      description = "Elect one leader among the store's servers. Without it, this one leads.")
+  Optional<String> zookeeper;
+
+  @Option(
+      names = "--export-root",
+      paramLabel = "FOLDER",
+      description = "Let admins have the cluster write exports under this folder.")
+  Optional<String> exportRoot;
+
+  @Option(
+      names = "--tls-keystore",
+      paramLabel = "FILE",
+      description = "Speak HTTPS, with the key in this PKCS #12 file.")
+  Optional<Path> keystore;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    require(threads >= 1, "--threads must be at least 1.");
+    Map<String, String> environment = System.getenv();
+    String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
+    Optional<Address.Tls> tls = keystore.map(file -> new Address.Tls(file, password));
+    var address = new Address(host, port, new Tokens(environment), tls);
+    var settings = new Settings(address, Schedule.parse(every), keep.versions(), exportRoot);
+
+    NativeCode.load();
+    // The store is left open: the end of the process is a safe way to stop at any moment.
+    Store store = Store.open(Storage.at(location));
+    var backend =
+        new Server.Backend(
+            store,
+            files(store),
+            new Ingest(store, threads),
+            () -> Jobs.current(store),
+            () -> runner(store));
+    // Not a shutdown hook, which would race with those by which Spark and HDFS shut down.
+    var stop = new CountDownLatch(1);
+    List.of("TERM", "INT")
+        .forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown()));
+    try (var server = new Server(backend, council(store), settings)) {
+      report(
+          Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
+      stop.await();
+    }
+    return DONE;
+  }
+
+  private FileSystem files(Store store) {
+    return location.startsWith("hdfs://") ? RunnerProvider.find().cached(store) : store.storage();
+  }
+
+  private Runner runner(Store store) {
+    return spark.isPresent()
+        ? RunnerProvider.find().connect(spark.get(), store)
+        : new ThreadRunner(store.storage(), threads);
+  }
+
+  private Council council(Store store) {
+    Optional<String> secret = Optional.ofNullable(System.getenv("DELTAFORGE_ZOOKEEPER_SECRET"));
+    return zookeeper.isPresent()
+        ? new ZooKeeperCouncil(zookeeper.get(), store.id(), secret)
+        : new SoleCouncil();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.deltaforge.cli.command.publish;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.KeepOption;
+import dev.deltaforge.cli.command.WorkCommand;
+import dev.deltaforge.cli.terminal.ProgressLine;
+import dev.deltaforge.cli.text.RunText;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "run",
+    header = "Publish a version that reflects every batch accepted so far.",
+    description = "On a store it then cleans up. Servers do that by themselves.")
+public final class RunCommand extends WorkCommand {
+  /** The modes that one can ask for. */
+  enum Asked {
+    AUTO,
+    INCREMENTAL,
+    FULL
+  }
+
+  @Option(
+      names = "--mode",
+      paramLabel = "auto|incremental|full",
+      description = "Default: auto, which takes the cheaper.")
+  Asked mode = Asked.AUTO;
+
+  @Option(names = "--steps", description = "Also show each step's rows and time.")
+  boolean steps;
+
+  @Mixin KeepOption keep;
+
+  @Override
+  protected int call(Target target) {
+    int versions = keep.versions();
+    RunReport run;
+    try (ProgressLine line = new ProgressLine(err())) {
+      run = target.run(Mode.valueOf(mode.name()), RunText.progress(line, "Running"));
+    }
+    report(run, () -> RunText.of(run) + (steps ? "\n" + RunText.steps(run) : ""));
+    target.tidy(versions);
+    return DONE;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.deltaforge.cli.command.publish;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.WorkCommand;
+import dev.deltaforge.cli.terminal.ProgressLine;
+import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.Submitted;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "submit",
+    header = "Accept files or folders as one batch.",
+    description = "A batch is accepted whole or not at all, and once accepted it is never lost.")
+public final class SubmitCommand extends WorkCommand {
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "PATH",
+      description =
+          "JSON Lines (plain, .gz or .zst), WARC or Parquet, or folders of those, here or at "
+              + "hdfs://... Those in the store's inbox are taken over, not copied.")
+  List<String> paths;
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "Makes it safe to repeat: the same id with the same lines changes nothing.")
+  String id;
+
+  @Option(names = "--input", paramLabel = "NAME", description = "Needed if the job has several.")
+  String input;
+
+  @Option(names = "--snapshot", description = "Also delete every record that it does not mention.")
+  boolean snapshot;
+
+  @Option(names = "--confirm", description = "Accept a snapshot that deletes most of the input.")
+  boolean confirmed;
+
+  @Override
+  protected int call(Target target) {
+    require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
+    Submitted accepted;
+    try (ProgressLine progress = new ProgressLine(err())) {
+      progress.show("Reading the batch");
+      accepted = target.submit(submission(), paths);
+    }
+    String text =
+        accepted.duplicate()
+            ? "This batch was accepted before, as input version %s. Nothing changed."
+            : "Accepted as input version %s.";
+    String skipped =
+        accepted.skipped() == 0
+            ? ""
+            : " Skipped "
+                + Words.count(accepted.skipped(), "archive record")
+                + " that held no page.";
+    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped);
+  }
+
+  private Submission submission() {
+    Submission submission = Submission.fresh();
+    submission = id == null ? submission : submission.withId(id);
+    submission = input == null ? submission : submission.withInput(input);
+    if (!snapshot) {
+      return submission;
+    }
+    return submission.withKind(
+        confirmed ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT);
+  }
+}

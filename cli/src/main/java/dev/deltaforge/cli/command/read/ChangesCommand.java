@@ -1,0 +1,33 @@
+package dev.deltaforge.cli.command.read;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.TargetCommand;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "changes",
+    header = "List the rows that went and came between two versions.",
+    description = {
+      "Prints a line for each: {\"op\": \"-\" or \"+\", \"row\": {...}}.",
+      "Under a key, those that went are first. The list is whole only if the exit code is 0."
+    })
+public final class ChangesCommand extends TargetCommand {
+  @Parameters(index = "1", paramLabel = "TABLE", description = "The name of an output table.")
+  String table;
+
+  @Option(names = "--from", paramLabel = "N", description = "Default: the version before M.")
+  Long from;
+
+  @Option(names = "--to", paramLabel = "M", description = "Default: the newest version.")
+  Long to;
+
+  @Override
+  protected int call(Target target) throws IOException {
+    long end = orNewest(to, target);
+    target.changes(table, from != null ? from : Math.max(0, end - 1), end, out().bytes());
+    return DONE;
+  }
+}

@@ -1,0 +1,45 @@
+package dev.deltaforge.cli.command.read;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.WorkCommand;
+import dev.deltaforge.cli.terminal.ProgressLine;
+import dev.deltaforge.cli.text.ReportText;
+import dev.deltaforge.engine.export.Export;
+import dev.deltaforge.engine.export.Format;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "export",
+    header = "Write the tables of one version as files.",
+    description = "Each table gets a folder, which replaces that of an earlier export.")
+public final class ExportCommand extends WorkCommand {
+  @Option(
+      names = "--out",
+      paramLabel = "DIR",
+      required = true,
+      description = "A local folder, or hdfs://..., which a cluster writes in parallel.")
+  String folder;
+
+  @Option(names = "--table", paramLabel = "T", description = "May be repeated. Default: all.")
+  List<String> tables = new ArrayList<>();
+
+  @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
+  Long version;
+
+  @Option(names = "--format", paramLabel = "jsonl|parquet", description = "Default: jsonl.")
+  Format format = Format.JSONL;
+
+  @Override
+  protected int call(Target target) {
+    long number = orNewest(version, target);
+    Export export;
+    try (ProgressLine progress = new ProgressLine(err())) {
+      progress.show("Exporting version " + number);
+      export = target.export(number, tables, format, folder);
+    }
+    return report(export, () -> ReportText.of(export));
+  }
+}

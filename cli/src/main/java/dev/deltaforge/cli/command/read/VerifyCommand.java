@@ -1,0 +1,30 @@
+package dev.deltaforge.cli.command.read;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.WorkCommand;
+import dev.deltaforge.cli.terminal.ProgressLine;
+import dev.deltaforge.cli.text.ReportText;
+import dev.deltaforge.engine.report.Verification;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "verify",
+    header = "Compute a version again from its input, and compare.",
+    description = "Exits with 1 if they differ.")
+public final class VerifyCommand extends WorkCommand {
+  @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
+  Long version;
+
+  @Override
+  protected int call(Target target) {
+    long number = orNewest(version, target);
+    Verification found;
+    try (ProgressLine progress = new ProgressLine(err())) {
+      progress.show("Computing version " + number + " from scratch");
+      found = target.verify(number);
+    }
+    report(found, () -> ReportText.of(found));
+    return found.ok() ? DONE : FAILED;
+  }
+}
