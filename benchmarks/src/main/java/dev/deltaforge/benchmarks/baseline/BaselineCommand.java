@@ -48,7 +48,7 @@ public final class BaselineCommand implements Callable<Integer> {
   Integer partitions;
 
   @Option(names = "--warmups", description = "Untimed runs.")
-  int warmups = 1;
+  int warmups = 2;
 
   @Option(names = "--repeats", description = "Timed runs.")
   int repeats = 1;
@@ -76,6 +76,7 @@ public final class BaselineCommand implements Callable<Integer> {
             .setIfMissing("spark.ui.enabled", "false")
             .setIfMissing("spark.executor.extraClassPath", System.getProperty("java.class.path"))
             .setIfMissing("spark.executor.extraJavaOptions", "-XX:+UseParallelGC")
+            .setIfMissing("spark.sql.codegen.aggregate.map.twolevel.enabled", "false")
             .setIfMissing("spark.sql.inMemoryColumnarStorage.compressed", "false")
             .setIfMissing("spark.sql.inMemoryColumnarStorage.batchSize", "1000");
     // Trying a dictionary on these columns costs much and saves little.

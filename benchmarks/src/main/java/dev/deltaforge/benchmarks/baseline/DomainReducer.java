@@ -3,8 +3,12 @@ package dev.deltaforge.benchmarks.baseline;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.Map;
+import java.util.Queue;
 import java.util.StringJoiner;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.sql.Dataset;
@@ -17,7 +21,12 @@ import org.apache.spark.sql.functions;
  * shuffle one for each term. A giant domain is cut into slices, which are summed up apart.
  */
 final class DomainReducer extends AbstractIterator<Row> {
+  private static final int HASH = 7;
+
   private final PeekingIterator<Row> texts;
+  private final Queue<Row> finished = new ArrayDeque<>();
+
+  private record Name(String domain, int slice) {}
 
   private DomainReducer(Iterator<Row> texts) {
     this.texts = Iterators.peekingIterator(texts);
@@ -30,8 +39,10 @@ final class DomainReducer extends AbstractIterator<Row> {
    */
   static Dataset<Row> reduce(Dataset<Row> texts) {
     return texts
-        .repartition(functions.col("domain"), functions.col("slice"))
-        .sortWithinPartitions("domain", "slice")
+        .withColumn("hash", functions.expr("xxhash64(domain, slice)"))
+        .repartition(functions.col("hash"))
+        // One number is sorted by radix, without a look at the rows.
+        .sortWithinPartitions("hash")
         .mapPartitions(
             (MapPartitionsFunction<Row, Row>) DomainReducer::new, Encoders.row(Slice.SUMMARY));
   }
@@ -48,21 +59,24 @@ final class DomainReducer extends AbstractIterator<Row> {
 
   @Override
   protected Row computeNext() {
-    if (!texts.hasNext()) {
-      return endOfData();
+    if (finished.isEmpty() && texts.hasNext()) {
+      sumUp(texts.peek().getLong(HASH));
     }
-    String domain = texts.peek().getString(0);
-    int number = texts.peek().getInt(1);
-    Slice slice = new Slice();
-    while (texts.hasNext()
-        && texts.peek().getInt(1) == number
-        && texts.peek().getString(0).equals(domain)) {
+    return finished.isEmpty() ? endOfData() : finished.remove();
+  }
+
+  /** Takes the rows with this hash, which are nearly always of one slice. */
+  private void sumUp(long hash) {
+    Map<Name, Slice> slices = new HashMap<>();
+    while (texts.hasNext() && texts.peek().getLong(HASH) == hash) {
       Row text = texts.next();
-      slice.addTerms(text.getString(2));
+      Slice slice =
+          slices.computeIfAbsent(new Name(text.getString(0), text.getInt(1)), name -> new Slice());
+      slice.addTerms(text.getAs(2));
       if (!text.isNullAt(3)) {
         slice.addLink(text.getString(3), text.getString(4), text.getString(5), text.getLong(6));
       }
     }
-    return slice.summary(domain);
+    slices.forEach((name, slice) -> finished.add(slice.summary(name.domain())));
   }
 }

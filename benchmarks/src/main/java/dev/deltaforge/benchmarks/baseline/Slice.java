@@ -1,11 +1,7 @@
 package dev.deltaforge.benchmarks.baseline;
 
-import com.google.common.collect.Ordering;
-import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import org.apache.spark.sql.Row;
@@ -23,22 +19,18 @@ final class Slice {
       StructType.fromDDL(
           """
           domain STRING, inlinks LONG, score LONG, referring_domains LONG,
-          terms STRING, counts ARRAY<LONG>,
+          terms BINARY, counts ARRAY<LONG>,
           top_links ARRAY<STRUCT<rank: LONG, source: STRING, target: STRING>>,
           top_terms ARRAY<STRUCT<rank: LONG, term: STRING>>""");
 
   private static final Comparator<String> BY_UTF8 =
       Comparator.comparing(UTF8String::fromString, UTF8String::binaryCompare);
-  private static final Ordering<Term> COMMONEST_FIRST =
-      Ordering.from(
-          Comparator.<Term>comparingLong(term -> -term.count)
-              .thenComparing(term -> term.text, BY_UTF8));
   private static final Comparator<Link> HEAVIEST_FIRST =
       Comparator.comparingLong(Link::rank)
           .thenComparing(Link::source, BY_UTF8)
           .thenComparing(Link::target, BY_UTF8);
 
-  private final Map<String, Term> terms = new HashMap<>();
+  private final TermCounts terms = new TermCounts();
   private final Set<String> referrers = new HashSet<>();
   private final PriorityQueue<Link> topLinks = new PriorityQueue<>(HEAVIEST_FIRST.reversed());
   private long inlinks;
@@ -46,21 +38,8 @@ final class Slice {
 
   private record Link(long rank, String source, String target) {}
 
-  private static final class Term {
-    final String text;
-    long count;
-
-    Term(String text) {
-      this.text = text;
-    }
-  }
-
-  void addTerms(String joined) {
-    for (int start = 0, end; start < joined.length(); start = end + 1) {
-      int space = joined.indexOf(' ', start);
-      end = space < 0 ? joined.length() : space;
-      terms.computeIfAbsent(joined.substring(start, end), Term::new).count++;
-    }
+  void addTerms(byte[] joined) {
+    terms.addAll(joined);
   }
 
   void addLink(String sourceDomain, String source, String target, long weight) {
@@ -77,25 +56,16 @@ final class Slice {
   }
 
   Row summary(String domain) {
-    Term[] all = terms.values().toArray(Term[]::new);
-    StringBuilder texts = new StringBuilder();
-    long[] counts = new long[all.length];
-    for (int i = 0; i < all.length; i++) {
-      texts.append(i == 0 ? "" : " ").append(all[i].text);
-      counts[i] = all[i].count;
-    }
     return RowFactory.create(
         domain,
         inlinks,
         score,
         (long) referrers.size(),
-        texts.toString(),
-        counts,
+        terms.terms(),
+        terms.counts(),
         topLinks.stream()
             .map(link -> RowFactory.create(link.rank, link.source, link.target))
             .toArray(Row[]::new),
-        COMMONEST_FIRST.leastOf(Arrays.asList(all), 20).stream()
-            .map(term -> RowFactory.create(-term.count, term.text))
-            .toArray(Row[]::new));
+        terms.commonest(20));
   }
 }

@@ -18,7 +18,7 @@ final class SparkWebIndex {
   /** Not written with WITH: Spark would then fail to find the reducer's result in its cache. */
   private static final String TEXTS =
       """
-      SELECT /*+ BROADCAST(giants) */ domain, slice, part,
+      SELECT /*+ BROADCAST(giants) */ domain, slice, binary(part),
         if(slices IS NULL OR pmod(hash(referrer), slices) = slice, referrer, NULL) AS its_referrer,
         source, target, weight
       FROM (SELECT domain, terms, source_domain AS referrer, source, target, weight
@@ -32,7 +32,8 @@ final class SparkWebIndex {
   private static final String DOMAIN_TERMS =
       """
       SELECT domain, term, counts[position] AS count
-      FROM slices LATERAL VIEW posexplode(split(terms, ' ')) AS position, term WHERE terms != ''""";
+      FROM slices LATERAL VIEW posexplode(split(string(terms), ' ')) AS position, term
+      WHERE size(counts) > 0""";
 
   /** A domain that has a row in pages is crawled or has an external link, and so has a slice. */
   private static final String DOMAINS =

@@ -88,7 +88,7 @@ public final class Machine {
     return root.resolve("benchmarks/target/benchmarks.jar");
   }
 
-  /** Has the baseline index {@code crawl} twice in one JVM, and time the second run. */
+  /** Has the baseline index {@code crawl} three times in one JVM, and time the last. */
   Rerun rerun(Path crawl, Path work) throws IOException, InterruptedException {
     List<Object> arguments =
         List.of("spark", "--crawl", crawl, "--work", work, "--master", "local[" + cores() + "]");
