@@ -2,7 +2,6 @@ package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
-import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.Cursor;
@@ -28,11 +27,11 @@ public final class Inbox {
     }
   }
 
-  public Inbox(TaskContext context, int lane, Spool spool) {
-    this.budget = context.memoryBytes() / 3;
+  public Inbox(List<Block> blocks, int lane, long memoryBytes, Spool spool) {
+    this.budget = memoryBytes / 3;
     this.spool = spool;
     this.lane = lane;
-    context.inbox().forEach(this::add);
+    blocks.forEach(this::add);
   }
 
   /** Returns whether a channel has rows. */

@@ -35,6 +35,11 @@ public record Plan(List<Station> stations) {
     return stations.stream().mapToInt(Station::stage).max().orElseThrow();
   }
 
+  /** Returns the stage that small files are handed over to: the last that runs seldom skip. */
+  public int savingStage() {
+    return stations.stream().mapToInt(Station::nearStage).max().orElseThrow();
+  }
+
   public List<Station> inStage(int stage) {
     return stations.stream().filter(station -> station.stage() == stage).toList();
   }

@@ -35,6 +35,14 @@ final class Audit {
     }
   }
 
+  static void checkHandovers(Additions additions) {
+    if (!additions.copied().equals(additions.handedOver())) {
+      throw refusal(
+          "the last stage was handed %s, but saved %s"
+              .formatted(additions.handedOver(), additions.copied()));
+    }
+  }
+
   static void checkState(Plan plan, Ledger ledger, State start, State next) {
     for (Plan.Station station : plan.stations()) {
       List<String> sets = station.operator().mirror();

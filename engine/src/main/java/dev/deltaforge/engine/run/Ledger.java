@@ -8,6 +8,7 @@ import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.RunReport.StageReport;
 import dev.deltaforge.engine.report.RunReport.StepReport;
+import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Digest;
@@ -24,6 +25,7 @@ final class Ledger {
   private final Plan plan;
   private final List<Account> accounts;
   private final List<StageReport> stages = new ArrayList<>();
+  private final Additions additions = new Additions();
   private long bytesRead;
   private int mapTasks;
   private long mapNanos;
@@ -33,23 +35,17 @@ final class Ledger {
   static final class Account {
     Sent sent = Sent.NOTHING;
     Digest received = Digest.EMPTY;
-    final Map<String, List<Segment>> written = new HashMap<>();
     final Findings findings = new Findings();
     long rowsIn;
+    long bytesWritten;
     long cpuNanos;
 
     private void add(TaskResult.OfStep step) {
       received = received.plus(step.received());
-      step.written()
-          .forEach(
-              (set, more) -> written.computeIfAbsent(set, s -> new ArrayList<>()).addAll(more));
+      bytesWritten += step.written().values().stream().mapToLong(Segment::bytesOf).sum();
       findings.add(step.findings());
       rowsIn += step.rowsIn();
       cpuNanos += step.cpuNanos();
-    }
-
-    private Stream<Segment> segments() {
-      return written.values().stream().flatMap(List::stream);
     }
   }
 
@@ -62,6 +58,7 @@ final class Ledger {
     for (TaskResult result : results) {
       result.steps().forEach(step -> accounts.get(step.channel()).add(step));
       result.sent().forEach((channel, sent) -> of(channel).sent = of(channel).sent.plus(sent));
+      additions.enter(result);
       bytesRead += result.bytesRead();
     }
     long cpuNanos = results.stream().mapToLong(TaskResult::cpuNanos).sum();
@@ -90,7 +87,14 @@ final class Ledger {
   BitSet lanesSentTo(int stage) {
     BitSet lanes = new BitSet();
     plan.inStage(stage).forEach(station -> lanes.or(of(station.channel()).sent.lanes()));
+    if (stage == plan.savingStage()) {
+      lanes.or(additions.handingLanes());
+    }
     return lanes;
+  }
+
+  Additions additions() {
+    return additions;
   }
 
   /** Returns what was found on the way to the maps. */
@@ -113,16 +117,16 @@ final class Ledger {
   /** Returns the state with all that was written added to it. */
   State applyTo(State start) {
     StateEdit edit = new StateEdit(start);
+    additions.durable().forEach(added -> edit.add(added.set(), List.of(added.segment())));
     SpreadKeys spread = SpreadKeys.of(start);
     for (Plan.Station station : plan.stations()) {
-      of(station.channel()).written.forEach(edit::add);
       spread.add(station.operator().name(), of(station.channel()).findings.spread);
     }
     return spread.savedIn(edit.finish());
   }
 
   List<Segment> written() {
-    return accounts.stream().flatMap(Account::segments).toList();
+    return additions.durable().stream().map(Addition::segment).toList();
   }
 
   List<StageReport> stages() {
@@ -162,7 +166,7 @@ final class Ledger {
         account.rowsIn,
         account.findings.rowsOut,
         seconds(account.cpuNanos),
-        account.segments().mapToLong(Segment::bytes).sum(),
+        account.bytesWritten,
         account.findings.dearestKey,
         account.findings.dearestRows);
   }

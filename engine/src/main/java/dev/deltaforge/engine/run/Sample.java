@@ -27,7 +27,7 @@ final class Sample {
         real.stream()
             .limit(lanes)
             .map(task -> task.assignment().sampling(Math.toIntExact(stride)))
-            .map(assignment -> new StageTask(Plan.MAP, assignment, Destination.NOWHERE))
+            .map(assignment -> new StageTask(Plan.MAP, assignment, Destination.NOWHERE, false))
             .toList();
     return workflow.run(new Stage<>(Plan.MAP, "sample the changes", List.of(), dry)).stream()
         .flatMap(result -> result.steps().stream())

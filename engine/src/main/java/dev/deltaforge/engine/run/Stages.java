@@ -10,9 +10,17 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.model.State;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Takes one workflow through a plan's stages, and audits each before the next builds on it. */
 final class Stages implements AutoCloseable {
+  /**
+   * A run is small if it maps no more than this for each lane. A bigger one hands no files over,
+   * which would keep all else that their stages sent on disk until the end.
+   */
+  private static final long SMALL_RUN_BYTES = 4 << 20;
+
   private final Plan plan;
   private final Workflow workflow;
   private final Progress progress;
@@ -42,6 +50,7 @@ final class Stages implements AutoCloseable {
   Outcome apply(Choice choice, Costs costs) {
     tasks = tasks.following(choice);
     run(Plan.MAP, plan.lastStage());
+    Audit.checkHandovers(ledger.additions());
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
     State next = ledger.applyTo(start);
     Audit.checkState(plan, ledger, start, next);
@@ -68,12 +77,27 @@ final class Stages implements AutoCloseable {
     progress.stageBegins(stage, plan.lastStage() + 1, plan.nameOf(stage));
     long start = System.nanoTime();
     List<TaskResult> results =
-        workflow.run(new Stage<>(stage, plan.nameOf(stage), plan.stagesAfter(stage), busy));
+        workflow.run(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
     Audit.checkOneResultEach(busy, results);
     ledger.enter(stage, results, System.nanoTime() - start);
   }
 
   private List<StageTask> tasksOf(int stage) {
-    return tasks.of(stage, ledger.lanesSentTo(stage));
+    return tasks.of(stage, ledger.lanesSentTo(stage), handsOver(stage));
+  }
+
+  private List<Integer> sendsTo(int stage) {
+    Set<Integer> stages = new TreeSet<>(plan.stagesAfter(stage));
+    if (handsOver(stage)) {
+      stages.add(plan.savingStage());
+    }
+    return List.copyOf(stages);
+  }
+
+  private boolean handsOver(int stage) {
+    return Plan.MAP <= stage
+        && stage < plan.savingStage()
+        && !tasks.full()
+        && ledger.changes().work.mappedBytes() <= SMALL_RUN_BYTES * tasks.lanes().count();
   }
 }

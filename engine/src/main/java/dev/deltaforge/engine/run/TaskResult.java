@@ -2,18 +2,27 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.exchange.Sent;
 import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** What one attempt received, wrote and sent. Its files count only together with its digests. */
+/**
+ * What one attempt received, wrote and sent. Its files count only together with its digests.
+ *
+ * @param handedOver the files of its steps that went to the last stage, and not to the store
+ * @param copies the segments that it saved for earlier stages
+ */
 record TaskResult(
     int stage,
     int lane,
     List<OfStep> steps,
     Map<Integer, Sent> sent,
+    Set<String> handedOver,
+    List<Addition> copies,
     long bytesRead,
     long cpuNanos,
     long wallNanos)
@@ -27,4 +36,11 @@ record TaskResult(
       Findings findings,
       long cpuNanos)
       implements Serializable {}
+
+  static List<Addition> writtenBy(List<OfStep> steps) {
+    return steps.stream()
+        .flatMap(step -> step.written().entrySet().stream())
+        .flatMap(set -> set.getValue().stream().map(segment -> new Addition(set.getKey(), segment)))
+        .toList();
+  }
 }

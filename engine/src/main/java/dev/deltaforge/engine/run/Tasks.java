@@ -27,7 +27,7 @@ record Tasks(
     long salt,
     boolean full) {
 
-  List<StageTask> of(int stage, BitSet lanesWithBlocks) {
+  List<StageTask> of(int stage, BitSet lanesWithBlocks, boolean handsOver) {
     Map<Integer, Map<String, Map<Integer, Part>>> parts =
         stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane() : Map.of();
     BitSet busy = (BitSet) lanesWithBlocks.clone();
@@ -52,7 +52,7 @@ record Tasks(
                     spreadKeys,
                     salt,
                     0))
-        .map(assignment -> new StageTask(stage, assignment, destination))
+        .map(assignment -> new StageTask(stage, assignment, destination, handsOver))
         .toList();
   }
 

@@ -4,7 +4,9 @@ import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
 import dev.deltaforge.store.sorted.Layout;
+import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentReader;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -28,14 +30,7 @@ public final class TaskFiles implements AutoCloseable {
 
   /** Starts to write rows that will be added to {@code set}. */
   public SetWriter writer(String set) {
-    SegmentFile file =
-        byFolder.computeIfAbsent(
-            destination.folderOf(set),
-            folder ->
-                folder.isPresent()
-                    ? new SegmentFile(files, folder.get() + "/" + name)
-                    : new SegmentFile(new Discarded(), name));
-    return new SetWriter(file, Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED);
+    return new SetWriter(fileOf(set), Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED);
   }
 
   /** Makes all finished segments durable. */
@@ -46,6 +41,20 @@ public final class TaskFiles implements AutoCloseable {
   @Override
   public void close() {
     byFolder.values().forEach(SegmentFile::close);
+  }
+
+  /** Adds a segment that belongs to {@code set}, and returns the copy. */
+  Segment copy(String set, Segment segment, SegmentReader reader) {
+    return fileOf(set).copy(segment, reader);
+  }
+
+  private SegmentFile fileOf(String set) {
+    return byFolder.computeIfAbsent(
+        destination.folderOf(set),
+        folder ->
+            folder.isPresent()
+                ? new SegmentFile(files, folder.get() + "/" + name)
+                : new SegmentFile(new Discarded(), name));
   }
 
   private static final class Discarded implements FileSystem, NewFile {

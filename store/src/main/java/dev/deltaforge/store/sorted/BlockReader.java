@@ -1,5 +1,6 @@
 package dev.deltaforge.store.sorted;
 
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.io.OpenFile;
 
@@ -36,6 +37,18 @@ final class BlockReader {
     long start = Math.max(offset - Math.min(segment.bytes(), LONG_CHUNK), 0);
     long previousEnd = n == 0 ? 0 : root.offset(n - 1) + root.bytes(n - 1);
     return readIndex(Math.max(start, previousEnd), offset, root.bytes(n));
+  }
+
+  /** Appends the root's n-th chunk as it is, its index last. Only the index is checked. */
+  void copyChunk(Index root, int n, RowWriter out) {
+    int blocksSize = (int) readChunk(root, n).offset(0);
+    long start = root.offset(n) - blocksSize;
+    int size = blocksSize + root.bytes(n);
+    if (!holds(start, size)) {
+      fill(start, size);
+    }
+    int at = (int) (start - windowOffset);
+    out.writeBytes(window, at, at + size);
   }
 
   /** Reads an index whose blocks probably lie between {@code start} and itself. */

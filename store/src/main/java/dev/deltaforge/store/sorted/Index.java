@@ -2,6 +2,7 @@ package dev.deltaforge.store.sorted;
 
 import dev.deltaforge.api.codec.RowWriter;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Says which block, or which chunk, a row belongs in. Each has a separator that is above all rows
@@ -35,7 +36,7 @@ final class Index {
 
   /** One line of an index. */
   record Entry(byte[] separator, long offset, int size) {
-    void writeTo(RowWriter out) {
+    private void writeTo(RowWriter out) {
       Varints.write(out, separator.length);
       out.writeBytes(separator, 0, separator.length);
       Varints.write(out, offset);
@@ -43,8 +44,20 @@ final class Index {
     }
   }
 
+  /** Appends a block that holds an index of those entries, and returns its size. */
+  static int pack(List<Entry> entries, Blocks blocks, RowWriter out) {
+    RowWriter raw = new RowWriter();
+    Varints.write(raw, entries.size());
+    entries.forEach(entry -> entry.writeTo(raw));
+    return blocks.pack(raw, Compression.NONE, out);
+  }
+
   int size() {
     return sizes.length;
+  }
+
+  byte[] separator(int entry) {
+    return Arrays.copyOfRange(raw, separatorStarts[entry], separatorEnds[entry]);
   }
 
   long offset(int entry) {

@@ -3,6 +3,8 @@ package dev.deltaforge.store.sorted;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A file that segments are written into, several at a time and from several threads if need be. It
@@ -24,6 +26,30 @@ public final class SegmentFile implements AutoCloseable {
   /** Starts a segment. */
   public SegmentWriter segment(Layout layout) {
     return new SegmentWriter(this, layout);
+  }
+
+  /** Adds a segment of another file, without unpacking its rows. Only its root changes. */
+  public Segment copy(Segment segment, SegmentReader reader) {
+    BlockReader blocks = new BlockReader(reader, segment, BlockReader.LONG_CHUNK);
+    Index root = blocks.readRoot();
+    List<Index.Entry> chunks = new ArrayList<>();
+    RowWriter bytes = new RowWriter();
+    for (int n = 0; n < root.size(); n++) {
+      blocks.copyChunk(root, n, bytes.truncate(0));
+      long end = append(bytes) + bytes.length();
+      chunks.add(new Index.Entry(root.separator(n), end - root.bytes(n), root.bytes(n)));
+    }
+    int rootSize = Index.pack(chunks, new Blocks(segment.id()), bytes.truncate(0));
+    return new Segment(
+        path,
+        segment.id(),
+        append(bytes),
+        rootSize,
+        segment.firstPartition(),
+        segment.lastPartition(),
+        segment.entries(),
+        segment.bytes() - segment.rootSize() + rootSize,
+        segment.digest());
   }
 
   /** Returns how many bytes are written. */

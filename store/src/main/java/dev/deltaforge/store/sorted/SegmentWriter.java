@@ -79,7 +79,7 @@ public final class SegmentWriter {
     if (chunk.length() > 0) {
       endChunk();
     }
-    int rootSize = packIndex(chunks);
+    int rootSize = Index.pack(chunks, blocks, chunk);
     return Optional.of(
         new Segment(
             file.path(),
@@ -104,18 +104,11 @@ public final class SegmentWriter {
     int indexAt = chunk.length();
     blocksOfChunk.replaceAll(
         entry -> new Index.Entry(entry.separator(), indexAt - entry.offset(), entry.size()));
-    int indexSize = packIndex(blocksOfChunk);
+    int indexSize = Index.pack(blocksOfChunk, blocks, chunk);
     long offset = file.append(chunk);
     chunks.add(new Index.Entry(blocksOfChunk.get(0).separator(), offset + indexAt, indexSize));
     bytes += chunk.length();
     chunk.truncate(0);
     blocksOfChunk.clear();
-  }
-
-  private int packIndex(List<Index.Entry> index) {
-    RowWriter raw = new RowWriter();
-    Varints.write(raw, index.size());
-    index.forEach(entry -> entry.writeTo(raw));
-    return blocks.pack(raw, Compression.NONE, chunk);
   }
 }

@@ -58,6 +58,22 @@ class SortedTest {
   }
 
   @Property
+  void copiesInAnotherFileHaveTheSameRows(@ForAll long seed) {
+    RandomRows rows = new RandomRows(seed);
+    List<NavigableMap<byte[], Long>> sets = rows.sets();
+    SegmentReader reader = new SegmentReader(rows.files);
+    SegmentFile file = new SegmentFile(rows.files, "copies");
+
+    List<Segment> copies = rows.write(sets).stream().map(old -> file.copy(old, reader)).toList();
+    file.finish();
+
+    Merge merge = Merge.of(copies.stream().map(reader::cursor).toList());
+    assertWalks(merge, List.copyOf(RandomRows.sum(sets).entrySet()));
+    assertThat(merge.next()).isFalse();
+    assertThat(copies).allMatch(copy -> copy.file().equals("copies"));
+  }
+
+  @Property
   void mergeOfMergesIsTheSumAndSoIsItsDigest(@ForAll long seed) {
     RandomRows rows = new RandomRows(seed);
     List<NavigableMap<byte[], Long>> sets = rows.sets();

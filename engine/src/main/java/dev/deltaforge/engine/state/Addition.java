@@ -1,0 +1,7 @@
+package dev.deltaforge.engine.state;
+
+import dev.deltaforge.store.sorted.Segment;
+import java.io.Serializable;
+
+/** A segment that a run adds to a set. */
+public record Addition(String set, Segment segment) implements Serializable {}

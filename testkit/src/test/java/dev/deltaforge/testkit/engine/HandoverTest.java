@@ -1,0 +1,103 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.state.Handover;
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Runs on one lane, whose early stages hand their small files over to the last. */
+class HandoverTest {
+  private volatile Fate fate = Fate.ARRIVES;
+  private JobDriver driver;
+
+  private enum Fate {
+    ARRIVES,
+    IS_LOST,
+    ARRIVES_TWICE,
+    LOSES_A_BIT;
+
+    Stream<Block> of(Block block) {
+      byte[] damaged = new byte[block.size()];
+      block.read(0, damaged, 0, damaged.length);
+      damaged[damaged.length / 2] ^= 1;
+      return switch (this) {
+        case ARRIVES -> Stream.of(block);
+        case IS_LOST -> Stream.empty();
+        case ARRIVES_TWICE -> Stream.of(block, block);
+        case LOSES_A_BIT -> Stream.of(Block.of(damaged));
+      };
+    }
+  }
+
+  @BeforeEach
+  void build(@TempDir Path folder) {
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    driver =
+        new JobDriver(
+            new Pages(new AtomicLong()),
+            store,
+            new MeddlingRunner(new ThreadRunner(store.storage(), 1), this::attempt));
+    driver.submit("pages", Pages.range(0, 1000, Change::upsert));
+    driver.run(Mode.FULL);
+    driver.submit("pages", Pages.range(0, 20, page -> Change.upsert(page.relinked())));
+  }
+
+  @AfterEach
+  void checkAndStop() {
+    try (JobDriver closed = driver) {
+      closed.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void aSmallRunWritesOneFileOfKeptInputAndOneOfAllElse() {
+    RunReport report = driver.run(Mode.INCREMENTAL);
+
+    assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(report.files()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ARRIVES")
+  void theAuditRefusesARunWhoseHandover(Fate planted) {
+    fate = planted;
+
+    assertThatThrownBy(() -> driver.run(Mode.INCREMENTAL))
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.AUDIT_FAILED));
+
+    fate = Fate.ARRIVES;
+    assertThat(driver.run(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+    List<Block> inbox =
+        context.inbox().stream()
+            .flatMap(block -> Handover.is(block) ? fate.of(block) : Stream.of(block))
+            .toList();
+    return task.run(new MeddlingRunner.Context(context, inbox, true));
+  }
+}
