@@ -1,24 +1,13 @@
 package dev.deltaforge.client;
 
-import static dev.deltaforge.store.json.Json.WIRE;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.MappingIterator;
 import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -39,26 +28,28 @@ public final class Client {
   private final Failover servers;
 
   /**
+   * Makes a client that fails over among {@code urls}. Nothing is sent until it is asked.
+   *
    * @param token null where the servers need none
    * @param patience how long to keep trying once every server has failed
    */
   public Client(List<URI> urls, String token, Duration patience) {
     HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     servers =
-        new Failover(urls.stream().map(url -> new Server(http, url, token)).toList(), patience);
+        new Failover(urls.stream().map(url -> new Endpoint(http, url, token)).toList(), patience);
   }
 
   /** Takes URLs joined by commas, and the token in {@code DELTAFORGE_TOKEN}. */
   public static Client connect(String urls) {
     return new Client(
-        Arrays.stream(urls.split(",", -1)).map(Client::parse).toList(),
+        Arrays.stream(urls.split(",", -1)).map(Endpoint::parseUrl).toList(),
         System.getenv("DELTAFORGE_TOKEN"),
         Duration.ofMinutes(2));
   }
 
   /** Submits JSON Lines as one batch. */
   public Accepted submit(NewBatch batch, byte[] lines) {
-    return ask(
+    return servers.ask(
         Uploads.request("PUT", batch).sending(BodyPublishers.ofByteArray(lines)), Accepted.class);
   }
 
@@ -71,7 +62,7 @@ public final class Client {
   public Accepted takeOver(NewBatch batch, List<String> locations) {
     Request request = Uploads.request("POST", batch, "/takeover");
     locations.forEach(location -> request.with("from", location));
-    return ask(request, Accepted.class);
+    return servers.ask(request, Accepted.class);
   }
 
   /** Uploads one file of a future batch. Returns a receipt that any machine can {@link #accept}. */
@@ -84,19 +75,25 @@ public final class Client {
     return new Uploads(servers).accept(batch, receipts);
   }
 
-  /** Publishes all that was accepted so far, in mode auto, incremental or full, and reports. */
+  /**
+   * Publishes all that was accepted so far, and returns the run's report.
+   *
+   * @param mode {@code auto}, {@code incremental} or {@code full}
+   */
   public JsonNode run(String mode) {
-    return ask(new Request("POST", "/v1/runs").with("mode", mode), JsonNode.class);
+    return servers.ask(new Request("POST", "/v1/runs").with("mode", mode), JsonNode.class);
   }
 
+  /** Returns the newest version, how many batches are accepted, and any failure of the last run. */
   public Status status() {
-    return ask(new Request("GET", "/v1/status"), Status.class);
+    return servers.ask(new Request("GET", "/v1/status"), Status.class);
   }
 
   /** Waits, for as long as it takes, until there is a version newer than {@code version}. */
   public Status awaitAfter(long version) {
     while (true) {
-      Status status = ask(new Request("GET", "/v1/status").with("after", version), Status.class);
+      Status status =
+          servers.ask(new Request("GET", "/v1/status").with("after", version), Status.class);
       if (status.version() > version) {
         return status;
       }
@@ -105,45 +102,48 @@ public final class Client {
 
   /** Describes a version: its batches, its tables with their rows and digests, and its run. */
   public JsonNode version(long number) {
-    return ask(new Request("GET", "/v1/versions/%s", number), JsonNode.class);
+    return servers.ask(new Request("GET", "/v1/versions/%s", number), JsonNode.class);
   }
 
   /** Describes the newest versions, newest first, under {@code versions}. */
   public JsonNode history(int limit) {
-    return ask(new Request("GET", "/v1/versions").with("limit", limit), JsonNode.class);
+    return servers.ask(new Request("GET", "/v1/versions").with("limit", limit), JsonNode.class);
   }
 
   /** Returns the names of the job's inputs. */
   public List<String> inputs() {
-    return ask(new Request("GET", "/v1/inputs"), JsonNode.class).findValuesAsText("name");
+    return servers.ask(new Request("GET", "/v1/inputs"), JsonNode.class).findValuesAsText("name");
   }
 
+  /** Describes the job's steps, its hot keys, and what the next run would do. */
   public JsonNode explain() {
-    return ask(new Request("GET", "/v1/explanation"), JsonNode.class);
+    return servers.ask(new Request("GET", "/v1/explanation"), JsonNode.class);
   }
 
   /** Has the servers recompute a version from its input, and compare. */
   public JsonNode verify(long version) {
-    return ask(new Request("POST", "/v1/versions/%s/verifications", version), JsonNode.class);
+    return servers.ask(
+        new Request("POST", "/v1/versions/%s/verifications", version), JsonNode.class);
   }
 
   /** Keeps a version from clean-up for {@code lease}. To keep it longer, pin it again. */
   public void pin(long version, Duration lease) {
-    ask(
+    servers.ask(
         new Request("POST", "/v1/versions/%s/pins", version).with("seconds", lease.toSeconds()),
         JsonNode.class);
   }
 
   /** Expires all but the newest {@code keep} versions and the pinned, and reports. */
   public JsonNode clean(int keep) {
-    return ask(new Request("POST", "/v1/cleanups").with("keep", keep), JsonNode.class);
+    return servers.ask(new Request("POST", "/v1/cleanups").with("keep", keep), JsonNode.class);
   }
 
+  /** Returns one page of rows. {@link Query#following} asks for the next. */
   public Page rows(Query query) {
     var request = new Request("GET", "/v1/tables/%s/rows", query.table());
     query.key().forEach(field -> request.with("key", field));
     request.with("version", query.version()).with("limit", query.limit());
-    return ask(request.with("after", query.after()), Page.class);
+    return servers.ask(request.with("after", query.after()), Page.class);
   }
 
   /** Reads every page, all of one version. */
@@ -161,35 +161,16 @@ public final class Client {
    * temporary file, so a server that fails half-way can neither cut them short nor repeat any.
    */
   public InputStream changes(String table, long from, long to) throws IOException {
-    Path spool = Files.createTempFile("deltaforge-changes", ".jsonl");
-    try {
-      var request = new Request("GET", "/v1/tables/%s/changes", table);
-      download(request.with("from", from).with("to", to), spool, 0);
-      return Files.newInputStream(spool, StandardOpenOption.DELETE_ON_CLOSE);
-    } catch (RuntimeException e) {
-      Files.deleteIfExists(spool);
-      throw e;
-    }
+    return new ChangeFeed(servers, table).between(from, to);
   }
 
   /** Passes on a table's changes since version {@code from}, until the follower says stop. */
   public void follow(String table, long from, Follower follower) {
+    ChangeFeed feed = new ChangeFeed(servers, table);
     long version = from;
     do {
       long next = awaitAfter(version).version();
-      try (MappingIterator<JsonNode> changes =
-          WIRE.mapper().readerFor(JsonNode.class).readValues(changes(table, version, next))) {
-        while (changes.hasNextValue()) {
-          JsonNode change = changes.nextValue();
-          if (change.path("op").asText().equals("+")) {
-            follower.added(change.get("row"));
-          } else {
-            follower.removed(change.get("row"));
-          }
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      feed.deliver(version, next, follower);
       version = next;
     } while (follower.reached(version));
   }
@@ -198,31 +179,13 @@ public final class Client {
   public void downloadShard(
       String table, long version, String format, int shard, int shards, Path file) {
     var request = new Request("GET", "/v1/tables/%s/shards/%s", table, shard).with("of", shards);
-    download(request.with("version", version).with("format", format), file, shard);
+    servers.download(request.with("version", version).with("format", format), file, shard);
   }
 
   /** Has the cluster write tables (all, if none is named) to a folder that the servers allow. */
   public JsonNode export(long version, List<String> tables, String format, String folder) {
     var request = new Request("POST", "/v1/versions/%s/exports", version);
     tables.forEach(table -> request.with("table", table));
-    return ask(request.with("format", format).with("out", folder), JsonNode.class);
-  }
-
-  private void download(Request request, Path file, int offset) {
-    servers.send(request, BodyHandlers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING), offset);
-  }
-
-  private <T> T ask(Request request, Class<T> type) {
-    return Answers.read(servers.send(request, BodyHandlers.ofByteArray()), type);
-  }
-
-  private static URI parse(String url) {
-    String base = url.strip().replaceAll("/+$", "");
-    if (!base.matches("https?://[\\w.:\\[\\]-]+(/[\\w.~/-]*)?")) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "'%s' is not a server's URL. Write it as http://HOST:PORT.".formatted(url));
-    }
-    return URI.create(base);
+    return servers.ask(request.with("format", format).with("out", folder), JsonNode.class);
   }
 }

@@ -1,10 +1,17 @@
 package dev.deltaforge.client;
 
+import static dev.deltaforge.store.json.Json.WIRE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.http.HttpResponse.BodyHandler;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -15,7 +22,10 @@ import javax.net.ssl.SSLHandshakeException;
  * change. Later requests start at the server that last answered. Thread-safe.
  */
 final class Failover {
-  /** A read is cheap to repeat elsewhere. An upload is not, and a lone server has no stand-in. */
+  /**
+   * How long a server may show no sign of life before the next is asked. A read is cheap to repeat
+   * elsewhere, an upload is not, and with one server there is no other to ask.
+   */
   private static final Duration READ_SILENCE = Duration.ofMillis(1500);
 
   private static final Duration WRITE_SILENCE = Duration.ofSeconds(5);
@@ -24,22 +34,38 @@ final class Failover {
   /** Where nothing listens at all, the URL is more likely wrong than every server restarting. */
   private static final int ROUNDS_WITH_NOBODY_THERE = 6;
 
-  private final List<Server> servers;
+  private final List<Endpoint> servers;
   private final Duration patience;
   private volatile int preferred;
   private volatile boolean everAnswered;
 
-  Failover(List<Server> servers, Duration patience) {
+  Failover(List<Endpoint> servers, Duration patience) {
     this.servers = servers;
     this.patience = patience;
   }
 
-  <T> T send(Request request, BodyHandler<T> handler) {
-    return send(request, handler, 0);
+  /** Returns the answer, which is JSON. */
+  <T> T ask(Request request, Class<T> type) {
+    return ask(request, type, 0);
+  }
+
+  <T> T ask(Request request, Class<T> type, int offset) {
+    byte[] answer = send(request, BodyHandlers.ofByteArray(), offset);
+    try {
+      return WIRE.mapper().readValue(answer, type);
+    } catch (IOException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "The answer is not a DeltaForge server's. Check the URL.", e);
+    }
+  }
+
+  /** Saves the answer. A retry replaces what a failed try wrote. */
+  void download(Request request, Path file, int offset) {
+    send(request, BodyHandlers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING), offset);
   }
 
   /** Starts {@code offset} servers after the preferred one, to spread parallel work. */
-  <T> T send(Request request, BodyHandler<T> handler, int offset) {
+  private <T> T send(Request request, BodyHandler<T> handler, int offset) {
     try {
       return retry(request, handler, offset);
     } catch (InterruptedException e) {
@@ -59,7 +85,7 @@ final class Failover {
       long pauseMillis = 50L << Math.min(round, 5);
       for (int i = 0; i < servers.size(); i++) {
         int index = (first + i) % servers.size();
-        Server server = servers.get(index);
+        Endpoint server = servers.get(index);
         try {
           T answer = server.send(request, handler, silence);
           everAnswered = true;

@@ -23,10 +23,14 @@ public record NewBatch(String input, String id, Kind kind) {
     return new NewBatch(input, UUID.randomUUID().toString(), Kind.CHANGES);
   }
 
+  /**
+   * Returns this batch under an id of the caller's, so that another process can safely repeat it.
+   */
   public NewBatch withId(String newId) {
     return new NewBatch(input, newId, kind);
   }
 
+  /** Returns this batch as another kind, such as a snapshot. */
   public NewBatch withKind(Kind newKind) {
     return new NewBatch(input, id, newKind);
   }

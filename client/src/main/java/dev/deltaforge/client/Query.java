@@ -9,14 +9,19 @@ import java.util.List;
  * @param after null for the first page
  */
 public record Query(String table, List<String> key, Long version, int limit, String after) {
+  /**
+   * Asks for the first 1,000 rows of the latest version. With no key, it asks for the whole table.
+   */
   public static Query of(String table, String... key) {
     return new Query(table, List.of(key), null, 1000, null);
   }
 
+  /** Returns this query, of one version in place of the latest. */
   public Query at(long newVersion) {
     return new Query(table, key, newVersion, limit, after);
   }
 
+  /** Returns this query, with at most so many rows on each page. */
   public Query withLimit(int newLimit) {
     return new Query(table, key, version, newLimit, after);
   }

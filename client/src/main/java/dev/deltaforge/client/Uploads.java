@@ -7,7 +7,6 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +38,7 @@ final class Uploads {
 
   Accepted submit(NewBatch batch, List<Path> files) {
     if (files.size() == 1) {
-      return Answers.read(upload(request("PUT", batch), files.get(0), 0), Accepted.class);
+      return servers.ask(withFile(request("PUT", batch), files.get(0)), Accepted.class);
     }
     ExecutorService pool = Executors.newFixedThreadPool(AT_ONCE);
     try {
@@ -59,23 +58,22 @@ final class Uploads {
   }
 
   String stage(String input, Path file, int offset) {
-    byte[] answer = upload(new Request("POST", "/v1/inputs/%s/files", input), file, offset);
-    return Answers.read(answer, JsonNode.class).path("receipt").asText();
+    Request request = withFile(new Request("POST", "/v1/inputs/%s/files", input), file);
+    return servers.ask(request, JsonNode.class, offset).path("receipt").asText();
   }
 
   Accepted accept(NewBatch batch, List<String> receipts) {
     String body = WIRE.mapper().valueToTree(Map.of("receipts", receipts)).toString();
     Request request = request("POST", batch).sending(BodyPublishers.ofString(body));
-    return Answers.read(servers.send(request, BodyHandlers.ofByteArray()), Accepted.class);
+    return servers.ask(request, Accepted.class);
   }
 
-  private byte[] upload(Request request, Path file, int offset) {
+  private static Request withFile(Request request, Path file) {
     try {
-      request.with("name", file.getFileName()).sending(BodyPublishers.ofFile(file));
+      return request.with("name", file.getFileName()).sending(BodyPublishers.ofFile(file));
     } catch (FileNotFoundException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file), e);
     }
-    return servers.send(request, BodyHandlers.ofByteArray(), offset);
   }
 }

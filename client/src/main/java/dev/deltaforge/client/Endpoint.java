@@ -1,5 +1,7 @@
 package dev.deltaforge.client;
 
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,22 +21,35 @@ import java.util.concurrent.atomic.AtomicReference;
  * One server. A request has no time limit, since a run or an upload may rightly take an hour.
  * Instead, while an answer is late, the server must keep showing that it is alive.
  */
-final class Server {
+final class Endpoint {
   private static final long CHECK_EVERY_MILLIS = 500;
 
   private final HttpClient http;
   private final URI url;
   private final String token;
 
-  /** Shared by all waiting requests, so that a thousand uploads ask once. */
+  /**
+   * The latest health check. It is shared by all waiting requests, so that a thousand uploads ask
+   * once.
+   */
   private CompletableFuture<?> pulse = CompletableFuture.completedFuture(null);
 
   private long pulseAskedNanos = System.nanoTime();
 
-  Server(HttpClient http, URI url, String token) {
+  Endpoint(HttpClient http, URI url, String token) {
     this.http = http;
     this.url = url;
     this.token = token;
+  }
+
+  static URI parseUrl(String url) {
+    String base = url.strip().replaceAll("/+$", "");
+    if (!base.matches("https?://[\\w.:\\[\\]-]+(/[\\w.~/-]*)?")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "'%s' is not a server's URL. Write it as http://HOST:PORT.".formatted(url));
+    }
+    return URI.create(base);
   }
 
   /**
