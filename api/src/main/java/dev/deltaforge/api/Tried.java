@@ -9,10 +9,11 @@ import java.util.function.Consumer;
 
 /**
  * The two outputs of a map that may throw without failing the run. Each row gives results or one
- * failure, never both, and both are ordinary rows: a failure goes when its record is mended.
+ * failure, never both, and both are ordinary rows: a failure disappears when its record is
+ * corrected or deleted.
  *
- * <p>Only a {@link RuntimeException} is a failure. An {@link Error}, such as a lack of memory, is
- * no fact about the row, and still fails the run.
+ * <p>Only a {@link RuntimeException} is a failure. An {@link Error}, such as a lack of memory, says
+ * nothing about the row, and still fails the run.
  *
  * @param <T> a row that was tried
  * @param <U> a result
@@ -58,7 +59,10 @@ public final class Tried<T, U> {
     return new Rows<>(new Node.FlatMap<>(type.getSimpleName(), outcomes, function), type);
   }
 
-  /** Holds results back, so that a late throw leaves none, and a later step's is not caught. */
+  /**
+   * Collects the results before passing them on. So a function that throws half-way leaves none,
+   * and an exception from a later step is not taken for this one's.
+   */
   private static <T, U> Outcome<T, U> attempt(BiConsumer<? super T, Consumer<U>> function, T row) {
     List<U> results = new ArrayList<>();
     try {

@@ -19,10 +19,12 @@ import java.util.Map;
 
 /** One line of a batch. A delete takes only the key of its record. */
 public record Change(Record record, boolean deleted) {
+  /** Adds the record, or replaces the one that has its key. */
   public static Change upsert(Record record) {
     return new Change(record, false);
   }
 
+  /** Removes the record that has this one's key. */
   public static Change delete(Record record) {
     return new Change(record, true);
   }

@@ -36,7 +36,9 @@ public final class JobCheck {
     return new JobCheck(job);
   }
 
-  /** Draws records of a type from a generator, which must take all its chance from its argument. */
+  /**
+   * Draws records of a type from a generator, which must use only the {@link Random} it is given.
+   */
   public <T extends Record> JobCheck generating(Class<T> type, Function<Random, T> generator) {
     if (generators.replace(type, generator) == null) {
       throw new IllegalArgumentException("The job has no input of " + type.getSimpleName() + ".");

@@ -49,7 +49,7 @@ public final class JobDriver implements AutoCloseable {
   private Ingest ingest;
   private final Map<String, Map<ByteBuffer, Record>> inputs = new HashMap<>();
 
-  /** Takes over a new store and a runner. */
+  /** Starts a job on a new store and a runner, and closes both when it is closed. */
   public JobDriver(Job job, Store store, Runner runner) {
     this.job = JobCode.of("under-test", job);
     attach(store, runner);
@@ -104,10 +104,12 @@ public final class JobDriver implements AutoCloseable {
     job.graph().tables().forEach(table -> check(table, rerun));
   }
 
+  /** Returns the engine, for what this class does not offer, such as {@code explain}. */
   public Engine engine() {
     return engine;
   }
 
+  /** Returns the job as the engine takes it. */
   public JobCode job() {
     return job;
   }

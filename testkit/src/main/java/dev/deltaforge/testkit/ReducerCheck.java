@@ -27,7 +27,7 @@ public final class ReducerCheck<T> {
     return of(reducer, random -> RandomValues.of(rows, random));
   }
 
-  /** Checks on the rows of a generator, which must take all its chance from its argument. */
+  /** Checks on the rows of a generator, which must use only the {@link Random} it is given. */
   public static <T> ReducerCheck<T> of(Reducer<T, ?> reducer, Function<Random, T> rows) {
     return new ReducerCheck<>(new Laws<>(reducer, rows));
   }

@@ -1,4 +1,4 @@
 package dev.deltaforge.api.codec;
 
-/** The value that says nothing, and takes no bytes. */
+/** A value without fields, which takes no bytes: what a reducer sums when it only counts rows. */
 public record Unit() {}

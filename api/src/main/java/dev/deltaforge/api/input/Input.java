@@ -7,9 +7,9 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * A keyed table that changes by batches of upserts and deletes. The last word on a key wins. Only
- * the record's declared fields are read and compared, so other fields of a line never count as a
- * change.
+ * A keyed table that changes by batches of upserts and deletes. Of several lines with one key, the
+ * last counts. Only the record's declared fields are read and compared, so other fields of a line
+ * never count as a change.
  *
  * @param keyFields how many of the record's first fields are its key
  * @param deleteMarker the field which, when {@code true}, makes a line a delete

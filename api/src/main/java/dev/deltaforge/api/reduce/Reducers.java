@@ -51,7 +51,7 @@ public final class Reducers {
 
   /** Sums 64-bit integers and counts them, with one saved row for both. */
   public static <T> Reducer.Invertible<T, ?, Tally> tally(ToLongFunction<? super T> value) {
-    return new Sum<T, Long, Tally>(
+    return new InvertibleOf<T, Long, Tally>(
         LONGS,
         value::applyAsLong,
         0L,
@@ -67,14 +67,14 @@ public final class Reducers {
   /** Finds the least value. */
   public static <T, V> Reducer.Ordered<T, V, V> min(
       Class<V> type, Function<? super T, ? extends V> value) {
-    return new First<T, V, V>(Codec.of(type), value, 1, Codec.of(type), first -> first.get(0));
+    return new OrderedOf<T, V, V>(Codec.of(type), value, 1, Codec.of(type), first -> first.get(0));
   }
 
   /** Finds the greatest value. */
   public static <T, V> Reducer.Ordered<T, V, V> max(
       Class<V> type, Function<? super T, ? extends V> value) {
     Codec<V> codec = Codec.of(type);
-    return new First<T, V, V>(codec.descending(), value, 1, codec, first -> first.get(0));
+    return new OrderedOf<T, V, V>(codec.descending(), value, 1, codec, first -> first.get(0));
   }
 
   /**
@@ -85,7 +85,7 @@ public final class Reducers {
       int k, Class<V> type, Function<? super T, ? extends V> value) {
 
     Codec<V> codec = Codec.of(type);
-    return new First<T, V, List<V>>(codec, value, k, codec.list(), List::copyOf);
+    return new OrderedOf<T, V, List<V>>(codec, value, k, codec.list(), List::copyOf);
   }
 
   /** Sums values in a group of one's own, which must obey {@link Reducer.Invertible}'s laws. */
@@ -96,13 +96,13 @@ public final class Reducers {
       BinaryOperator<V> add,
       UnaryOperator<V> negate) {
     Codec<V> codec = Codec.of(type);
-    return new Sum<T, V, V>(codec, value, zero, add, negate, codec, (sum, rows) -> sum);
+    return new InvertibleOf<T, V, V>(codec, value, zero, add, negate, codec, (sum, rows) -> sum);
   }
 
   /** Merges values with an associative and commutative function. */
   public static <T, V> Reducer.Mergeable<T, V, V> merging(
       Class<V> type, Function<? super T, ? extends V> value, BinaryOperator<V> merge) {
-    return new Merge<T, V>(Codec.of(type), value, merge);
+    return new MergeableOf<T, V>(Codec.of(type), value, merge);
   }
 
   /** Gives the same result for every group, so that only a key's coming or going is a change. */
@@ -110,9 +110,10 @@ public final class Reducers {
     return ofCount(Codec.of(Boolean.class), rows -> true);
   }
 
-  private static <T, R> Sum<T, Unit, R> ofCount(Codec<R> results, Function<Long, R> result) {
+  private static <T, R> InvertibleOf<T, Unit, R> ofCount(
+      Codec<R> results, Function<Long, R> result) {
     Unit unit = new Unit();
-    return new Sum<>(
+    return new InvertibleOf<>(
         Codec.of(Unit.class),
         row -> unit,
         unit,
@@ -122,11 +123,11 @@ public final class Reducers {
         (sum, rows) -> result.apply(rows));
   }
 
-  private static <T, R> Sum<T, BigDecimal, R> ofDecimals(
+  private static <T, R> InvertibleOf<T, BigDecimal, R> ofDecimals(
       Function<? super T, BigDecimal> value,
       Codec<R> results,
       BiFunction<BigDecimal, Long, R> result) {
-    return new Sum<>(
+    return new InvertibleOf<>(
         Codec.of(BigDecimal.class),
         value,
         BigDecimal.ZERO,
@@ -134,77 +135,5 @@ public final class Reducers {
         BigDecimal::negate,
         results,
         result);
-  }
-
-  private record Sum<T, V, R>(
-      Codec<V> values,
-      Function<? super T, ? extends V> value,
-      V zero,
-      BinaryOperator<V> plus,
-      UnaryOperator<V> minus,
-      Codec<R> results,
-      BiFunction<V, Long, R> finish)
-      implements Reducer.Invertible<T, V, R> {
-    @Override
-    public V valueOf(T row) {
-      return value.apply(row);
-    }
-
-    @Override
-    public V add(V a, V b) {
-      return plus.apply(a, b);
-    }
-
-    @Override
-    public V negate(V value) {
-      return minus.apply(value);
-    }
-
-    @Override
-    public R result(V sum, long rows) {
-      return finish.apply(sum, rows);
-    }
-  }
-
-  private record First<T, V, R>(
-      Codec<V> values,
-      Function<? super T, ? extends V> value,
-      int limit,
-      Codec<R> results,
-      Function<List<V>, R> finish)
-      implements Reducer.Ordered<T, V, R> {
-    @Override
-    public V valueOf(T row) {
-      return value.apply(row);
-    }
-
-    @Override
-    public R result(List<V> first) {
-      return finish.apply(first);
-    }
-  }
-
-  private record Merge<T, V>(
-      Codec<V> values, Function<? super T, ? extends V> value, BinaryOperator<V> merger)
-      implements Reducer.Mergeable<T, V, V> {
-    @Override
-    public Codec<V> results() {
-      return values;
-    }
-
-    @Override
-    public V valueOf(T row) {
-      return value.apply(row);
-    }
-
-    @Override
-    public V merge(V a, V b) {
-      return merger.apply(a, b);
-    }
-
-    @Override
-    public V result(V merged) {
-      return merged;
-    }
   }
 }

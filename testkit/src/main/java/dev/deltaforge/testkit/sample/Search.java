@@ -16,7 +16,7 @@ public interface Search<E> {
   /** Returns what goes wrong with an example. */
   Optional<Fault> test(E example);
 
-  /** Returns examples that are simpler than this one, the boldest first. */
+  /** Returns examples that are simpler than this one, the simplest first. */
   Stream<E> simpler(E example);
 
   /** Returns an example as its author would want to read it. */

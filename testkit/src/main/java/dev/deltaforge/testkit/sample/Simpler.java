@@ -9,7 +9,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Lists values that are like a given one but strictly simpler, the boldest first. */
+/** Lists values that are like a given one but strictly simpler, the simplest first. */
 public final class Simpler {
   private Simpler() {}
 
