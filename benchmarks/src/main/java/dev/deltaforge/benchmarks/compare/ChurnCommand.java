@@ -2,6 +2,10 @@ package dev.deltaforge.benchmarks.compare;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.benchmarks.baseline.Rerun;
+import dev.deltaforge.benchmarks.harness.DataFolders;
+import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.ServerDriver;
+import dev.deltaforge.benchmarks.harness.Workload;
 import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.corpus.Compression;
 import java.io.IOException;
@@ -55,41 +59,41 @@ public final class ChurnCommand implements Callable<Integer> {
         new Workload(setup.corpus(loads), data.resolve("batches"), FILES, Compression.ZST);
     List<Machine.Server> servers = new ArrayList<>();
     try {
-      List<Contender> contenders = new ArrayList<>();
+      List<ServerDriver> drivers = new ArrayList<>();
       for (String mode : MODES) {
         Machine.Server server = machine.serve(data.resolve(mode), List.of());
         servers.add(server);
         Meter meter = new Meter(List.of(server.process().toHandle()));
-        contenders.add(new Contender(server.url(), meter, mode));
+        drivers.add(new ServerDriver(server.url(), meter, mode));
       }
-      workload.writeSteps(0).forEach(step -> compare(step, contenders));
+      workload.writeSteps(0).forEach(step -> compare(step, drivers));
       turns.forEach((load, all) -> table.add(line(load, all)));
       Rerun rerun = machine.rerun(workload.writeFinalCrawl(), data.resolve("spark"));
-      Contender.check(
-          contenders.get(0).digests().equals(rerun.digests()), "Our tables are not Spark's.");
+      ServerDriver.check(
+          drivers.get(0).digests().equals(rerun.digests()), "Our tables are not Spark's.");
       table.add(Report.format("%s,,,,%.2f,,,", Report.BASELINE, rerun.costs().get(0).coreS()));
     } finally {
       servers.forEach(Machine.Server::close);
-      Folders.delete(data);
+      DataFolders.delete(data);
     }
     Files.write(logs.resolve("churn.csv"), table);
     table.forEach(System.out::println);
     return 0;
   }
 
-  private void compare(Workload.Step step, List<Contender> contenders) {
+  private void compare(Workload.Step step, List<ServerDriver> drivers) {
     double[] coreS = new double[MODES.size()];
     // Each mode goes first in its turn, in case the order matters.
     for (int i = 0; i < coreS.length; i++) {
       int mode = (batches + i) % coreS.length;
-      coreS[mode] = contenders.get(mode).publish(step).coreS();
+      coreS[mode] = drivers.get(mode).publish(step).coreS();
     }
     batches++;
-    Contender.check(
-        contenders.stream().map(Contender::digests).distinct().count() == 1,
+    ServerDriver.check(
+        drivers.stream().map(ServerDriver::digests).distinct().count() == 1,
         "After %s the modes have different tables.",
         step.load());
-    JsonNode auto = contenders.get(MODES.indexOf("auto")).lastRun();
+    JsonNode auto = drivers.get(MODES.indexOf("auto")).lastRun();
     System.err.println(step.load() + ": " + auto.path("reason").asText());
     turns.computeIfAbsent(step.load(), load -> new ArrayList<>()).add(new Turn(coreS, auto));
   }

@@ -1,6 +1,12 @@
 package dev.deltaforge.benchmarks.compare;
 
 import dev.deltaforge.benchmarks.baseline.Rerun;
+import dev.deltaforge.benchmarks.harness.Crawl;
+import dev.deltaforge.benchmarks.harness.DataFolders;
+import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.RealPages;
+import dev.deltaforge.benchmarks.harness.ServerDriver;
+import dev.deltaforge.benchmarks.harness.Workload;
 import dev.deltaforge.benchmarks.meter.Cost;
 import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.corpus.Compression;
@@ -82,7 +88,7 @@ public final class CompareCommand implements Callable<Integer> {
     try {
       compare(crawl, machine);
     } finally {
-      Folders.delete(data);
+      DataFolders.delete(data);
     }
     System.out.println(report.table());
     System.out.println(report.summary());
@@ -108,7 +114,7 @@ public final class CompareCommand implements Callable<Integer> {
           servers == null ? driveOwnServer(steps, machine) : driveGivenServers(steps);
       if (!noSpark) {
         Rerun rerun = machine.rerun(finalCrawl, data.resolve("spark"));
-        Contender.check(
+        ServerDriver.check(
             ours.equals(rerun.digests()),
             "Our tables are %s, and Spark's %s.",
             ours,
@@ -124,7 +130,7 @@ public final class CompareCommand implements Callable<Integer> {
     try (Machine.Server server = machine.serve(data.resolve("store"), options)) {
       return drive(steps, server.url(), List.of(server.process().toHandle()));
     } finally {
-      Folders.delete(data.resolve("store"));
+      DataFolders.delete(data.resolve("store"));
     }
   }
 
@@ -135,7 +141,7 @@ public final class CompareCommand implements Callable<Integer> {
 
   private Map<String, Digest> drive(
       List<Workload.Step> steps, String urls, List<ProcessHandle> processes) throws IOException {
-    Contender deltaForge = new Contender(urls, new Meter(processes), mode);
+    ServerDriver deltaForge = new ServerDriver(urls, new Meter(processes), mode);
     for (Workload.Step step : steps) {
       record(step.load(), deltaForge.publish(step), data.resolve("store"));
       Files.writeString(
@@ -151,7 +157,7 @@ public final class CompareCommand implements Callable<Integer> {
   }
 
   private void record(String load, Cost cost, Path kept) {
-    report.add(new Sample(load, cost, Folders.size(kept.toFile())));
+    report.add(new Sample(load, cost, DataFolders.size(kept.toFile())));
     System.err.println(
         Report.format("%-10s %8.3f s %9.2f core-s", load, cost.wallS(), cost.coreS()));
   }

@@ -1,7 +1,7 @@
 package dev.deltaforge.benchmarks.compare;
 
+import dev.deltaforge.benchmarks.meter.Distribution;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,18 +24,6 @@ final class Report {
       "| %s | %d | %.3f (%.3f to %.3f) | %.3f | %.2f (%.2f to %.2f) | %s | %.0f | %.1f | %.1f | %.0f |%n";
 
   private final Map<String, List<Sample>> byLoad = new LinkedHashMap<>();
-
-  /** Some measurements, in ascending order. */
-  private record Spread(double[] sorted) {
-    double mean() {
-      return Arrays.stream(sorted).average().orElseThrow();
-    }
-
-    /** By nearest rank: of fewer than a hundred values, the 99th percentile is the greatest. */
-    double percentile(int percent) {
-      return sorted[Math.max(0, (sorted.length * percent + 99) / 100 - 1)];
-    }
-  }
 
   void add(Sample sample) {
     byLoad.computeIfAbsent(sample.load(), load -> new ArrayList<>()).add(sample);
@@ -87,16 +75,16 @@ final class Report {
         : "";
   }
 
-  private Spread wall(String load) {
+  private Distribution wall(String load) {
     return spread(load, sample -> sample.cost().wallS());
   }
 
-  private Spread cores(String load) {
+  private Distribution cores(String load) {
     return spread(load, sample -> sample.cost().coreS());
   }
 
-  private Spread spread(String load, ToDoubleFunction<Sample> measure) {
-    return new Spread(byLoad.get(load).stream().mapToDouble(measure).sorted().toArray());
+  private Distribution spread(String load, ToDoubleFunction<Sample> measure) {
+    return new Distribution(byLoad.get(load), measure);
   }
 
   static String format(String pattern, Object... values) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.benchmarks.compare;
 
+import dev.deltaforge.benchmarks.harness.Machine;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.deltaforge.benchmarks.growth;
 
-import dev.deltaforge.benchmarks.compare.Folders;
-import dev.deltaforge.benchmarks.compare.Machine;
+import dev.deltaforge.benchmarks.harness.DataFolders;
+import dev.deltaforge.benchmarks.harness.Machine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +24,7 @@ record Bench(Path data, Path log, int cores, double scale) {
 
   /** Removes the last store and its batches. */
   void clear() throws IOException {
-    Folders.delete(data);
+    DataFolders.delete(data);
     Files.createDirectories(data);
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.benchmarks.growth;
 
 import dev.deltaforge.benchmarks.meter.Cost;
+import dev.deltaforge.benchmarks.meter.Distribution;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 
@@ -12,13 +13,11 @@ record Costs(List<Cost> all) {
   }
 
   double mean(ToDoubleFunction<Cost> measure) {
-    return all.stream().mapToDouble(measure).average().orElseThrow();
+    return new Distribution(all, measure).mean();
   }
 
-  /** By nearest rank. */
   double percentile(int percent, ToDoubleFunction<Cost> measure) {
-    double[] sorted = all.stream().mapToDouble(measure).sorted().toArray();
-    return sorted[(sorted.length * percent + 99) / 100 - 1];
+    return new Distribution(all, measure).percentile(percent);
   }
 
   /** Compares mean core-seconds, so that merges count in full. */

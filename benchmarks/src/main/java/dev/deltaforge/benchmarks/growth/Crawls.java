@@ -1,9 +1,9 @@
 package dev.deltaforge.benchmarks.growth;
 
-import dev.deltaforge.benchmarks.compare.Contender;
-import dev.deltaforge.benchmarks.compare.Folders;
-import dev.deltaforge.benchmarks.compare.Machine;
-import dev.deltaforge.benchmarks.compare.Workload;
+import dev.deltaforge.benchmarks.harness.DataFolders;
+import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.ServerDriver;
+import dev.deltaforge.benchmarks.harness.Workload;
 import dev.deltaforge.benchmarks.meter.Cost;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
@@ -100,39 +100,39 @@ record Crawls(Bench bench) {
     List<Workload.Step> steps =
         new Workload(corpus, bench.data().resolve("batches"), FILES, Compression.ZST).writeSteps(0);
     List<String> init = List.of("--partitions", "" + partitions);
-    Contender contender;
+    ServerDriver driver;
     Cost build;
     long freshBytes;
     try (Machine.Server server = builder.serve(bench.store(), init)) {
-      contender = new Contender(server.url(), server.meter(), "incremental");
-      build = publish(contender, steps.get(0));
-      freshBytes = cleanBytes(contender);
+      driver = new ServerDriver(server.url(), server.meter(), "incremental");
+      build = publish(driver, steps.get(0));
+      freshBytes = cleanBytes(driver);
     }
     Life life;
     try (Machine.Server server = machine.serve(bench.store())) {
-      contender = contender.movedTo(server);
+      driver = driver.movedTo(server);
       List<Cost> costs = new ArrayList<>();
       for (Workload.Step step : steps.subList(1, steps.size())) {
         beforeEach.run(bench.store());
-        costs.add(publish(contender, step));
-        Contender.check(
-            contender.lastRun().path("mode").asText().equals("incremental"), "A run was full.");
+        costs.add(publish(driver, step));
+        ServerDriver.check(
+            driver.lastRun().path("mode").asText().equals("incremental"), "A run was full.");
       }
-      life = new Life(build, new Costs(costs), freshBytes, cleanBytes(contender));
+      life = new Life(build, new Costs(costs), freshBytes, cleanBytes(driver));
     }
     new Machine(Integer.MAX_VALUE, Bench.USUAL_HEAP, bench.log()).verify(bench.store());
     return life;
   }
 
-  private static Cost publish(Contender contender, Workload.Step step) {
-    Cost cost = contender.publish(step);
+  private static Cost publish(ServerDriver driver, Workload.Step step) {
+    Cost cost = driver.publish(step);
     System.err.println(step.load() + " " + cost);
     return cost;
   }
 
-  private long cleanBytes(Contender contender) {
-    contender.clean(KEPT_VERSIONS);
-    return Folders.size(bench.store().toFile());
+  private long cleanBytes(ServerDriver driver) {
+    driver.clean(KEPT_VERSIONS);
+    return DataFolders.size(bench.store().toFile());
   }
 
   /** Needs no privilege: {@code dd} advises the kernel to drop each file's pages. */

@@ -2,8 +2,8 @@ package dev.deltaforge.benchmarks.growth;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.api.Job;
-import dev.deltaforge.benchmarks.compare.Contender;
-import dev.deltaforge.benchmarks.compare.Machine;
+import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.ServerDriver;
 import dev.deltaforge.benchmarks.meter.Cost;
 import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.client.Client;
@@ -42,7 +42,7 @@ final class Giant implements AutoCloseable {
     return size;
   }
 
-  /** Adds values at the lead, or deletes those that lead. */
+  /** Adds greater values, or deletes the greatest, until there are {@code next}. */
   Cost resize(long next) throws IOException {
     String rest = next > size ? "\"key\":\"" + KEY + "\"" : "\"deleted\":true";
     write(Math.min(size, next), Math.max(size, next), rest);
@@ -58,7 +58,7 @@ final class Giant implements AutoCloseable {
   /** Returns the key's one row of a table. */
   JsonNode row(String table) {
     List<JsonNode> rows = client.rows(Query.of(table)).rows();
-    Contender.check(rows.size() == 1, "Table %s has the rows %s.", table, rows);
+    ServerDriver.check(rows.size() == 1, "Table %s has the rows %s.", table, rows);
     return rows.get(0);
   }
 
@@ -92,7 +92,7 @@ final class Giant implements AutoCloseable {
             () -> {
               client.submit(NewBatch.of(input), List.of(batch));
               JsonNode run = client.run("incremental");
-              Contender.check(
+              ServerDriver.check(
                   run.path("version").asLong() == 1
                       || run.path("mode").asText().equals("incremental"),
                   "A run was full.");

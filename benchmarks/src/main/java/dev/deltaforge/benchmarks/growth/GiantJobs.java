@@ -17,7 +17,7 @@ public final class GiantJobs {
 
   private GiantJobs() {}
 
-  /** The greater its id, the nearer it is to the lead. */
+  /** One value of the key. The greatest ids are the leaders, which the top lists hold. */
   public record Value(long id, String key) {}
 
   /** Lists are of negated values, so that the greatest come first. */

@@ -1,6 +1,6 @@
 package dev.deltaforge.benchmarks.growth;
 
-import dev.deltaforge.benchmarks.compare.Folders;
+import dev.deltaforge.benchmarks.harness.DataFolders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ public final class GrowthCommand implements Callable<Integer> {
         measured.forEach(System.out::println);
         figures.addAll(measured);
       } finally {
-        Folders.delete(bench.data());
+        DataFolders.delete(bench.data());
       }
     }
     return figures.stream().allMatch(Figure::holds) ? 0 : MISSED;

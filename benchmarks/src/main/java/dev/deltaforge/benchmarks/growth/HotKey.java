@@ -1,6 +1,6 @@
 package dev.deltaforge.benchmarks.growth;
 
-import static dev.deltaforge.benchmarks.compare.Contender.check;
+import static dev.deltaforge.benchmarks.harness.ServerDriver.check;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.benchmarks.growth.GiantJobs.Summary;

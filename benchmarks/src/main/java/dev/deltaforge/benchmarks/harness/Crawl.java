@@ -1,11 +1,11 @@
-package dev.deltaforge.benchmarks.compare;
+package dev.deltaforge.benchmarks.harness;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
 /** Pages, and what happens to them. */
-interface Crawl {
+public interface Crawl {
   /** Writes the first crawl and each load. The first {@code warmups} ticks are named apart. */
   List<Workload.Step> writeSteps(int warmups) throws IOException;
 

@@ -1,4 +1,4 @@
-package dev.deltaforge.benchmarks.compare;
+package dev.deltaforge.benchmarks.harness;
 
 import dev.deltaforge.corpus.Batch;
 import dev.deltaforge.corpus.Compression;
@@ -45,6 +45,6 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
 
   private Step write(String load, Batch batch, String name) throws IOException {
     Batch.Size size = batch.writeFiles(folder.resolve(name), Shard.ALL, files, compression);
-    return new Step(load, Folders.list(folder.resolve(name)), size.changed());
+    return new Step(load, DataFolders.list(folder.resolve(name)), size.changed());
   }
 }

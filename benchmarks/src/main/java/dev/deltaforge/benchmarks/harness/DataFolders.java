@@ -1,4 +1,4 @@
-package dev.deltaforge.benchmarks.compare;
+package dev.deltaforge.benchmarks.harness;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -9,9 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Small chores on the benchmark's own folders. */
-public final class Folders {
-  private Folders() {}
+/** Lists, measures and deletes the benchmark's own folders. */
+public final class DataFolders {
+  private DataFolders() {}
 
   static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
@@ -22,7 +22,9 @@ public final class Folders {
   /** Returns the bytes under a folder. A file that is cleaned up meanwhile counts for nothing. */
   public static long size(File file) {
     File[] children = file.listFiles();
-    return children == null ? file.length() : Stream.of(children).mapToLong(Folders::size).sum();
+    return children == null
+        ? file.length()
+        : Stream.of(children).mapToLong(DataFolders::size).sum();
   }
 
   public static void delete(Path folder) throws IOException {

@@ -1,4 +1,4 @@
-package dev.deltaforge.benchmarks.compare;
+package dev.deltaforge.benchmarks.harness;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.benchmarks.meter.Cost;
@@ -10,20 +10,22 @@ import dev.deltaforge.store.sorted.Digest;
 import java.util.HashMap;
 import java.util.Map;
 
-/** DeltaForge's side: its servers, as a crawler and a reader see them. */
-public final class Contender {
+/**
+ * Uses DeltaForge's servers as a crawler and a reader would, and measures what each batch costs.
+ */
+public final class ServerDriver {
   private final Client client;
   private final Meter meter;
   private final String mode;
   private JsonNode lastRun;
 
   /** The servers' store must be new. */
-  public Contender(String urls, Meter meter, String mode) {
+  public ServerDriver(String urls, Meter meter, String mode) {
     this(Client.connect(urls), meter, mode);
     check(client.status().accepted() == 0, "The store at %s already has batches.", urls);
   }
 
-  private Contender(Client client, Meter meter, String mode) {
+  private ServerDriver(Client client, Meter meter, String mode) {
     this.client = client;
     this.meter = meter;
     this.mode = mode;
@@ -31,8 +33,8 @@ public final class Contender {
   }
 
   /** Carries on with another server of the same store. */
-  public Contender movedTo(Machine.Server server) {
-    return new Contender(Client.connect(server.url()), server.meter(), mode);
+  public ServerDriver movedTo(Machine.Server server) {
+    return new ServerDriver(Client.connect(server.url()), server.meter(), mode);
   }
 
   /** Measures one batch, from the start of its submission until a reader is shown its version. */
@@ -60,7 +62,7 @@ public final class Contender {
   }
 
   /** Returns the digests of the last version, by table. */
-  Map<String, Digest> digests() {
+  public Map<String, Digest> digests() {
     Map<String, Digest> digests = new HashMap<>();
     for (JsonNode table : client.version(lastRun.path("version").asLong()).path("tables")) {
       long hash = Long.parseUnsignedLong(table.path("digest").asText(), 16);
@@ -70,7 +72,7 @@ public final class Contender {
   }
 
   /** Has the servers recompute the last version, for when there is no baseline to compare with. */
-  void verify() {
+  public void verify() {
     JsonNode verification = client.verify(lastRun.path("version").asLong());
     check(verification.path("ok").asBoolean(), "The last version is wrong: %s", verification);
   }

@@ -1,4 +1,4 @@
-package dev.deltaforge.benchmarks.compare;
+package dev.deltaforge.benchmarks.harness;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.corpus.Compression;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * but their changes are not: each adds a paragraph with a link, which alters all the links'
  * weights.
  */
-final class RealPages implements Crawl {
+public final class RealPages implements Crawl {
   private static final int TICKS_A_DAY = 48;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -55,7 +55,7 @@ final class RealPages implements Crawl {
   }
 
   /** Takes all from {@code like} but its pages. */
-  RealPages(Path root, Workload like) throws IOException {
+  public RealPages(Path root, Workload like) throws IOException {
     loads = like.end().loads();
     random = new Random(like.end().seed());
     folder = like.folder();
@@ -70,14 +70,14 @@ final class RealPages implements Crawl {
     Collections.shuffle(pages, random);
   }
 
-  int size() {
+  public int size() {
     return pages.size();
   }
 
   @Override
   public List<Workload.Step> writeSteps(int warmups) throws IOException {
     List<Workload.Step> steps = new ArrayList<>();
-    steps.add(new Workload.Step("build", Folders.list(write(pages, "0")), pages.size()));
+    steps.add(new Workload.Step("build", DataFolders.list(write(pages, "0")), pages.size()));
     int ticks = 0;
     for (Load load : loads) {
       boolean tick = load.kind() == Load.Kind.TICK;
@@ -87,7 +87,7 @@ final class RealPages implements Crawl {
       changed.forEach(page -> page.edits++);
       Path batch = write(load.repeatsUnchanged() ? visited : changed, "" + steps.size());
       String name = tick && ticks <= warmups ? "warmup" : load.toString();
-      steps.add(new Workload.Step(name, Folders.list(batch), changed.size()));
+      steps.add(new Workload.Step(name, DataFolders.list(batch), changed.size()));
     }
     return steps;
   }

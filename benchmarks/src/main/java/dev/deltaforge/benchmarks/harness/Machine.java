@@ -1,4 +1,4 @@
-package dev.deltaforge.benchmarks.compare;
+package dev.deltaforge.benchmarks.harness;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.benchmarks.baseline.Rerun;
@@ -15,7 +15,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Starts both contenders by their own scripts, on the same cores and with the same heap. */
+/**
+ * Starts DeltaForge and the baseline by their own scripts, on the same cores and with the same
+ * heap.
+ */
 public final class Machine {
   private final Path root = Path.of(System.getProperty("benchmark.root"));
   private final List<Integer> cores;
@@ -43,7 +46,7 @@ public final class Machine {
     this.log = log;
   }
 
-  int cores() {
+  public int cores() {
     return cores.size();
   }
 
@@ -89,7 +92,7 @@ public final class Machine {
   }
 
   /** Has the baseline index {@code crawl} three times in one JVM, and time the last. */
-  Rerun rerun(Path crawl, Path work) throws IOException, InterruptedException {
+  public Rerun rerun(Path crawl, Path work) throws IOException, InterruptedException {
     List<Object> arguments =
         List.of("spark", "--crawl", crawl, "--work", work, "--master", "local[" + cores() + "]");
     return new ObjectMapper()
