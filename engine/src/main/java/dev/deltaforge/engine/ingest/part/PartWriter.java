@@ -25,7 +25,7 @@ final class PartWriter {
   /** Copies no bodies if they have an {@code original}, which may be null. */
   PartWriter(SegmentFile file, Recipe recipe, Part.Original original) {
     this.original = original;
-    index = file.segment(Layout.PROBED);
+    index = file.segment(Layout.PASSING);
     bodies = file.segment(original == null ? recipe.bodies() : Layout.PROBED);
     fingerprints = new Fingerprints(recipe.secret());
   }
@@ -52,7 +52,7 @@ final class PartWriter {
     byte[] fingerprint =
         fingerprints
             .add(row.bytes(), HEADER, keyEnd)
-            .add(row.bytes(), keyEnd + FINGERPRINT, row.length())
+            .addCondensed(row.bytes(), keyEnd + FINGERPRINT, row.length())
             .finish();
     System.arraycopy(fingerprint, 0, row.bytes(), keyEnd, FINGERPRINT);
     index.add(row.bytes(), keyEnd + FINGERPRINT, 1);
