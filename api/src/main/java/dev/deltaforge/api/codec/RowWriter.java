@@ -25,7 +25,7 @@ public final class RowWriter {
     return length;
   }
 
-  /** Forgets all but the first {@code kept} bytes. */
+  /** Counts only the first {@code kept} bytes, which may have been put into {@link #bytes}. */
   public RowWriter truncate(int kept) {
     length = kept;
     return this;

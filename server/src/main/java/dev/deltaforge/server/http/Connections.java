@@ -30,6 +30,7 @@ final class Connections extends HttpConnectionFactory {
   private static final int LONGEST_HEAD_BYTES = 8 << 20;
 
   private static final int USUAL_HEAD_BYTES = 32 << 10;
+  private static final int READ_BYTES = 32 << 10;
   private static final int LONG_HEADS_AT_ONCE = 4;
 
   private final Set<EndPoint> withLongHeads = Collections.newSetFromMap(new WeakHashMap<>());
@@ -37,6 +38,7 @@ final class Connections extends HttpConnectionFactory {
   Connections(HttpConfiguration http) {
     super(http);
     http.setRequestHeaderSize(LONGEST_HEAD_BYTES);
+    http.setInputBufferSize(READ_BYTES);
     http.addCustomizer(this::endIfLong);
   }
 

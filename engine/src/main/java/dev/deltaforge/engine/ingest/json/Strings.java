@@ -13,6 +13,16 @@ final class Strings {
   private static final long ONES = 0x0101010101010101L;
   private static final int REPLACEMENT = 0xFFFD;
 
+  /** What a backslash makes of the byte after it, or 0. */
+  private static final byte[] SHORT_ESCAPES = new byte[256];
+
+  static {
+    String written = "\"\\/ntrbf";
+    for (int i = 0; i < written.length(); i++) {
+      SHORT_ESCAPES[written.charAt(i)] = (byte) "\"\\/\n\t\r\b\f".charAt(i);
+    }
+  }
+
   private Strings() {}
 
   /**
@@ -21,6 +31,7 @@ final class Strings {
    */
   static int read(byte[] bytes, int from, RowWriter out) {
     for (int start = from; ; ) {
+      start = out == null ? start : copyUsual(bytes, start, out);
       int at = endOfLiteral(bytes, start);
       if (out != null) {
         if (at - start > LineReader.LARGEST_RECORD - out.length()) {
@@ -42,14 +53,45 @@ final class Strings {
     }
   }
 
+  /** Copies ASCII and short escapes for as long as {@code out} need not grow, and says how far. */
+  private static int copyUsual(byte[] bytes, int from, RowWriter out) {
+    byte[] into = out.bytes();
+    int room = Math.min(into.length, LineReader.LARGEST_RECORD) - Long.BYTES;
+    int length = out.length();
+    int at = from;
+    while (length < room) {
+      long word = (long) LONGS.get(bytes, at);
+      LONGS.set(into, length, word);
+      long flags = flagSpecial(word);
+      if (flags == 0) {
+        at += Long.BYTES;
+        length += Long.BYTES;
+        continue;
+      }
+      int literal = Long.numberOfTrailingZeros(flags) / Byte.SIZE;
+      at += literal;
+      length += literal;
+      byte meant = bytes[at] == '\\' ? SHORT_ESCAPES[bytes[at + 1] & 0xFF] : 0;
+      if (meant == 0) {
+        break;
+      }
+      into[length++] = meant;
+      at += 2;
+    }
+    out.truncate(length);
+    return at;
+  }
+
+  /** A borrow can flag a byte falsely, but only after one that is flagged rightly. */
+  private static long flagSpecial(long word) {
+    return (word | word - ' ' * ONES | (word ^ '"' * ONES) - ONES | (word ^ '\\' * ONES) - ONES)
+        & ONES << 7;
+  }
+
   /** Passes valid UTF-8 up to a quote, a backslash or a control character. */
   private static int endOfLiteral(byte[] bytes, int from) {
     for (int at = from; ; ) {
-      long word = (long) LONGS.get(bytes, at);
-      // A borrow can flag a byte falsely, but only after one that is flagged rightly.
-      long flags =
-          (word | word - ' ' * ONES | (word ^ '"' * ONES) - ONES | (word ^ '\\' * ONES) - ONES)
-              & ONES << 7;
+      long flags = flagSpecial((long) LONGS.get(bytes, at));
       if (flags == 0) {
         at += Long.BYTES;
         continue;
@@ -83,18 +125,14 @@ final class Strings {
   }
 
   private static int unescape(byte[] bytes, int at, RowWriter out) {
-    switch (bytes[at]) {
-      case '"', '\\', '/' -> write(bytes[at], out);
-      case 'n' -> write('\n', out);
-      case 't' -> write('\t', out);
-      case 'r' -> write('\r', out);
-      case 'b' -> write('\b', out);
-      case 'f' -> write('\f', out);
-      case 'u' -> {
-        return unescapeUnicode(bytes, at + 1, out);
-      }
-      default -> throw badEscape();
+    if (bytes[at] == 'u') {
+      return unescapeUnicode(bytes, at + 1, out);
     }
+    byte meant = SHORT_ESCAPES[bytes[at] & 0xFF];
+    if (meant == 0) {
+      throw badEscape();
+    }
+    write(meant, out);
     return at + 1;
   }
 
