@@ -164,7 +164,7 @@ class AcceptTest {
   void reusedPartKeepsTheOriginalFileThatHoldsItsBodies() {
     Upload first = store.upload();
     storage.makeFolder(first.folder() + "/crawl");
-    Part.Original original = new Part.Original(first.folder() + "/crawl/pages.jsonl", 1);
+    Part.Original original = new Part.Original(first.folder() + "/crawl/pages.jsonl", 0, 1);
     storage.putIfAbsent(original.file(), new byte[1]);
     Part plain = part(store, first, "same");
     Part same = new Part(plain.index(), plain.bodies(), 1, original);

@@ -16,6 +16,7 @@ import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.sorted.Layout;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -130,13 +131,13 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Staged receive(Intake intake, String name, Packing stated, InputStream sent) {
-
     Packing packing = stated == Packing.UNSTATED ? Packing.ofName(name) : stated;
     return reception.receive(
         sent,
         bytes -> {
-          Parser parser = parser(intake, intake.recipe(List.of()));
-          return intake.staged(parser.parse(List.of(new Sent(name, packing, bytes))).get(0));
+          Recipe recipe = intake.recipe(List.of());
+          Sent source = new Sent(name, packing, bytes, recipe.bodies() != Layout.PASSING);
+          return intake.staged(parser(intake, recipe).parse(List.of(source)).get(0));
         });
   }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.luben.zstd.Zstd;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.job.JobCode;
@@ -14,7 +15,7 @@ import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.hostile.HostileStorage;
 import java.io.ByteArrayInputStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PowerLossTest {
   private static final JobCode JOB =
@@ -23,8 +24,14 @@ class PowerLossTest {
   private static final byte[] LINES = Site.pages(0, PAGES, "x".repeat(2000)).getBytes(UTF_8);
 
   @ParameterizedTest
-  @EnumSource(Submission.Kind.class)
-  void batchIsWholeOrAbsentWheneverThePowerFails(Submission.Kind kind) {
+  @CsvSource({
+    "CHANGES, UNSTATED",
+    "CHANGES, ZSTD",
+    "SNAPSHOT, ZSTD",
+    "CONFIRMED_SNAPSHOT, UNSTATED",
+    "SNAPSHOT, UNSTATED"
+  })
+  void batchIsWholeOrAbsentWheneverThePowerFails(Submission.Kind kind, Packing packing) {
     Submission batch = Submission.fresh().withKind(kind);
     int step = 0;
     for (boolean acknowledged = false; !acknowledged; ) {
@@ -33,7 +40,7 @@ class PowerLossTest {
       Store before = Store.create(doomed, 2);
       doomed.faults().crashAt(step);
       try {
-        submit(before, batch);
+        submit(before, batch, packing);
         acknowledged = true;
       } catch (Crash expected) {
         // Its client has no answer, and so tries again.
@@ -42,7 +49,7 @@ class PowerLossTest {
 
       try (Store store = Store.open(disk.connect());
           ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
-        Submitted again = submit(store, batch);
+        Submitted again = submit(store, batch, packing);
         new Engine(store, runner).run(JOB, Mode.AUTO);
 
         assertThat(again.inputVersion()).as("step %d", step).isEqualTo(1);
@@ -53,9 +60,10 @@ class PowerLossTest {
     assertThat(step).isGreaterThan(5);
   }
 
-  private static Submitted submit(Store store, Submission batch) {
+  private static Submitted submit(Store store, Submission batch, Packing packing) {
+    byte[] sent = packing == Packing.ZSTD ? Zstd.compress(LINES) : LINES;
     try (Ingest ingest = new Ingest(store, JOB, 1)) {
-      return ingest.submit(batch, "body", Packing.UNSTATED, new ByteArrayInputStream(LINES));
+      return ingest.submit(batch, "body", packing, new ByteArrayInputStream(sent));
     }
   }
 }

@@ -1,25 +1,34 @@
 package dev.deltaforge.engine.ingest;
 
+import static dev.deltaforge.engine.ingest.Site.delete;
 import static dev.deltaforge.engine.ingest.Site.gzip;
 import static dev.deltaforge.engine.ingest.Site.page;
 import static dev.deltaforge.engine.ingest.Site.pages;
 import static dev.deltaforge.store.error.ErrorCode.BAD_USAGE;
 import static dev.deltaforge.store.error.ErrorCode.OVERLOADED;
 import static dev.deltaforge.store.error.ErrorCode.UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.luben.zstd.Zstd;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.ingest.stream.Reception;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.store.model.Part;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -29,6 +38,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UploadsTest extends SiteTest {
@@ -48,6 +58,43 @@ class UploadsTest extends SiteTest {
     }
 
     assertThat(site.publish()).isEqualTo(Map.of("a", "new", "b", "old"));
+  }
+
+  /** Snapshots' bodies are wanted packed on any storage. */
+  @ParameterizedTest
+  @EnumSource(names = {"GZIP", "ZSTD"})
+  void shortArchiveIsKeptAsItCameInsteadOfBeingPackedAgain(Packing packing) throws IOException {
+    String lines = pages(0, 3000, "x".repeat(2000)) + delete(1) + page(2, "a\\n\\u00e9").trim();
+    byte[] archive =
+        packing == Packing.GZIP ? gzip(lines, "") : Zstd.compress(lines.getBytes(UTF_8));
+
+    uploadSnapshot(packing, archive);
+
+    Part.Original kept = site.lastBatch().parts().get(0).original();
+    assertThat(site.lastBatch().parts()).hasSize(1);
+    assertThat(kept.size()).isEqualTo(archive.length);
+    assertThat(site.publish()).hasSize(2999).containsEntry("2", "a\né").doesNotContainKey("1");
+  }
+
+  @Test
+  void archiveThatARunCouldNotRecogniseIsCopied() throws IOException {
+    ByteArrayOutputStream archive = new ByteArrayOutputStream();
+    archive.write(HexFormat.of().parseHex("502A4D1800000000"));
+    archive.write(Zstd.compress(page("a", "after a skippable frame").getBytes(UTF_8)));
+
+    uploadSnapshot(Packing.ZSTD, archive.toByteArray());
+
+    assertThat(site.publish()).isEqualTo(Map.of("a", "after a skippable frame"));
+  }
+
+  @Test
+  void keptArchiveThatIsDamagedStopsTheRun() throws IOException {
+    uploadSnapshot(Packing.ZSTD, Zstd.compress(page("a", "good").getBytes(UTF_8)));
+    String kept = site.lastBatch().parts().get(0).original().file();
+    Path file = site.folder.resolve("store").resolve(kept);
+    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("good", "evil"), ISO_8859_1);
+
+    assertThatThrownBy(site::publish).hasMessageContainingAll(kept, "not what was accepted");
   }
 
   @Test
@@ -131,6 +178,11 @@ class UploadsTest extends SiteTest {
     assertRefused(
         () -> full.receive(sent("a"), first -> full.receive(sent("b"), second -> 0)), OVERLOADED);
     assertThat(full.<Integer>receive(sent("c"), later -> 1)).isEqualTo(1);
+  }
+
+  private void uploadSnapshot(Packing packing, byte[] archive) {
+    Submission snapshot = Submission.fresh().withKind(Submission.Kind.SNAPSHOT);
+    site.ingest.submit(snapshot, "body", packing, new ByteArrayInputStream(archive));
   }
 
   private Submitted upload(InputStream lines) {

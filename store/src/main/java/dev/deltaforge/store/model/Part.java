@@ -8,12 +8,15 @@ import java.io.Serializable;
  * so that a run reads only the bodies that changed.
  *
  * @param rawBytes the size of its records before compression
- * @param original the file that was taken over whole and holds the bodies, or null
+ * @param original what was kept as it came and holds the bodies, or null
  */
 public record Part(Segment index, Segment bodies, long rawBytes, Original original)
     implements Serializable {
-  /** A file as its producer wrote it, somewhere under the folder that holds the part's segments. */
-  public record Original(String file, long size) implements Serializable {}
+  /**
+   * Bytes as their producer wrote them: so many, from {@code start} on, of a file somewhere under
+   * the folder that holds the part's segments.
+   */
+  public record Original(String file, long start, long size) implements Serializable {}
 
   public Part(Segment index, Segment bodies, long rawBytes) {
     this(index, bodies, rawBytes, null);

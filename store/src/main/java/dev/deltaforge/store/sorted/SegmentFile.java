@@ -71,19 +71,23 @@ public final class SegmentFile implements AutoCloseable {
     }
   }
 
-  String path() {
+  public String path() {
     return path;
   }
 
-  /** Appends the bytes, and returns their offset. */
-  synchronized long append(RowWriter bytes) {
+  long append(RowWriter bytes) {
+    return append(bytes.bytes(), bytes.length());
+  }
+
+  /** Appends bytes, which need be no part of a segment, and returns their offset. */
+  public synchronized long append(byte[] bytes, int length) {
     if (file == null) {
       file = files.create(path);
       file.write(MAGIC, 0, MAGIC.length);
       size = MAGIC.length;
     }
-    file.write(bytes.bytes(), 0, bytes.length());
-    size += bytes.length();
-    return size - bytes.length();
+    file.write(bytes, 0, length);
+    size += length;
+    return size - length;
   }
 }

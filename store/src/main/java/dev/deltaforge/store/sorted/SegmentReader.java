@@ -44,7 +44,7 @@ public final class SegmentReader implements AutoCloseable {
   }
 
   /** Returns a cursor for lookups, which reads single blocks of all but the smallest segments. */
-  SegmentCursor probe(Segment segment) {
+  public SegmentCursor probe(Segment segment) {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
   }
 

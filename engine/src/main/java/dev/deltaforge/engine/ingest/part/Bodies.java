@@ -32,7 +32,9 @@ public final class Bodies implements AutoCloseable {
     this.reader = reader;
     this.part = part;
     this.input = input;
-    rows = reader.cursor(part.bodies());
+    // Bodies are left unpacked only on a local disk, where many small reads beat a few large ones.
+    boolean local = part.bodies().bytes() >= part.rawBytes();
+    rows = local ? reader.probe(part.bodies()) : reader.cursor(part.bodies());
   }
 
   /** Appends an upsert's key, fingerprint and other fields. Lines must come in ascending order. */
@@ -69,10 +71,7 @@ public final class Bodies implements AutoCloseable {
     byte[] bytes = new byte[length + 1 + LineReader.PADDING];
     try {
       if (original == null) {
-        String path = part.original().file();
-        original =
-            Packing.ofName(path)
-                .unpack(new FileStream(reader.files(), path, part.original().size()));
+        original = open(part.original());
       }
       original.skipNBytes(start - position);
       position = start + original.readNBytes(bytes, 0, length);
@@ -86,6 +85,14 @@ public final class Bodies implements AutoCloseable {
     LineReader line = new LineReader(input, bytes, length + 1);
     line.next();
     return line;
+  }
+
+  private InputStream open(Part.Original kept) throws IOException {
+    FileStream bytes = new FileStream(reader.files(), kept.file(), kept.start() + kept.size());
+    bytes.skipNBytes(kept.start());
+    // An upload that is kept inside a file of ours is an archive, and so must be read from its
+    // start.
+    return Packing.ofName(kept.file()).unpack(kept.start() > 0 ? bytes.eagerly() : bytes);
   }
 
   private DamagedFileException damaged(String problem) {

@@ -3,7 +3,6 @@ package dev.deltaforge.engine.ingest.part;
 import dev.deltaforge.engine.ingest.json.BadLineException;
 import dev.deltaforge.engine.ingest.json.Checks;
 import dev.deltaforge.engine.ingest.json.LineReader;
-import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.ingest.source.Format;
 import dev.deltaforge.engine.ingest.source.Source;
 import dev.deltaforge.engine.ingest.stream.Chunk;
@@ -48,10 +47,7 @@ final class SourceParser {
     this.number = number;
     this.file = file;
     format = Format.of(source);
-    original =
-        source instanceof FileSource kept && format == Format.JSON_LINES
-            ? kept.keptAs().map(path -> new Part.Original(path, kept.size()))
-            : Optional.empty();
+    original = format == Format.JSON_LINES ? source.keep(file) : Optional.empty();
     onlyPart = original.filter(kept -> source.packing() != Packing.UNSTATED).map(kept -> newPart());
   }
 

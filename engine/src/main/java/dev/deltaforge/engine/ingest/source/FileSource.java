@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.ingest.source;
 
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.sorted.SegmentFile;
 import java.io.Serializable;
 import java.util.Optional;
 
@@ -11,5 +13,10 @@ public interface FileSource extends Source, Serializable {
   /** Returns the path within the store that it will have for good, if runs can read it there. */
   default Optional<String> keptAs() {
     return Optional.empty();
+  }
+
+  @Override
+  default Optional<Part.Original> keep(SegmentFile file) {
+    return keptAs().map(path -> new Part.Original(path, 0, size()));
   }
 }

@@ -5,11 +5,14 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.sorted.SegmentFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
+import java.util.Optional;
 
 /** One file of a batch, or one upload. */
 public interface Source {
@@ -41,6 +44,11 @@ public interface Source {
         throw e;
       }
     }
+  }
+
+  /** Returns where runs will find its bytes as they came, if they are kept. May add to a file. */
+  default Optional<Part.Original> keep(SegmentFile file) {
+    return Optional.empty();
   }
 
   /** Waits until so many more bytes can be read without waiting for a client. */

@@ -16,11 +16,18 @@ public class FileStream extends BulkStream {
   private long bufferStart;
   private int buffered;
   private long position;
+  private int shortestRead = FIRST_READ;
 
   public FileStream(FileSystem files, String path, long size) {
     this.files = files;
     this.path = path;
     this.size = size;
+  }
+
+  /** Makes even the first read a long one. */
+  public FileStream eagerly() {
+    shortestRead = LONGEST_READ;
+    return this;
   }
 
   @Override
@@ -56,7 +63,7 @@ public class FileStream extends BulkStream {
   private void fill() {
     int wanted = position == bufferStart + buffered ? 2 * buffered : 0;
     buffered =
-        (int) Math.min(size - position, Math.min(LONGEST_READ, Math.max(FIRST_READ, wanted)));
+        (int) Math.min(size - position, Math.min(LONGEST_READ, Math.max(shortestRead, wanted)));
     bufferStart = position;
     if (buffer.length < buffered) {
       buffer = new byte[buffered];

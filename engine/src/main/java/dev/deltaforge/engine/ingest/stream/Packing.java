@@ -45,7 +45,8 @@ public enum Packing {
     };
   }
 
-  private static Packing ofFirstByte(int first) {
+  /** Returns what a stream that starts so is taken for, if nothing is stated. */
+  public static Packing ofFirstByte(int first) {
     return first == GZIP_START ? GZIP : first == ZSTD_START ? ZSTD : UNSTATED;
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Gathers a client's bytes at the client's pace, so that they can then be read at ours. They wait
@@ -54,8 +55,19 @@ public final class ReadAhead extends BulkStream {
   }
 
   /** Returns whether the client has sent all it has. */
-  boolean isComplete() {
+  public boolean isComplete() {
     return ended;
+  }
+
+  /** Returns what has been gathered, piece by piece, before any of it is read. */
+  public Stream<byte[]> peek() {
+    return waiting.stream()
+        .map(
+            piece -> {
+              byte[] bytes = new byte[piece.block().size()];
+              piece.block().read(0, bytes, 0, bytes.length);
+              return bytes;
+            });
   }
 
   @Override
