@@ -41,7 +41,9 @@ public final class Signals {
     Shell.attempt(Map.of(), "sh", "-c", "kill -" + name + " " + pids);
   }
 
+  /** A small Linux has no {@code ps}, and macOS has no {@code /proc}. */
   private static boolean isStopped(ProcessHandle process) {
-    return Shell.attempt(Map.of(), "ps", "-o", "state=", "-p", process.pid()).out().startsWith("T");
+    String ask = "grep '^State:.T' /proc/$0/status || ps -o state= -p $0 | grep ^T";
+    return Shell.attempt(Map.of(), "sh", "-c", ask, process.pid()).exitCode() == 0;
   }
 }
