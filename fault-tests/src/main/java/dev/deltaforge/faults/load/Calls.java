@@ -105,9 +105,12 @@ final class Calls {
   }
 
   /** Returns the receipt for one file of a batch. */
-  String stage(String server, String lines) {
-    Answer answer = succeeded("a staged file", write(server, "POST", "files", lines));
-    return answer.json().required("receipt").asText();
+  String stage(String server, String name, byte[] file) {
+    String path = "/v1/inputs/crawl/files?name=" + name;
+    return succeeded(path, http.send(server, "POST", path, file, WRITE_PATIENCE))
+        .json()
+        .required("receipt")
+        .asText();
   }
 
   Acknowledged accept(String server, Sent batch, List<String> receipts) {

@@ -1,14 +1,22 @@
 package dev.deltaforge.faults.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.luben.zstd.Zstd;
 import com.google.common.collect.Lists;
 import dev.deltaforge.faults.history.Event.Sent;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.zip.GZIPOutputStream;
 
 /**
- * Sends each batch as several files, staged at any servers and accepted at any. After an unknown
- * outcome it offers the same receipts again, or cuts the batch anew, which must make no difference.
+ * Sends each batch as several files, some compressed, staged at any servers and accepted at any.
+ * After an unknown outcome it offers the same receipts again, or cuts the batch anew, which must
+ * make no difference.
  */
 final class Stager {
   private static final int MOST_FILES = 4;
@@ -54,8 +62,26 @@ final class Stager {
   private List<String> stage(List<String> lines) {
     int linesInEach = Math.max(1, lines.size() / (1 + random.nextInt(MOST_FILES)));
     return Lists.partition(lines, linesInEach).stream()
-        .map(file -> calls.stage(calls.anyServer(), String.join("\n", file)))
+        .map(file -> stageFile(String.join("\n", file).getBytes(UTF_8)))
         .toList();
+  }
+
+  private String stageFile(byte[] lines) {
+    return switch (random.nextInt(3)) {
+      case 0 -> calls.stage(calls.anyServer(), "part.jsonl.gz", gzip(lines));
+      case 1 -> calls.stage(calls.anyServer(), "part.jsonl.zst", Zstd.compress(lines));
+      default -> calls.stage(calls.anyServer(), "part.jsonl", lines);
+    };
+  }
+
+  private static byte[] gzip(byte[] plain) {
+    var packed = new ByteArrayOutputStream();
+    try (var out = new GZIPOutputStream(packed)) {
+      out.write(plain);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return packed.toByteArray();
   }
 
   private String nextId() {
