@@ -44,3 +44,21 @@ checksums, and if only that works, the file is damaged.
 
 A journalled write proves that a NameNode is active, but only the one that took it. The client may fail over between a look and
 that write, so it counts its failovers, and looks again if the count has moved.
+
+## An answer that is not in the journal
+
+The worry was that a client counts replicas at a deposed NameNode. That is harmless: a DataNode reports a replica only after it has
+synced it, so any NameNode's count is of replicas that were durable. Following it up found worse.
+
+We had believed that a NameNode journals each change before it answers. It holds back only its *first* answer. Cut off from the
+journal, it stays up for 20 s. A client times out after 2 s, tries the standby, comes back, and repeats the call. That is answered from
+memory: by the retry cache for `create` and `rename`, and by "done already" for `addBlock` and `complete`. So a whole file, and the rename
+that commits it, could succeed with nothing journalled. A winner passed no barrier, and would have acknowledged the batch.
+
+`HdfsFaultsIT` gives a real NameNode a journal that hangs, and then deposes it. A finished file, a log entry and a move each vanished.
+No campaign had seen this. The window needs several timeouts in a row before the failover.
+
+A call is repeated only after a failover, and those were counted already. So if the count moved during a write or a rename, a barrier now
+looks whether the file is closed at its length, or has its new name. If not, it is done again. A rename is known by the file's id, at the price of
+one more read: "the source is gone and the target is there" is also true when another writer won and the old epoch was dropped.
+A barrier after every change would have been simpler, and would add a journalled write to each file. It was not built.

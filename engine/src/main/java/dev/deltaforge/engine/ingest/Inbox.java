@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.ingest;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.ingest.source.StoredFile;
 import dev.deltaforge.store.Accepted;
@@ -19,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -86,11 +89,14 @@ final class Inbox {
     }
     String place = inInbox ? upload.placeOf(nameOf(path)) : found;
     Map<String, FileSource> claimed = new HashMap<>();
+    Set<StoredFile> secured =
+        storage.confirm(
+            () -> files.stream().filter(file -> storage.secure(file.path())).collect(toSet()));
     for (StoredFile file : files) {
       String rest = file.path().substring(found.length());
       claimed.put(
           storage.location() + "/" + path + rest,
-          storage.secure(file.path()) ? file.keptAs(place + rest) : file);
+          secured.contains(file) ? file.keptAs(place + rest) : file);
     }
     return claimed;
   }

@@ -14,9 +14,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
 /**
@@ -26,6 +28,10 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  */
 record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarrier) {
   private static final String FAILOVER = "dfs.client.failover.proxy.provider.";
+
+  interface Call<T> {
+    T make() throws IOException;
+  }
 
   static Hdfs connect(String location, Configuration given) {
     Configuration settings = new Configuration(given);
@@ -101,6 +107,32 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
   }
 
   /**
+   * Returns whether a change that was answered is in the journal. A NameNode holds back its first
+   * answer until then, but answers a repeated call from memory, even while it is cut off from the
+   * journal. A call is repeated only after a failover, and then {@code isThere} has to tell.
+   */
+  boolean isJournalled(long failoversBefore, String path, Call<Boolean> isThere) {
+    return CountedFailovers.count() == failoversBefore
+        || confirm(() -> call("look for", path, false, isThere));
+  }
+
+  /** Renames, and returns once that is in the journal. */
+  void rename(String from, String to, Options.Rename ifTaken) throws IOException {
+    while (true) {
+      long failovers = CountedFailovers.count();
+      long id = status(from).getFileId();
+      client.rename(resolve(from), resolve(to), ifTaken);
+      if (isJournalled(failovers, to, () -> status(to).getFileId() == id)) {
+        return;
+      }
+    }
+  }
+
+  HdfsFileStatus status(String path) throws IOException {
+    return (HdfsFileStatus) client.getFileStatus(resolve(path));
+  }
+
+  /**
    * Opens a finished file. A deposed NameNode may hold, in a log's slot, an entry that the journal
    * never took. So an entry is opened only on a NameNode that has passed a barrier since this
    * process turned to it. No other name is ever given to two files.
@@ -114,6 +146,16 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
       }
       in.close();
       confirm(() -> null);
+    }
+  }
+
+  <T> T call(String action, String path, T ifMissing, Call<T> call) {
+    try {
+      return call.make();
+    } catch (FileNotFoundException missing) {
+      return ifMissing;
+    } catch (IOException e) {
+      throw failure(action, path, e);
     }
   }
 

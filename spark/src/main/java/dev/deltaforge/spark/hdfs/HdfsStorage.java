@@ -3,7 +3,6 @@ package dev.deltaforge.spark.hdfs;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
 import dev.deltaforge.store.io.Storage;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,7 @@ import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.util.Daemon;
 
-/** A directory on HDFS. A NameNode journals each change before it answers. */
+/** A directory on HDFS. A file or a rename is in the journal when its call returns. */
 final class HdfsStorage implements Storage {
   /** Deletes that are under way together share a journal write. */
   private static final int DELETERS = 16;
@@ -56,19 +55,19 @@ final class HdfsStorage implements Storage {
 
   @Override
   public void makeRoot() {
-    call("create", "", false, () -> hdfs.client().mkdirs(hdfs.root()));
+    hdfs.call("create", "", false, () -> hdfs.client().mkdirs(hdfs.root()));
   }
 
   @Override
   public boolean makeFolder(String folder) {
     FsPermission permission = FsPermission.getDirDefault();
-    return call(
+    return hdfs.call(
         "create", folder, false, () -> hdfs.client().mkdir(hdfs.resolve(folder), permission));
   }
 
   @Override
   public boolean putIfAbsent(String path, byte[] content) {
-    return call(
+    return hdfs.call(
         "write",
         path,
         false,
@@ -84,17 +83,17 @@ final class HdfsStorage implements Storage {
 
   @Override
   public boolean move(String from, String to) {
-    return call("rename", from, false, () -> rename(from, to));
+    return hdfs.call("rename", from, false, () -> rename(from, to));
   }
 
   @Override
   public OptionalLong stamp(String path) {
-    return call(
+    return hdfs.call(
         "look for",
         path,
         OptionalLong.empty(),
         () -> {
-          HdfsFileStatus file = (HdfsFileStatus) hdfs.client().getFileStatus(hdfs.resolve(path));
+          HdfsFileStatus file = hdfs.status(path);
           // A NameNode that lost its last edits gives their ids out again, but at a later time.
           return OptionalLong.of(file.getFileId() ^ file.getModificationTime() << Integer.SIZE);
         });
@@ -102,7 +101,7 @@ final class HdfsStorage implements Storage {
 
   @Override
   public OptionalLong size(String path) {
-    return call(
+    return hdfs.call(
         "look for",
         path,
         OptionalLong.empty(),
@@ -116,18 +115,12 @@ final class HdfsStorage implements Storage {
   @Override
   public boolean secure(String path) {
     return hdfs.client().getConf().getBoolean("dfs.datanode.synconclose", false)
-        && call(
-            "look at",
-            path,
-            false,
-            () ->
-                hdfs.client().isFileClosed(hdfs.resolve(path))
-                    && SyncedFile.isReplicated(hdfs, path));
+        && hdfs.call("look at", path, false, () -> SyncedFile.isSafe(hdfs, path));
   }
 
   @Override
   public List<String> list(String folder) {
-    return call(
+    return hdfs.call(
         "list",
         folder,
         List.of(),
@@ -166,7 +159,7 @@ final class HdfsStorage implements Storage {
 
   private boolean rename(String from, String to) throws IOException {
     try {
-      hdfs.client().rename(hdfs.resolve(from), hdfs.resolve(to), Options.Rename.NONE);
+      hdfs.rename(from, to, Options.Rename.NONE);
       return true;
     } catch (FileAlreadyExistsException taken) {
       return false;
@@ -188,21 +181,7 @@ final class HdfsStorage implements Storage {
   private void deleteInTurn(Queue<String> paths) {
     for (String next; (next = paths.poll()) != null; ) {
       String path = next;
-      call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
+      hdfs.call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
     }
-  }
-
-  private <T> T call(String action, String path, T ifMissing, Call<T> call) {
-    try {
-      return call.make();
-    } catch (FileNotFoundException missing) {
-      return ifMissing;
-    } catch (IOException e) {
-      throw hdfs.failure(action, path, e);
-    }
-  }
-
-  private interface Call<T> {
-    T make() throws IOException;
   }
 }

@@ -49,7 +49,7 @@ final class HdfsWriter implements NewFile {
       String written = hedged.writeInTurn(path, held.bytes(), held.length());
       if (!written.equals(path)) {
         // The slow first attempt loses its file, or finds the name taken: it cannot harm this one.
-        hdfs.client().rename(hdfs.resolve(written), hdfs.resolve(path), Options.Rename.OVERWRITE);
+        hdfs.rename(written, path, Options.Rename.OVERWRITE);
       }
     } catch (IOException e) {
       throw hdfs.failure("finish", path, e);

@@ -20,6 +20,7 @@ final class SyncedFile {
 
   private final Hdfs hdfs;
   private final String path;
+  private final long failoversBefore = CountedFailovers.count();
   private final FSDataOutputStream out;
 
   SyncedFile(Hdfs hdfs, String path) throws IOException {
@@ -47,6 +48,9 @@ final class SyncedFile {
     if (!Folders.isDerived(path)) {
       awaitReplicas(wantedReplicas(hdfs));
     }
+    if (!hdfs.isJournalled(failoversBefore, path, this::isWhole)) {
+      throw new IOException("the NameNode that took the file could not journal it");
+    }
   }
 
   /** Gives back the lease and the pipeline. It may take as long as a pipeline's deadline. */
@@ -58,9 +62,15 @@ final class SyncedFile {
     }
   }
 
-  /** Returns whether a closed file has as many replicas as a precious one needs. */
-  static boolean isReplicated(Hdfs hdfs, String path) throws IOException {
-    return fewestReplicas(hdfs, path, wantedReplicas(hdfs)) == wantedReplicas(hdfs);
+  /** Returns whether a file is closed, and has as many replicas as a precious one needs. */
+  static boolean isSafe(Hdfs hdfs, String path) throws IOException {
+    return hdfs.client().isFileClosed(hdfs.resolve(path))
+        && fewestReplicas(hdfs, path, wantedReplicas(hdfs)) == wantedReplicas(hdfs);
+  }
+
+  private boolean isWhole() throws IOException {
+    return hdfs.client().isFileClosed(hdfs.resolve(path))
+        && hdfs.status(path).getLen() == out.getPos();
   }
 
   private static int wantedReplicas(Hdfs hdfs) {
@@ -73,7 +83,10 @@ final class SyncedFile {
         .reduce(atMost, Math::min);
   }
 
-  /** A DataNode reports a replica after it has synced it, and often just after the file closes. */
+  /**
+   * A DataNode reports a replica after it has synced it, and often just after the file closes. So
+   * any NameNode may count them, even a deposed one.
+   */
   private void awaitReplicas(int wanted) throws IOException {
     long deadline = System.nanoTime() + hdfs.duration("replicas-within").toNanos();
     for (long pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {

@@ -16,6 +16,7 @@ import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +25,8 @@ import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.hdfs.MiniDFSCluster.DataNodeProperties;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.namenode.NameNodeAdapter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +173,34 @@ class HdfsFaultsIT {
   }
 
   @Test
+  void fileIsNotFinishedByANameNodeThatCannotJournalIt() throws Exception {
+    storage.makeFolder("uploads/u");
+
+    boolean finished = succeedsWhileTheJournalIsCutOff(() -> write("uploads/u/file"));
+
+    assertThat(finished).isTrue();
+    assertThat(read("uploads/u/file")).isEqualTo(BYTES);
+  }
+
+  @Test
+  void entryIsNotPutByANameNodeThatCannotJournalIt() throws Exception {
+    boolean put = succeedsWhileTheJournalIsCutOff(() -> storage.putIfAbsent("entry", BYTES));
+
+    assertThat(put).isTrue();
+    assertThat(read("entry")).isEqualTo(BYTES);
+  }
+
+  @Test
+  void nothingIsMovedByANameNodeThatCannotJournalIt() throws Exception {
+    write("input/before");
+
+    boolean moved =
+        succeedsWhileTheJournalIsCutOff(() -> storage.move("input/before", "input/after"));
+
+    assertThat(read(moved ? "input/after" : "input/before")).isEqualTo(BYTES);
+  }
+
+  @Test
   void writersOnTwoServersGetOnePlaceEachThroughFailovers() {
     try (Store other = Store.open(hdfs.connect("store"))) {
       List<List<Accepted>> answers =
@@ -194,6 +225,32 @@ class HdfsFaultsIT {
         assertThat(order.get((int) answer.inputVersion() - 1)).isEqualTo(i / 12 + "-" + i % 12);
       }
     }
+  }
+
+  /**
+   * The active NameNode loses its journal, and goes on answering. It is deposed as soon as the
+   * change has returned, or waits at a barrier.
+   */
+  private boolean succeedsWhileTheJournalIsCutOff(Runnable change) throws Exception {
+    hdfs.client.set("ipc.client.rpc-timeout.ms", "1000");
+    hdfs.client.set("deltaforge.hdfs.hedge-write-after", "5m");
+    storage = hdfs.connect("store");
+    NameNode active = hdfs.cluster.getNameNode(0);
+    try (CutOffJournal unused = new CutOffJournal(active)) {
+      CompletableFuture<Void> made = CompletableFuture.runAsync(change);
+      while (!made.isDone() && !waitsAtABarrier()) {
+        Thread.sleep(20);
+      }
+      NameNodeAdapter.getRpcServer(active).stop();
+      hdfs.cluster.transitionToActive(1);
+      return made.handle((nothing, failure) -> failure == null).join();
+    }
+  }
+
+  private static boolean waitsAtABarrier() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getMethodName().equals("setTimes"));
   }
 
   private List<DataNodeProperties> stopDataNodes() {

@@ -1,0 +1,63 @@
+package dev.deltaforge.spark.hdfs;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.hadoop.hdfs.server.namenode.EditLogOutputStream;
+import org.apache.hadoop.hdfs.server.namenode.FSEditLog;
+import org.apache.hadoop.hdfs.server.namenode.FSEditLogOp;
+import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.namenode.NameNodeAdapter;
+
+/** A NameNode's journal behind a broken network: edits vanish, and a sync hangs until the end. */
+final class CutOffJournal extends EditLogOutputStream {
+  private final CompletableFuture<Void> end = new CompletableFuture<>();
+  private final NameNode nameNode;
+  private volatile long lastEdit;
+
+  CutOffJournal(NameNode nameNode) throws IOException, IllegalAccessException {
+    this.nameNode = nameNode;
+    FSEditLog log = nameNode.getFSImage().getEditLog();
+    synchronized (log) {
+      FieldUtils.writeField(log, "editLogStream", this, true);
+    }
+  }
+
+  @Override
+  public void write(FSEditLogOp edit) {
+    lastEdit = edit.getTransactionId();
+  }
+
+  @Override
+  public void writeRaw(byte[] bytes, int offset, int length) {}
+
+  @Override
+  public void create(int layoutVersion) {}
+
+  @Override
+  public void setReadyToFlush() {}
+
+  @Override
+  public long getLastJournalledTxId() {
+    return lastEdit;
+  }
+
+  @Override
+  protected void flushAndSync(boolean durable) {
+    end.join();
+  }
+
+  @Override
+  public void abort() {}
+
+  /**
+   * Waits for one last edit, and leaves the NameNode with no open segment, so that it can be shut
+   * down.
+   */
+  @Override
+  public void close() throws IOException {
+    end.complete(null);
+    nameNode.getRpcServer().setTimes("/", 0, -1);
+    NameNodeAdapter.abortEditLogs(nameNode);
+  }
+}
