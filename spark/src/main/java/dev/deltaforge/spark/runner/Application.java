@@ -5,19 +5,21 @@ import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkContext$;
 
 /** One Spark application, from when it has its executors until it is stopped or killed. */
 final class Application implements AutoCloseable {
-  /** How long work waits for there to be any executor at all. */
-  static final Duration PATIENCE = Duration.ofSeconds(60);
+  /** How long a new application waits for there to be any executor at all. */
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   /** Executors that have not come this long after the last one are not waited for. */
   private static final Duration QUIET = Duration.ofSeconds(3);
 
+  private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(20);
 
   private final SparkContext spark;
@@ -51,8 +53,8 @@ final class Application implements AutoCloseable {
     Application application = new Application(spark);
     application.awaitExecutors(
         standalone
-            ? Masters.takeOver(spark)
-            : CompletableFuture.completedFuture(spark.isLocal() ? 1 : Integer.MAX_VALUE));
+            ? Registration.watch(spark, application.roster)::clusterCores
+            : () -> spark.isLocal() ? 1 : Integer.MAX_VALUE);
     return application;
   }
 
@@ -68,7 +70,9 @@ final class Application implements AutoCloseable {
     return roaming;
   }
 
-  DeltaForgeException noExecutors() {
+  /** Stops it, since a new application may fare better, and returns what to tell the caller. */
+  DeltaForgeException giveUpForLackOfExecutors() {
+    close();
     return new DeltaForgeException(
         ErrorCode.UNAVAILABLE,
         """
@@ -77,17 +81,22 @@ final class Application implements AutoCloseable {
             .formatted(spark.master(), spark.conf().get("spark.executor.memory")));
   }
 
+  /** Waits also if another thread began to stop it, since a process can have only one. */
   @Override
   public void close() {
     supervisor.close();
     spark.stop();
+    long deadline = System.nanoTime() + LONGEST_STOP.toNanos();
+    while (SparkContext$.MODULE$.getActive().contains(spark) && System.nanoTime() - deadline < 0) {
+      LockSupport.parkNanos(POLL.toNanos());
+    }
   }
 
   /** The first run cuts its lanes for the executors that it sees, so let them all come. */
-  private void awaitExecutors(CompletableFuture<Integer> clusterCores) {
+  private void awaitExecutors(IntSupplier clusterCores) {
     int cores = 0;
     long lastArrival = System.nanoTime();
-    while (cores == 0 || cores < clusterCores.getNow(Integer.MAX_VALUE)) {
+    while (cores == 0 || cores < clusterCores.getAsInt()) {
       LockSupport.parkNanos(POLL.toNanos());
       if (roster.cores() > cores) {
         cores = roster.cores();
@@ -100,8 +109,7 @@ final class Application implements AutoCloseable {
       }
     }
     if (cores == 0) {
-      close();
-      throw noExecutors();
+      throw giveUpForLackOfExecutors();
     }
   }
 }

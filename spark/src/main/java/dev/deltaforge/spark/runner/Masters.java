@@ -1,19 +1,14 @@
 package dev.deltaforge.spark.runner;
 
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.spark.SecurityManager;
 import org.apache.spark.SparkConf;
-import org.apache.spark.SparkContext;
 import org.apache.spark.deploy.DeployMessages;
-import org.apache.spark.deploy.master.ApplicationInfo;
 import org.apache.spark.deploy.master.RecoveryState;
-import org.apache.spark.deploy.master.WorkerInfo;
 import org.apache.spark.internal.config.package$;
 import org.apache.spark.rpc.RpcAddress;
 import org.apache.spark.rpc.RpcEndpointRef;
@@ -63,39 +58,6 @@ final class Masters {
     }
   }
 
-  /**
-   * Ends the applications that came before {@code spark} and have its name. The master does it, so
-   * their drivers need not answer.
-   *
-   * @return the cores of all workers, as soon as the leading master has told
-   */
-  static CompletableFuture<Integer> takeOver(SparkContext spark) {
-    CompletableFuture<Integer> cores = new CompletableFuture<>();
-    askEach(spark.master(), url -> takeOver(spark, url, cores));
-    return cores;
-  }
-
-  private static void takeOver(SparkContext spark, String url, CompletableFuture<Integer> cores) {
-    try {
-      RpcEndpointRef master = master(spark.env().rpcEnv(), url);
-      DeployMessages.MasterStateResponse state = state(master);
-      for (ApplicationInfo own : state.activeApps()) {
-        if (own.id().equals(spark.applicationId())) {
-          for (ApplicationInfo other : state.activeApps()) {
-            if (other.desc().name().equals(spark.appName())
-                && other.startTime() < own.startTime()) {
-              LOG.info("Ending {}, an earlier leader's application", other.id());
-              master.send(new DeployMessages.UnregisterApplication(other.id()));
-            }
-          }
-          cores.complete(Arrays.stream(state.workers()).mapToInt(WorkerInfo::cores).sum());
-        }
-      }
-    } catch (Exception e) {
-      LOG.info("The Spark master at {} does not answer: {}", url, e.toString());
-    }
-  }
-
   private static void probe(RpcEnv rpc, String url, CountDownLatch over) {
     while (over.getCount() > 0) {
       try {
@@ -110,7 +72,7 @@ final class Masters {
   }
 
   /** Each master has a thread of its own, so that a frozen one holds up no other. */
-  private static void askEach(String masterUrl, Consumer<String> question) {
+  static void askEach(String masterUrl, Consumer<String> question) {
     for (String url : Utils.parseStandaloneMasterUrls(masterUrl)) {
       Thread asking = new Thread(() -> question.accept(url), "ask-master");
       asking.setDaemon(true);
@@ -118,11 +80,11 @@ final class Masters {
     }
   }
 
-  private static RpcEndpointRef master(RpcEnv rpc, String url) {
+  static RpcEndpointRef master(RpcEnv rpc, String url) {
     return rpc.setupEndpointRef(RpcAddress.fromSparkURL(url), "Master");
   }
 
-  private static DeployMessages.MasterStateResponse state(RpcEndpointRef master) {
+  static DeployMessages.MasterStateResponse state(RpcEndpointRef master) {
     return master.askSync(
         DeployMessages.RequestMasterState$.MODULE$,
         ClassTag.apply(DeployMessages.MasterStateResponse.class));

@@ -25,6 +25,7 @@ import scala.jdk.javaapi.FutureConverters;
 final class SparkJob {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration LONGEST_CANCEL = Duration.ofSeconds(10);
+  private static final Duration LONGEST_WITHOUT_EXECUTORS = Duration.ofSeconds(15);
 
   private static final int MOST_SUBMISSIONS = 50;
 
@@ -70,8 +71,8 @@ final class SparkJob {
         }
         if (application.roster().cores() > 0) {
           lastStaffed = System.nanoTime();
-        } else if (System.nanoTime() - lastStaffed > Application.PATIENCE.toNanos()) {
-          throw application.noExecutors();
+        } else if (System.nanoTime() - lastStaffed > LONGEST_WITHOUT_EXECUTORS.toNanos()) {
+          throw application.giveUpForLackOfExecutors();
         }
       }
       check.run();

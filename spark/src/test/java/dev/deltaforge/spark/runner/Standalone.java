@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ final class Standalone implements AutoCloseable {
   private final Path home;
   private final int port;
   private final List<Process> processes = new ArrayList<>();
+  private Process master;
 
   Standalone(Path home, int workers) throws IOException {
     this.home = home;
@@ -44,7 +46,7 @@ final class Standalone implements AutoCloseable {
     try (ServerSocket free = new ServerSocket(0)) {
       port = free.getLocalPort();
     }
-    daemon("master", LOOPBACK, "master.Master", "--port", port + "");
+    startMaster();
     for (int worker = 0; worker < workers; worker++) {
       startWorker(worker);
     }
@@ -85,6 +87,17 @@ final class Standalone implements AutoCloseable {
     return java(main.getSimpleName(), LOOPBACK, classPath(), main.getName(), List.of(arguments));
   }
 
+  /** Replaces the master by one that recovers the workers, but no application. */
+  void failOverAndForgetApplications() throws IOException {
+    master.destroyForcibly().onExit().join();
+    try (DirectoryStream<Path> records = Files.newDirectoryStream(recovery(), "app_*")) {
+      for (Path record : records) {
+        Files.delete(record);
+      }
+    }
+    startMaster();
+  }
+
   static void signal(String signal, long process) throws IOException, InterruptedException {
     new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process).start().waitFor();
   }
@@ -99,17 +112,25 @@ final class Standalone implements AutoCloseable {
     processes.forEach(process -> process.onExit().join());
   }
 
+  private Path recovery() {
+    return home.resolve("recovery");
+  }
+
+  private void startMaster() throws IOException {
+    master = daemon("master", LOOPBACK, "master.Master", "--port", port + "");
+  }
+
   private void startWorker(int worker) throws IOException {
     String name = "worker" + worker;
     String[] arguments = {"--cores", "1", "--memory", "2g", "-d", home.resolve(name) + "", url()};
     daemon(name, "127.0.0." + (worker + 2), "worker.Worker", arguments);
   }
 
-  private void daemon(String name, String host, String main, String... arguments)
+  private Process daemon(String name, String host, String main, String... arguments)
       throws IOException {
     List<String> all = new ArrayList<>(List.of("--host", host, "--webui-port", "0"));
     all.addAll(List.of(arguments));
-    java(name, host, home.resolve("jars") + "/*", "org.apache.spark.deploy." + main, all);
+    return java(name, host, home.resolve("jars") + "/*", "org.apache.spark.deploy." + main, all);
   }
 
   private Process java(
@@ -126,6 +147,8 @@ final class Standalone implements AutoCloseable {
                 "-XX:TieredStopAtLevel=1",
                 "-Djava.io.tmpdir=" + own,
                 "-Dspark.master.rest.enabled=false",
+                "-Dspark.deploy.recoveryMode=FILESYSTEM",
+                "-Dspark.deploy.recoveryDirectory=" + recovery(),
                 "-cp",
                 classPath,
                 main));

@@ -140,6 +140,29 @@ class StandaloneIT {
   }
 
   @Test
+  void anApplicationThatTheMasterForgotIsReplacedWithoutAFailedRun() throws Exception {
+    connect();
+    SparkContext forgotten = SparkContext.getOrCreate();
+    List<Long> executors;
+    try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
+      executors = couriers.run(0, 1).stream().map(receipt -> receipt.process()).toList();
+    }
+
+    cluster.failOverAndForgetApplications();
+    for (long executor : executors) {
+      Standalone.signal("KILL", executor);
+    }
+    while (!forgotten.isStopped()) {
+      Thread.sleep(100);
+    }
+
+    try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
+      couriers.run(0, 1);
+      assertThat(couriers.run(1)).hasSize(WORKERS);
+    }
+  }
+
+  @Test
   void theEngineIsExactAndIncrementalThoughTasksFailAndHaveTwins() throws IOException {
     connect("faults.fail=0.05", "faults.twin=0.05", "exchange.driverBytes=64k");
     TaskCounts tasks = TaskCounts.NONE;
