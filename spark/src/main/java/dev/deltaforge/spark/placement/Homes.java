@@ -6,8 +6,11 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.engine.exchange.Lanes;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Matches lanes to workers: rendezvous hashing, with no core taking a second lane while another has
@@ -23,21 +26,26 @@ final class Homes {
   private static final int FIELD_BITS = 16;
   private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
 
+  private static final int NOBODY = -1;
+
   private final List<Worker> workers;
   private final Lanes lanes;
-  private final Worker[] byLane;
+  private final long[] pairs;
+
+  /** For each lane, the index of its worker, who may be away. */
+  private final int[] owners;
+
+  /** The same with stand-ins, by how many lanes a run has. */
+  private final Map<Integer, int[]> hosts = new HashMap<>();
 
   Homes(int partitions, List<Worker> workers) {
     this.workers = workers;
     int cores = workers.stream().mapToInt(Worker::cores).sum();
     lanes = new Lanes(lanes(Math.max(1, cores), partitions), partitions);
-    byLane = new Worker[lanes.count()];
-    long[] pairs = pairsByLiking(partitions);
-    int[] loads = new int[workers.size()];
-    match(pairs, loads, worker -> true);
-    Arrays.setAll(
-        byLane, lane -> byLane[lane] == null || byLane[lane].isAway() ? null : byLane[lane]);
-    match(pairs, loads, worker -> !worker.isAway());
+    pairs = pairsByLiking(partitions);
+    owners = new int[lanes.count()];
+    Arrays.fill(owners, NOBODY);
+    match(owners, new int[workers.size()], worker -> true);
   }
 
   /**
@@ -53,14 +61,36 @@ final class Homes {
     return lanes;
   }
 
-  /** Returns the executors that suit a lane best, or none if there are none at all. */
-  List<String> executors(int lane) {
-    return byLane[lane] == null ? List.of() : byLane[lane].executors();
+  /** Returns the executors that suit one of so many lanes best, or none if there are none. */
+  List<String> executors(int lane, int count) {
+    int host = hosts.computeIfAbsent(count, this::withStandIns)[homeOf(lane, count)];
+    return host == NOBODY ? List.of() : workers.get(host).executors();
+  }
+
+  /** However a run cuts its lanes, each is at home where its middle partition is. */
+  private int homeOf(int lane, int count) {
+    return (2 * lane + 1) * lanes.count() / (2 * count);
+  }
+
+  /** A run with fewer lanes leaves some homes idle, and those stand in first. */
+  private int[] withStandIns(int count) {
+    int[] byLane = owners.clone();
+    int[] loads = new int[workers.size()];
+    for (int home :
+        IntStream.range(0, count).map(lane -> homeOf(lane, count)).distinct().toArray()) {
+      if (owners[home] == NOBODY || workers.get(owners[home]).isAway()) {
+        byLane[home] = NOBODY;
+      } else {
+        loads[owners[home]]++;
+      }
+    }
+    match(byLane, loads, worker -> !worker.isAway());
+    return byLane;
   }
 
   /** Returns every (rank, lane, worker), packed and in order. The best rank is the lowest. */
   private long[] pairsByLiking(int partitions) {
-    int lanes = byLane.length;
+    int lanes = this.lanes.count();
     long[] pairs = new long[lanes * workers.size()];
     for (int worker = 0; worker < workers.size(); worker++) {
       long seed = HASH.hashBytesToLong(workers.get(worker).name().getBytes(UTF_8));
@@ -79,19 +109,19 @@ final class Homes {
     return pairs;
   }
 
-  private void match(long[] pairs, int[] loads, Predicate<Worker> eligible) {
+  private void match(int[] byLane, int[] loads, Predicate<Worker> eligible) {
     if (workers.stream().noneMatch(eligible)) {
       return;
     }
-    for (int perCore = 1; Arrays.asList(byLane).contains(null); perCore++) {
+    for (int perCore = 1; IntStream.of(byLane).anyMatch(host -> host == NOBODY); perCore++) {
       for (long pair : pairs) {
         int lane = (int) (pair >> FIELD_BITS) & FIELD_MASK;
         int index = (int) pair & FIELD_MASK;
         Worker worker = workers.get(index);
-        if (byLane[lane] == null
+        if (byLane[lane] == NOBODY
             && loads[index] < perCore * worker.cores()
             && eligible.test(worker)) {
-          byLane[lane] = worker;
+          byLane[lane] = index;
           loads[index]++;
         }
       }

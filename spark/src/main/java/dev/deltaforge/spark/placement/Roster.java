@@ -185,8 +185,7 @@ public final class Roster extends SparkListener {
 
   /** Returns the locations where Spark should run a lane's task now. */
   public synchronized List<String> home(int lane, int lanes) {
-    int middle = (2 * lane + 1) * homes().lanes().count() / (2 * lanes);
-    return homes.executors(middle).stream()
+    return homes().executors(lane, lanes).stream()
         .map(id -> "executor_" + executors.get(id).executorHost() + "_" + id)
         .toList();
   }

@@ -42,7 +42,7 @@ public final class Stock {
       int first = lanes.of(file.firstPartition());
       int last = lanes.of(file.lastPartition());
       for (int lane = first; lane <= last && last - first < MOST_LANES; lane++) {
-        homes.executors(lane).stream()
+        homes.executors(lane, lanes.count()).stream()
             .findFirst()
             .ifPresent(home -> untold.computeIfAbsent(home, id -> new ArrayList<>()).add(file));
       }

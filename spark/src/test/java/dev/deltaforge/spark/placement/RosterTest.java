@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
@@ -76,15 +75,26 @@ class RosterTest {
   }
 
   @Test
-  void lanesDoNotOutnumberCoresInABigRunOrForLong() {
+  void nobodyDoesTwoSharesInABigRunOrForLong() {
     join(250);
     leave("17");
 
-    assertThat(roster.lanes(BUILD, PARTITIONS)).isEqualTo(223);
-    // Homes stay with their caches, so the stand-in is home to two lanes. Nobody else is.
-    assertThat(Set.copyOf(homes(223))).hasSizeGreaterThanOrEqualTo(222).doesNotContain("host17");
+    assertThat(homes(roster.lanes(BUILD, PARTITIONS))).hasSize(223).doesNotHaveDuplicates();
     now = now.plus(Roster.GRACE).plusSeconds(1);
     assertThat(homes(roster.lanes(TICK, PARTITIONS))).hasSize(223).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void whoeverLeavesABigRunMovesOneLaneAtMostAndToAnIdleWorker() {
+    join(250);
+    List<String> before = homes(223);
+
+    for (int worker = 0; worker < 250; worker += 7) {
+      leave("" + worker);
+      assertThat(homes(223)).doesNotHaveDuplicates().doesNotContain("host" + worker);
+      assertThat(moved(before, homes(223))).isLessThanOrEqualTo(1);
+      join("" + worker, "host" + worker, 1);
+    }
   }
 
   @Test
