@@ -53,7 +53,23 @@ public final class Engine {
   public synchronized RunReport run(Supplier<JobCode> job, Mode mode, Progress progress) {
     long start = System.nanoTime();
     return store.atHead(
-        head -> advance(head, Run.on(store, runner, job.get(), progress), mode, start));
+        head -> {
+          Run run = Run.on(store, runner, job.get(), progress);
+          List<Batch> batches = pendingAfter(head);
+          Choice choice = Choice.before(head, batches, run.job(), mode);
+          return advance(head, batches, run, choice, start);
+        });
+  }
+
+  /** Makes a full run if the latest version still names a file that a reader found damaged. */
+  public synchronized RunReport repair(Supplier<JobCode> job, String file, Progress progress) {
+    long start = System.nanoTime();
+    return store.atHead(
+        head -> {
+          Run run = Run.on(store, runner, job.get(), progress);
+          Choice choice = Choice.afterDamage(file, store.state(head.number()));
+          return advance(head, pendingAfter(head), run, choice, start);
+        });
   }
 
   /**
@@ -83,9 +99,8 @@ public final class Engine {
   }
 
   /** Tries to publish the version after {@code head}. */
-  private RunReport advance(Version head, Run run, Mode mode, long startNanos) {
-    List<Batch> batches = pendingAfter(head);
-    Choice choice = Choice.before(head, batches, run.job(), mode);
+  private RunReport advance(
+      Version head, List<Batch> batches, Run run, Choice choice, long startNanos) {
     if (choice.mode() == Mode.NONE) {
       return RunReport.none(head.number(), head.inputVersion());
     }

@@ -17,6 +17,7 @@ import dev.deltaforge.server.routes.TableRoutes;
 import dev.deltaforge.server.routes.VersionRoutes;
 import dev.deltaforge.server.schedule.Bell;
 import dev.deltaforge.server.schedule.EngineWork;
+import dev.deltaforge.server.schedule.Repairs;
 import dev.deltaforge.server.schedule.Scheduler;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FileSystem;
@@ -43,6 +44,7 @@ public final class Server implements AutoCloseable {
 
   private final Council council;
   private final Head head;
+  private final Repairs repairs;
   private final TableRoutes tables;
   private final List<Route> routes;
   private final Listener listener;
@@ -57,7 +59,8 @@ public final class Server implements AutoCloseable {
     council.listen(news::ring);
     Gates gates = Gates.forCores(Runtime.getRuntime().availableProcessors());
     head = new Head(store, news, council.pollInterval());
-    tables = new TableRoutes(store, backend.files(), head);
+    repairs = new Repairs(store, council);
+    tables = new TableRoutes(store, backend.files(), head, repairs::met);
     routes =
         Stream.of(
                 new BatchRoutes(backend.ingest(), backend.job(), store.secret(), council::arrived)
@@ -91,14 +94,18 @@ public final class Server implements AutoCloseable {
     return listener.url();
   }
 
-  /** Lets requests under way finish, then hands over. A run that is cut short loses nothing. */
+  /**
+   * Hands over, which answers those who wait for the leader, and then lets other requests finish. A
+   * run that is cut short loses nothing.
+   */
   @Override
   public void close() {
     if (closed.getAndSet(true)) {
       return;
     }
-    listener.close();
     council.close();
+    listener.close();
+    repairs.close();
     head.close();
     tables.close();
   }

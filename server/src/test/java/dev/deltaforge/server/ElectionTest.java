@@ -31,6 +31,8 @@ import org.apache.zookeeper.KeeperException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two servers and a real ZooKeeper. The first leads, over a link that can fall silent. */
 class ElectionTest extends ServerCase {
@@ -75,6 +77,26 @@ class ElectionTest extends ServerCase {
     assertThat(Rig.raw(second, "GET /metrics").body()).doesNotContain("deltaforge_runs_seconds");
     assertThat(secondCouncil.members())
         .containsExactly(new Member(first.url(), true), new Member(second.url(), false));
+  }
+
+  @Test
+  void damageThatAReaderMeetsAtAnyServerIsRebuilt() throws IOException {
+    viaSecond.run("auto");
+    rig.damageWords();
+
+    assertThat(Rig.raw(second, "GET /v1/tables/words/rows").status()).isEqualTo(500);
+
+    viaSecond.awaitAfter(1);
+    assertThat(words(viaSecond)).containsOnlyKeys("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whoeverWaitsForARunIsToldThatTheServerStops(boolean atTheLeader) throws Exception {
+    Rig.Raw answer = answerToARunCutShortAt(atTheLeader ? first : second);
+
+    assertThat(answer.status()).isEqualTo(503);
+    assertThat(answer.body()).contains("stopping");
   }
 
   @Test

@@ -22,11 +22,13 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Table;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -35,6 +37,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -99,6 +102,33 @@ final class Rig implements AutoCloseable {
     onStorage = method -> {};
     closers.forEach(Runnable::run);
     closers.clear();
+  }
+
+  /** Flips a bit in each byte of one file of the first version's table, and returns its path. */
+  String damageWords() throws IOException {
+    try (Store store = Store.open(new LocalStorage(folder))) {
+      String file = store.state(1).segments(Table.setOf("words")).get(0).file();
+      byte[] bytes = Files.readAllBytes(folder.resolve(file));
+      for (int i = 0; i < bytes.length; i++) {
+        bytes[i] ^= 1;
+      }
+      Files.write(folder.resolve(file), bytes);
+      return file;
+    }
+  }
+
+  /** Returns once the run is in a map, which is held until the result is completed. */
+  CompletableFuture<Void> holdMapsOf(Runnable startARun) {
+    var mapping = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Void>();
+    onMap =
+        text -> {
+          mapping.complete(null);
+          release.join();
+        };
+    startARun.run();
+    mapping.join();
+    return release;
   }
 
   static Client client(Server... servers) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Client;
+import dev.deltaforge.server.election.Order;
+import dev.deltaforge.server.election.SoleCouncil;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
@@ -36,16 +38,8 @@ class RunsTest extends ServerCase {
   @Test
   void runAskedForDuringAnotherIncludesWhatCameSince() {
     Client client = Rig.client(rig.start());
-    var mapping = new CompletableFuture<Void>();
-    var release = new CompletableFuture<Void>();
-    rig.onMap =
-        text -> {
-          mapping.complete(null);
-          release.join();
-        };
     submit(client, "1", "a");
-    new Thread(() -> client.run("auto")).start();
-    mapping.join();
+    CompletableFuture<Void> release = rig.holdMapsOf(new Thread(() -> client.run("auto"))::start);
     submit(client, "2", "b");
 
     CompletableFuture<JsonNode> second = CompletableFuture.supplyAsync(() -> client.run("auto"));
@@ -81,6 +75,34 @@ class RunsTest extends ServerCase {
 
     assertThat(client.awaitAfter(0).inputVersion()).isEqualTo(1);
     await(() -> client.status().lastFailure() == null);
+  }
+
+  @Test
+  void whoeverWaitsForARunIsToldThatTheServerStops() throws Exception {
+    Server server = rig.start();
+    submit(Rig.client(server), "1", "a");
+
+    Rig.Raw answer = answerToARunCutShortAt(server);
+
+    assertThat(answer.status()).isEqualTo(503);
+    assertThat(answer.body()).contains("stopping");
+  }
+
+  @Test
+  void damageThatAReaderMeetsIsRebuiltOnce() throws Exception {
+    var council = new SoleCouncil();
+    Server server = rig.start(council);
+    Client client = Rig.client(server);
+    submit(client, "1", "a b a");
+    client.run("auto");
+    String file = rig.damageWords();
+
+    assertThat(Rig.raw(server, "GET /v1/tables/words/rows").status()).isEqualTo(500);
+
+    assertThat(client.awaitAfter(1).inputVersion()).isEqualTo(1);
+    assertThat(words(client)).isEqualTo(Map.of("a", 2L, "b", 1L));
+    assertThat(Rig.raw(server, "GET /v1/versions/2").body()).contains("damaged", file);
+    assertThat(council.ask(new Order.Repair(file)).get("mode").asText()).isEqualTo("none");
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +48,19 @@ abstract class ServerCase {
     return assertThatThrownBy(call)
         .isInstanceOfSatisfying(
             DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(code));
+  }
+
+  /** Stops a server while a caller waits for a run, and returns what that caller gets. */
+  Rig.Raw answerToARunCutShortAt(Server server) throws Exception {
+    var answer = new FutureTask<>(() -> Rig.raw(server, "POST /v1/runs"));
+    CompletableFuture<Void> release = rig.holdMapsOf(new Thread(answer)::start);
+    CompletableFuture<Void> stopped = CompletableFuture.runAsync(server::close);
+    try {
+      return answer.get();
+    } finally {
+      release.complete(null);
+      stopped.join();
+    }
   }
 
   static void await(Callable<Boolean> condition) throws Exception {

@@ -4,6 +4,7 @@ import dev.deltaforge.engine.job.Identity;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 
@@ -23,6 +24,12 @@ public record Choice(Mode mode, String reason) {
       return new Choice(Mode.INCREMENTAL, "an incremental run was asked for");
     }
     return new Choice(Mode.AUTO, "incremental, unless the real delta makes a full run cheaper");
+  }
+
+  public static Choice afterDamage(String file, State state) {
+    return state.files().contains(file)
+        ? full("saved state is damaged: a reader could not read " + file)
+        : new Choice(Mode.NONE, "the damaged file has been replaced");
   }
 
   public static Choice full(String reason) {

@@ -12,6 +12,7 @@ import java.util.List;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
   @Type(Order.Run.class),
+  @Type(Order.Repair.class),
   @Type(Order.TakeOver.class),
   @Type(Order.Explain.class),
   @Type(Order.ListWorkers.class),
@@ -20,6 +21,9 @@ import java.util.List;
 })
 public sealed interface Order {
   record Run(Mode mode) implements Order {}
+
+  /** A full run, unless the latest version no longer names the damaged file. */
+  record Repair(String file) implements Order {}
 
   record TakeOver(String id, String input, Kind kind, List<String> locations) implements Order {}
 

@@ -2,6 +2,7 @@ package dev.deltaforge.server.election;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
@@ -9,6 +10,12 @@ import java.util.concurrent.CompletionException;
 /** Waits for a leader in this process. */
 final class Results {
   private Results() {}
+
+  static DeltaForgeException stopping() {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "This server is stopping, and may not have done what was asked. Accepted batches are safe. Ask again.");
+  }
 
   /** Returns the order's result, or nothing if the term ended first. */
   static Optional<JsonNode> await(Leader leader, Order order) {

@@ -1,8 +1,6 @@
 package dev.deltaforge.server.election;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,12 +21,7 @@ public final class SoleCouncil implements Council {
 
   @Override
   public JsonNode ask(Order order) {
-    return Results.await(leader.join(), order)
-        .orElseThrow(
-            () ->
-                new DeltaForgeException(
-                    ErrorCode.UNAVAILABLE,
-                    "The server is stopping. Accepted batches are safe. Ask again."));
+    return Results.await(leader.join(), order).orElseThrow(Results::stopping);
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.imps.CuratorFrameworkState;
 import org.apache.curator.framework.imps.DefaultACLProvider;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.leader.LeaderSelector;
@@ -133,12 +134,15 @@ public final class ZooKeeperCouncil implements Council {
     zookeeper.close();
   }
 
-  private static <T> T call(String purpose, Callable<T> work) {
+  private <T> T call(String purpose, Callable<T> work) {
     try {
       return work.call();
     } catch (DeltaForgeException e) {
       throw e;
     } catch (Exception e) {
+      if (zookeeper.getState() == CuratorFrameworkState.STOPPED) {
+        throw Results.stopping();
+      }
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           "Cannot %s through ZooKeeper (%s). Accepted batches are safe. Ask again."

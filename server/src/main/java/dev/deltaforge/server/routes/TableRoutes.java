@@ -8,6 +8,7 @@ import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
@@ -16,11 +17,13 @@ import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
 import io.javalin.http.ContentType;
 import io.javalin.http.Context;
+import io.javalin.http.Handler;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /** Reads tables: a page of rows, the changes between two versions, or a shard of an export. */
 public final class TableRoutes implements AutoCloseable {
@@ -33,26 +36,41 @@ public final class TableRoutes implements AutoCloseable {
   private final FileSystem files;
   private final Tables tables;
   private final Head head;
+  private final Consumer<DamagedFileException> onDamage;
 
   /** Reads the store's segments through {@code files}, such as a cache. */
-  public TableRoutes(Store store, FileSystem files, Head head) {
+  public TableRoutes(
+      Store store, FileSystem files, Head head, Consumer<DamagedFileException> onDamage) {
     this.store = store;
     this.files = files;
     this.head = head;
+    this.onDamage = onDamage;
     tables = new Tables(store, files);
   }
 
   public List<Route> routes(Gates gates) {
     String table = "/v1/tables/{table}";
     return List.of(
-        new Route(GET, table + "/rows", Role.READ, gates.reads(), this::rows),
-        new Route(GET, table + "/changes", Role.READ, gates.streams(), this::changes),
-        new Route(GET, table + "/shards/{shard}", Role.READ, gates.streams(), this::shard));
+        new Route(GET, table + "/rows", Role.READ, gates.reads(), watched(this::rows)),
+        new Route(GET, table + "/changes", Role.READ, gates.streams(), watched(this::changes)),
+        new Route(
+            GET, table + "/shards/{shard}", Role.READ, gates.streams(), watched(this::shard)));
   }
 
   @Override
   public void close() {
     tables.close();
+  }
+
+  private Handler watched(Handler read) {
+    return request -> {
+      try {
+        read.handle(request);
+      } catch (DamagedFileException damage) {
+        onDamage.accept(damage);
+        throw damage;
+      }
+    };
   }
 
   private void rows(Context request) throws InterruptedException, IOException {

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -104,7 +105,9 @@ public final class EngineWork implements Work {
 
   private Object resultOf(Order order, Progress progress) {
     if (order instanceof Order.Run run) {
-      return run(run.mode(), progress);
+      return run(engine -> engine.run(job, run.mode(), progress));
+    } else if (order instanceof Order.Repair repair) {
+      return run(engine -> engine.repair(job, repair.file(), progress));
     } else if (order instanceof Order.TakeOver batch) {
       try (Ingest ingest = new Ingest(store, job.get(), 1)) {
         Submission submission =
@@ -136,11 +139,11 @@ public final class EngineWork implements Work {
     return connection;
   }
 
-  private RunReport run(Mode mode, Progress progress) {
+  private RunReport run(Function<Engine, RunReport> run) {
     Instant started = Instant.now();
     RunReport report;
     try {
-      report = connected().engine().run(job, mode, progress);
+      report = run.apply(connected().engine());
     } catch (RuntimeException e) {
       metrics.ran("failed", Duration.between(started, Instant.now()));
       throw e;

@@ -62,7 +62,7 @@ public final class Scheduler implements Leader {
 
   @Override
   public CompletableFuture<JsonNode> obey(Order order) {
-    if (order instanceof Order.Run) {
+    if (order instanceof Order.Run || order instanceof Order.Repair) {
       CompletableFuture<JsonNode> result = runs.add(order);
       news.ring();
       return result;
