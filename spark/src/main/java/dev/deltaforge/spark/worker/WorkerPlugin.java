@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.apache.logging.log4j.ThreadContext;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskFailedReason;
@@ -31,6 +32,7 @@ public final class WorkerPlugin implements SparkPlugin {
 
   /** Makes the application of {@code conf} work on that store. */
   public static void install(SparkConf conf, String location, String storeId, int partitions) {
+    loadLogContext();
     String others = conf.contains("spark.plugins") ? "," + conf.get("spark.plugins") : "";
     conf.set("spark.plugins", WorkerPlugin.class.getName() + others);
     conf.set(STORE, location).set(STORE_ID, storeId).set(PARTITIONS, partitions + "");
@@ -82,6 +84,7 @@ public final class WorkerPlugin implements SparkPlugin {
       @Override
       public void init(PluginContext context, Map<String, String> fromDriver) {
         NativeCode.load();
+        loadLogContext();
         SparkConf conf = context.conf();
         Links links = new Links();
         if (!context.executorID().equals("driver")) {
@@ -123,5 +126,14 @@ public final class WorkerPlugin implements SparkPlugin {
         site.close();
       }
     };
+  }
+
+  /**
+   * Spark loads this class for its first warning. On a thread that is being interrupted that fails,
+   * Java never tries again, and every later warning throws from the midst of Spark's error
+   * handling.
+   */
+  private static void loadLogContext() {
+    var unused = ThreadContext.isEmpty();
   }
 }
