@@ -87,3 +87,20 @@ know beforehand whether a run is small. The archive has no saved classes, becaus
   The root POM now fixes the versions, and `LayoutIT` fails on any new clash.
 - Asking a DataNode for a whole management bean made it log a stack trace at every poll. It is now asked for one attribute.
 - For some commits the script took its own build log for a changed source, and rebuilt when it need not have.
+
+## Torn files, planted
+
+Two daemons had failed to start on files that a loss of power had emptied. So instead of waiting for the third, we planted in a stopped cluster what
+an unsynced write can leave, and started it.
+
+| planted | what the daemon did | now, before each start |
+| --- | --- | --- |
+| a ZooKeeper log of zeros | ended: "invalid magic number" | set aside |
+| a last ZooKeeper entry with its frame but not its body | ended: "CRC check failed" | cut off |
+| an open journal segment of zeros | "Can't scan a pre-transactional edit log", and the NameNode waited 20 s for its quorum | set aside |
+| an image without its checksum file | the NameNode ended | set aside |
+| an empty `VERSION` in a DataNode's block pool | never registered | a DataNode without a block is formatted afresh |
+| an empty ZooKeeper log, journal segment or `committed-txid`; a NameNode's own segment of zeros | started | |
+| an empty or zeroed `replicas`, `dfsUsed`, `scanner.cursor` or unfinished replica | no error in its log | |
+
+A copy from a peer is cleaned in the same way, since that peer may not have started yet. Spark's daemons keep nothing on disk that they read again.

@@ -61,6 +61,7 @@ public final class CatchUp {
     DiskFiles.delete(copy);
     promise(copy, Math.max(promised, copyHead(best, all.get(best)).promised()));
     copySettled(all);
+    format.setAsideWhatIsTorn(copy);
     if (!format.inspect(copy).continues(all.get(best))) {
       throw new IOException("a whole copy of the disk of " + best);
     }

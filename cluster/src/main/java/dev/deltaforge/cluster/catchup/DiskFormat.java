@@ -1,5 +1,8 @@
 package dev.deltaforge.cluster.catchup;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,10 +29,15 @@ abstract class DiskFormat {
   abstract Optional<String> promiseFile();
 
   /**
-   * Renames files that a loss of power left half written, and on which the daemon would fail to
-   * start. The daemon must be stopped.
+   * Renames or shortens files that a loss of power left half written, and on which the daemon would
+   * fail to start. The daemon must be stopped.
    */
   void setAsideWhatIsTorn(Path data) throws IOException {}
+
+  static void setAside(Path file) throws IOException {
+    Files.move(file, file.resolveSibling("torn." + file.getFileName()), REPLACE_EXISTING);
+    DiskFiles.sync(file.getParent());
+  }
 
   static List<String> namesIn(Path folder) throws IOException {
     if (!Files.isDirectory(folder)) {

@@ -1,7 +1,6 @@
 package dev.deltaforge.cluster.catchup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -50,7 +49,7 @@ final class ImageFormat extends DiskFormat {
   void setAsideWhatIsTorn(Path data) throws IOException {
     for (Path image : images(data)) {
       if (isTorn(image)) {
-        Files.move(image, image.resolveSibling("torn." + image.getFileName()), REPLACE_EXISTING);
+        setAside(image);
       }
     }
   }
@@ -65,7 +64,7 @@ final class ImageFormat extends DiskFormat {
   private static boolean isTorn(Path image) throws IOException {
     Path checksum = image.resolveSibling(image.getFileName() + ".md5");
     if (!Files.exists(checksum)) {
-      return false;
+      return true;
     }
     try (var in =
         new DigestInputStream(Files.newInputStream(image), MessageDigest.getInstance("MD5"))) {

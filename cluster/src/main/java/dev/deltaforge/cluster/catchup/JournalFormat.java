@@ -72,6 +72,16 @@ final class JournalFormat extends DiskFormat {
     return Optional.of(PROMISED_EPOCH);
   }
 
+  /** A JournalNode cannot read past an open segment that has its length but only zeros. */
+  @Override
+  void setAsideWhatIsTorn(Path data) throws IOException {
+    for (String name : namesIn(data.resolve(FOLDER))) {
+      if (OPEN.matcher(name).matches() && lastEdit(data.resolve(FOLDER + name)) == 0) {
+        setAside(data.resolve(FOLDER + name));
+      }
+    }
+  }
+
   private static long number(Matcher matcher, int group) {
     return Long.parseLong(matcher.group(group));
   }

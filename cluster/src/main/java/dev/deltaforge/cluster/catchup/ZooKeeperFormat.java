@@ -5,8 +5,10 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,8 +21,12 @@ final class ZooKeeperFormat extends DiskFormat {
   private static final String CURRENT_EPOCH = FOLDER + "currentEpoch";
   private static final String ACCEPTED_EPOCH = FOLDER + "acceptedEpoch";
   private static final int LOG_HEADER_BYTES = 16;
+  private static final int ENTRY_FRAME_BYTES = Long.BYTES + Integer.BYTES + 1;
   private static final int ZXID_OFFSET = 12;
   private static final int MAX_TRANSACTION_BYTES = 16 << 20;
+
+  /** The last whole entry of a log, and where it ends. Its zxid is 0 if there is none. */
+  private record End(long zxid, long bytes) {}
 
   @Override
   Inventory inspect(Path data) throws IOException {
@@ -33,7 +39,7 @@ final class ZooKeeperFormat extends DiskFormat {
     List<String> logs = newestFirst(data, "log");
     long zxid = 0;
     for (int i = 0; i < logs.size() && zxid == 0; i++) {
-      zxid = lastZxid(data.resolve(logs.get(i)));
+      zxid = endOf(data.resolve(logs.get(i))).zxid();
     }
     if (!snapshots.isEmpty()) {
       zxid = Math.max(zxid, zxidInName(snapshots.get(0)));
@@ -50,6 +56,24 @@ final class ZooKeeperFormat extends DiskFormat {
     return Optional.of(ACCEPTED_EPOCH);
   }
 
+  /**
+   * ZooKeeper refuses a log that does not end cleanly. What follows the last whole entry was never
+   * synced, and so never confirmed; or else it is damage, which a peer then makes good.
+   */
+  @Override
+  void setAsideWhatIsTorn(Path data) throws IOException {
+    for (String name : newestFirst(data, "log")) {
+      End end = endOf(data.resolve(name));
+      if (end.zxid() != 0) {
+        try (FileChannel log = FileChannel.open(data.resolve(name), StandardOpenOption.WRITE)) {
+          log.truncate(end.bytes()).force(true);
+        }
+        return;
+      }
+      setAside(data.resolve(name));
+    }
+  }
+
   private static List<String> newestFirst(Path data, String kind) throws IOException {
     return namesIn(data.resolve(FOLDER)).stream()
         .filter(name -> name.matches(kind + "\\.[0-9a-f]+"))
@@ -63,26 +87,27 @@ final class ZooKeeperFormat extends DiskFormat {
   }
 
   /** An entry is: checksum (8 bytes), length (4), transaction, end mark (1). Zeros pad the log. */
-  private static long lastZxid(Path log) throws IOException {
-    long zxid = 0;
+  private static End endOf(Path log) throws IOException {
+    End end = new End(0, LOG_HEADER_BYTES);
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(log)))) {
       in.skipNBytes(LOG_HEADER_BYTES);
       while (true) {
         long expected = in.readLong();
         int length = in.readInt();
         if (length < ZXID_OFFSET + Long.BYTES || length > MAX_TRANSACTION_BYTES) {
-          return zxid;
+          return end;
         }
         byte[] transaction = in.readNBytes(length);
         Adler32 checksum = new Adler32();
         checksum.update(transaction);
         if (checksum.getValue() != expected || in.readByte() != 'B') {
-          return zxid;
+          return end;
         }
-        zxid = ByteBuffer.wrap(transaction).getLong(ZXID_OFFSET);
+        long zxid = ByteBuffer.wrap(transaction).getLong(ZXID_OFFSET);
+        end = new End(zxid, end.bytes() + ENTRY_FRAME_BYTES + length);
       }
     } catch (EOFException tornTail) {
-      return zxid;
+      return end;
     }
   }
 }

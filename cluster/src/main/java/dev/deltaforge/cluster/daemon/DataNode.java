@@ -2,11 +2,16 @@ package dev.deltaforge.cluster.daemon;
 
 import dev.deltaforge.cluster.catchup.Disks;
 import dev.deltaforge.cluster.description.Daemon;
+import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.cluster.process.JavaCommand;
 import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /** Keeps replicas of blocks. HDFS itself deals with one whose disk is old or empty. */
 final class DataNode extends Program {
@@ -17,6 +22,7 @@ final class DataNode extends Program {
   @Override
   public JavaCommand prepare(Disks disks) throws IOException {
     HadoopSettings.writeForDaemon(site, daemon);
+    forgetFormatIfUnused();
     return JavaCommand.onHdfs(site, daemon)
         .tuned(JavaCommand.QUIET + " -Xmx384m -XX:ActiveProcessorCount=2")
         .arguments("org.apache.hadoop.hdfs.server.datanode.DataNode");
@@ -30,5 +36,19 @@ final class DataNode extends Program {
       throw new IOException("a NameNode to accept it");
     }
     return "serving";
+  }
+
+  /** A DataNode never gets past a format that a full disk or a loss of power cut short. */
+  private void forgetFormatIfUnused() throws IOException {
+    Path format = site.data(daemon).resolve("current");
+    if (Files.isDirectory(format) && !holdsABlock(format)) {
+      DiskFiles.delete(format);
+    }
+  }
+
+  private static boolean holdsABlock(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return files.anyMatch(file -> file.getFileName().toString().startsWith("blk_"));
+    }
   }
 }

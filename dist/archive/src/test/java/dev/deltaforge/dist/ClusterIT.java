@@ -10,12 +10,17 @@ import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.dist.Product.Outcome;
+import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
@@ -181,6 +186,31 @@ class ClusterIT {
 
   @Test
   @Order(8)
+  void aColdStartGetsPastTornFiles() throws Exception {
+    Sighting before = status();
+    before.kill(before.pids().keySet().toArray(String[]::new));
+    byte[] zeros = new byte[1 << 20];
+    for (int peer = 1; peer <= 3; peer++) {
+      Path logs = before.folder("zookeeper-" + peer).resolve("data/version-2");
+      endInHalfAnEntry(logs);
+      Files.write(logs.resolve("log.ff00000001"), zeros);
+      Path journal = before.folder("journal-" + peer).resolve("data/deltaforge/current");
+      Files.write(journal.resolve("edits_inprogress_0000000000000099999"), zeros);
+    }
+    Files.createFile(
+        before.folder("namenode-1").resolve("data/current/fsimage_0000000000000000007"));
+    Path halfFormatted = before.folder("datanode-1").resolve("data/current");
+    system("rm", "-r", halfFormatted);
+    Files.createFile(Files.createDirectory(halfFormatted).resolve("VERSION"));
+
+    Sighting after = new Sighting(up().json());
+
+    submit(after);
+    assertAllBatchesArePublished(after);
+  }
+
+  @Test
+  @Order(9)
   void downLeavesNoProcessAndLostImagesAreNeverFormattedOver() throws Exception {
     Sighting before = status();
     product.run("cluster", "down", cluster).json();
@@ -192,6 +222,27 @@ class ClusterIT {
     assertThat(up.exitCode()).isEqualTo(1);
     assertThat(up.err())
         .contains("namenode-1 cannot run", "Nothing was formatted", "namenode-1.log");
+  }
+
+  /** Adds to the newest log an entry whose frame reached the disk, and whose body did not. */
+  private static void endInHalfAnEntry(Path logs) throws IOException {
+    Path newest;
+    try (Stream<Path> files = Files.list(logs)) {
+      newest =
+          files
+              .filter(file -> file.getFileName().toString().startsWith("log."))
+              .max(
+                  Comparator.comparing(
+                      file -> Long.valueOf(file.toString().replaceAll(".*\\.", ""), 16)))
+              .orElseThrow();
+    }
+    ByteBuffer log = ByteBuffer.wrap(Arrays.copyOf(Files.readAllBytes(newest), 4 << 20));
+    int end = 16;
+    while (log.getInt(end + Long.BYTES) > 0) {
+      end += Long.BYTES + Integer.BYTES + log.getInt(end + Long.BYTES) + 1;
+    }
+    log.position(end).putLong(77).putInt(40).put(new byte[40]).put((byte) 'B');
+    Files.write(newest, log.array());
   }
 
   private static Outcome up() throws Exception {
