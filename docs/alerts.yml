@@ -1,4 +1,5 @@
-# Example Prometheus rules. Scrape every server; set the first threshold from your own schedule.
+# Example Prometheus rules. Scrape every server as the job "deltaforge", with the read token if there is one.
+# Set the first threshold from your own schedule.
 groups:
   - name: deltaforge
     rules:
@@ -10,6 +11,11 @@ groups:
         expr: max by (job) (deltaforge_failed_runs_in_a_row) >= 3
         annotations:
           summary: Three runs have failed in a row. Batches stay pending. `deltaforge status` says why.
+      - alert: DeltaForgeServerIsDown
+        expr: up{job="deltaforge"} == 0
+        for: 1m
+        annotations:
+          summary: This server does not answer. If none does, no other rule here can fire.
       - alert: DeltaForgeHasNoLeader
         expr: sum by (job) (deltaforge_leader) == 0
         for: 1m
