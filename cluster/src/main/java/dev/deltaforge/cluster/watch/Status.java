@@ -9,6 +9,8 @@ import java.util.Map;
  * How a cluster is, as seen from one machine.
  *
  * @param problems what keeps it from being {@code healthy}
+ * @param blocksShortOfReplicas what HDFS has yet to copy. The cluster works meanwhile, and so
+ *     counts as healthy, but no further disk should be taken away
  * @param processes those that run on this machine, executors included
  * @param others the daemons that are stopped, and the control daemons of other machines
  */
@@ -20,6 +22,7 @@ public record Status(
     String spark,
     int liveDatanodes,
     int liveWorkers,
+    int blocksShortOfReplicas,
     List<Entry> processes,
     List<Entry> others) {
 

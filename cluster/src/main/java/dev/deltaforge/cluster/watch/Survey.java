@@ -64,6 +64,7 @@ final class Survey {
     if (!Access.usesTls(site)) {
       find(Role.SERVER, DeltaForgeServer.ACTIVE);
     }
+    int shortBlocks = blocksShortOfReplicas();
     return new Status(
         problems.isEmpty(),
         problems,
@@ -72,6 +73,7 @@ final class Survey {
         topology.sparkUrl(),
         dataNodes,
         workers,
+        shortBlocks,
         running,
         others);
   }
@@ -123,6 +125,20 @@ final class Survey {
       problems.add(chief.get() + " is waiting for " + e.getMessage());
       return 0;
     }
+  }
+
+  /** Without an answer from an active NameNode this is 0, and the cluster is not healthy. */
+  private int blocksShortOfReplicas() {
+    for (Daemon nameNode : topology.of(Role.NAMENODE)) {
+      try {
+        if (NameNode.ACTIVE.equals(states.get(nameNode))) {
+          return new NameNode(site, nameNode).blocksShortOfReplicas();
+        }
+      } catch (IOException e) {
+        problems.add(nameNode + " is waiting for " + e.getMessage());
+      }
+    }
+    return 0;
   }
 
   private Entry entry(Daemon daemon, Optional<ProcessHandle> process, String state) {

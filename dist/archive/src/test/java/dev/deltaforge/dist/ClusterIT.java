@@ -12,6 +12,11 @@ import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.dist.Product.Outcome;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +88,14 @@ class ClusterIT {
     long[] progress = new LocalDisks(site).inventory(zooKeeper).progress();
 
     assertThat(progress[1]).isBetween(applied, applied + 1000);
+  }
+
+  @Test
+  @Order(2)
+  void statusCountsTheBlocksThatLackAReplica() throws Exception {
+    setReplicasOfOneFile(6); // There are five DataNodes.
+    assertThat(status().json().get("blocks_short_of_replicas").asInt()).isPositive();
+    setReplicasOfOneFile(3);
   }
 
   @Test
@@ -243,6 +256,19 @@ class ClusterIT {
     }
     log.position(end).putLong(77).putInt(40).put(new byte[40]).put((byte) 'B');
     Files.write(newest, log.array());
+  }
+
+  private static void setReplicasOfOneFile(int replicas) throws Exception {
+    Sighting now = status();
+    boolean first = now.process("namenode-1").get("state").asText().equals("active");
+    String url =
+        "http://127.0.0.1:%s/webhdfs/v1/store/logs/charter?op=SETREPLICATION&replication=%d"
+            .formatted(
+                now.process(first ? "namenode-1" : "namenode-2").at("/ports/http"), replicas);
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(url)).PUT(BodyPublishers.noBody()).build();
+    assertThat(HttpClient.newHttpClient().send(request, BodyHandlers.ofString()).body())
+        .contains("true");
   }
 
   private static Outcome up() throws Exception {

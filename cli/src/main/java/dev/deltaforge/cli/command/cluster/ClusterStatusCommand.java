@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.command.cluster;
 
+import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.cluster.description.Site;
 import dev.deltaforge.cluster.watch.Status;
 import java.io.IOException;
@@ -30,6 +31,11 @@ final class ClusterStatusCommand extends FolderCommand {
         .forEach(text::append);
     text.append(status.healthy() ? "\nHealthy.\n" : "\nNot healthy:\n");
     status.problems().forEach(problem -> text.append("  ").append(problem).append('\n'));
+    if (status.blocksShortOfReplicas() > 0) {
+      text.append(
+          "HDFS is still copying %s, so take no other worker away yet.\n"
+              .formatted(Words.count(status.blocksShortOfReplicas(), "block")));
+    }
     return text + "Servers: " + String.join(",", status.servers());
   }
 }
