@@ -33,8 +33,8 @@ final class Feeds {
     };
   }
 
-  /** Writes what one row adds to a {@code Tally}. */
-  static <S> Value<S> tallied(List<ToLongFunction<? super S>> values) {
+  /** Writes what one row adds to a {@code Subtotal}. */
+  static <S> Value<S> subtotal(List<ToLongFunction<? super S>> values) {
     return (out, row) -> {
       out.writeLong(1);
       for (int i = 0; i < values.size(); i++) {

@@ -27,7 +27,7 @@ import dev.deltaforge.engine.operator.reduce.HeadAndTail;
 import dev.deltaforge.engine.operator.reduce.MergeTree;
 import dev.deltaforge.engine.operator.reduce.Spread;
 import dev.deltaforge.engine.operator.reduce.Sum;
-import dev.deltaforge.engine.operator.reduce.Tally;
+import dev.deltaforge.engine.operator.reduce.Subtotal;
 import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.operator.reduce.WholeGroup;
 import dev.deltaforge.store.model.Table;
@@ -176,9 +176,9 @@ final class Planner {
     String set = table == null ? Operator.setOf(name) : Table.setOf(table.name());
     Shape key = totals.groups().keys().shape();
     Shape first = table == null || totals.keyFields() == 1 ? key : firstFieldOf(totals.rows());
-    Tally.Format format = new Tally.Format(key, totals.values().size());
+    Subtotal.Format format = new Subtotal.Format(key, totals.values().size());
     int home = stations.add(new Totals<>(name, set, format, first, totals.rows(), rows), rows);
-    Feeds.Value<S> value = Feeds.tallied(totals.values());
+    Feeds.Value<S> value = Feeds.subtotal(totals.values());
     if (first.equals(key)) {
       feed(totals.groups(), value, home);
     } else {

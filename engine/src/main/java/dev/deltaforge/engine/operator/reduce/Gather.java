@@ -14,7 +14,7 @@ import java.util.List;
  * that field is hot, rows meet here by their whole key, and home gets one row for each key in place
  * of one from each sender. It saves nothing, so any row may come this way or not.
  */
-public record Gather(String name, Tally.Format format, Shape firstField, int home)
+public record Gather(String name, Subtotal.Format format, Shape firstField, int home)
     implements Operator {
   @Override
   public Kind kind() {

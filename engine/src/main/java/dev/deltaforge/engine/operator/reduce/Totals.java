@@ -22,7 +22,7 @@ import dev.deltaforge.store.sorted.SetCursor;
 public record Totals<T>(
     String name,
     String set,
-    Tally.Format format,
+    Subtotal.Format format,
     Shape home,
     Codec<T> results,
     Sink.Factory<T> output)
@@ -38,14 +38,14 @@ public record Totals<T>(
     SetWriter changes = step.changes(set);
     Sink<T> sink = output.open(step);
     Group group = new Group(delta, format.key());
-    Tally tally = new Tally(group, format);
+    Subtotal subtotal = new Subtotal(group, format);
     RowWriter oldRow = new RowWriter();
     RowWriter newRow = new RowWriter();
     RowReader in = new RowReader();
     Runnable update =
         () -> {
-          tally.reset().add(group.in(saved)).settle(oldRow);
-          tally.add(group).settle(newRow);
+          subtotal.reset().add(group.in(saved)).settle(oldRow);
+          subtotal.add(group).settle(newRow);
           if (changes.replace(oldRow, newRow)) {
             passOn(oldRow, -1, in, sink);
             passOn(newRow, 1, in, sink);

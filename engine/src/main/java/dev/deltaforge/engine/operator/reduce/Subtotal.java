@@ -10,7 +10,7 @@ import dev.deltaforge.store.sorted.Cursor;
 import java.util.Arrays;
 
 /** The running count and sums of a group's current key. */
-public final class Tally {
+public final class Subtotal {
   private final Group group;
   private final RowReader in = new RowReader();
   private final long[] sums;
@@ -24,23 +24,23 @@ public final class Tally {
         return rows;
       }
       Group group = new Group(rows, key);
-      Tally tally = new Tally(group, this);
-      return new Folded(group, row -> tally.reset().add(group).write(row));
+      Subtotal subtotal = new Subtotal(group, this);
+      return new Folded(group, row -> subtotal.reset().add(group).write(row));
     }
   }
 
-  Tally(Group group, Format format) {
+  Subtotal(Group group, Format format) {
     this.group = group;
     this.sums = new long[format.sums()];
   }
 
-  Tally reset() {
+  Subtotal reset() {
     count = 0;
     Arrays.fill(sums, 0);
     return this;
   }
 
-  Tally add(Cursor rows) {
+  Subtotal add(Cursor rows) {
     while (rows.next()) {
       in.reset(rows.row(), group.key().length());
       count = Weights.plus(count, Weights.times(rows.weight(), in.readLong()));
