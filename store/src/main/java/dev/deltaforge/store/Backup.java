@@ -36,7 +36,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
     Folders.DATA.forEach(target::makeFolder);
     Mirror mirror = new Mirror(store.storage(), target);
     Pin pin = pinOldest();
-    try (Hold unused = new Hold(pin)) {
+    try (RenewingPin unused = new RenewingPin(pin)) {
       long head = copyLogsAndBatches(mirror);
       List.of(Folders.JOBS, Folders.INPUT, Folders.STATE).forEach(it -> mirror.update(it, it));
       store.requireKept(pin.version());
@@ -54,7 +54,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
   private Pin pinOldest() {
     while (true) {
       try {
-        return store.pin(store.oldestKept(), Hold.LEASE);
+        return store.pin(store.oldestKept(), RenewingPin.LEASE);
       } catch (DeltaForgeException e) {
         if (e.code() != ErrorCode.EXPIRED) {
           throw e;

@@ -1,9 +1,7 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Charter;
 import dev.deltaforge.store.ledger.Ledger;
@@ -13,13 +11,11 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 
 /**
@@ -34,11 +30,13 @@ public final class Store implements AutoCloseable {
   private final Storage storage;
   private final Clock clock;
   private final Ledger ledger;
+  private final KeptVersions kept;
 
   private Store(Storage storage, Clock clock) {
     this.storage = storage;
     this.clock = clock;
     this.ledger = Ledger.open(storage);
+    this.kept = new KeptVersions(ledger);
   }
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
@@ -133,30 +131,25 @@ public final class Store implements AutoCloseable {
 
   /** Returns a version, or throws {@code NOT_FOUND} or {@code EXPIRED}. Cached. */
   public Version version(long number) {
-    return kept(number, ledger.versions()::version);
+    return kept.version(number);
   }
 
   /** Returns a version's state, or throws {@code NOT_FOUND} or {@code EXPIRED}. Cached. */
   public State state(long number) {
-    return kept(number, ledger.versions()::state);
+    return kept.state(number);
   }
 
   /**
    * Runs a read of a version's files, and throws {@code EXPIRED} if clean-up took one meanwhile.
    */
   public <T> T reading(long version, Supplier<T> read) {
-    try {
-      return read.get();
-    } catch (DamagedFileException e) {
-      requireKept(version);
-      throw e;
-    }
+    return kept.reading(version, read);
   }
 
   /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
   public <T> T holding(long version, Supplier<T> read) {
-    checkPublished(version);
-    try (Hold unused = new Hold(new Pin(ledger.upkeep(), clock, version))) {
+    kept.requirePublished(version);
+    try (RenewingPin unused = new RenewingPin(new Pin(ledger.upkeep(), clock, version))) {
       return reading(version, read);
     }
   }
@@ -166,39 +159,22 @@ public final class Store implements AutoCloseable {
    * clean-up may have taken its files or batches, so it runs again on that one.
    */
   public <T> T atHead(Function<Version, T> work) {
-    Version head = head();
-    while (true) {
-      try {
-        return work.apply(head);
-      } catch (DeltaForgeException e) {
-        long tried = head.number();
-        head = head();
-        if (head.number() == tried) {
-          throw e;
-        }
-      }
-    }
+    return kept.atHead(work);
   }
 
   /** Throws {@code EXPIRED} if clean-up has taken the version, which explains a missing file. */
   public void requireKept(long version) {
-    ledger.upkeep().get().checkKept(version);
+    kept.requireKept(version);
   }
 
   /** Returns the confirmed number of the oldest version that has not expired. */
   public long oldestKept() {
-    return ledger.upkeep().get().oldestKept();
+    return kept.oldest();
   }
 
   /** Returns at most {@code limit} kept versions, newest first, and never the empty version 0. */
   public List<Version> history(int limit) {
-    long oldest = Math.max(1, oldestKept());
-    long head = head().number();
-    List<Version> history = new ArrayList<>();
-    for (long number = head; number >= oldest && number > head - limit; number--) {
-      ledger.versions().version(number).ifPresent(history::add);
-    }
-    return history;
+    return kept.history(limit);
   }
 
   /** Starts an attempt at the version after {@code base}. */
@@ -211,7 +187,7 @@ public final class Store implements AutoCloseable {
    * the store.
    */
   public Pin pin(long version, Duration lease) {
-    checkPublished(version);
+    kept.requirePublished(version);
     Pin pin = new Pin(ledger.upkeep(), clock, version);
     pin.renew(lease);
     return pin;
@@ -234,29 +210,6 @@ public final class Store implements AutoCloseable {
   public void close() {
     try (storage) {
       ledger.batches().close();
-    }
-  }
-
-  /** Only an older version is checked for expiry beforehand, since most reads are of the newest. */
-  private <T> T kept(long number, LongFunction<Optional<T>> lookup) {
-    checkPublished(number);
-    if (ledger.versions().isSuperseded(number)) {
-      ledger.upkeep().peek().checkKept(number);
-    }
-    return reading(
-        number,
-        () ->
-            lookup
-                .apply(number)
-                .orElseThrow(
-                    () -> new DamagedFileException(Folders.LOGS, "it lacks version " + number)));
-  }
-
-  private void checkPublished(long number) {
-    if (!ledger.versions().has(number)) {
-      throw new DeltaForgeException(
-          ErrorCode.NOT_FOUND,
-          "There is no version %d; the newest is %d.".formatted(number, head().number()));
     }
   }
 }

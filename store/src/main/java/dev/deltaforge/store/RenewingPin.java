@@ -13,16 +13,16 @@ import org.slf4j.LoggerFactory;
  * every later version too. A store that is full or read-only takes no pin, and can still be read:
  * at worst the version expires.
  */
-final class Hold implements AutoCloseable {
+final class RenewingPin implements AutoCloseable {
   static final Duration LEASE = Duration.ofMinutes(10);
 
-  private static final Logger LOG = LoggerFactory.getLogger(Hold.class);
+  private static final Logger LOG = LoggerFactory.getLogger(RenewingPin.class);
   private static final long RENEWAL_MILLIS = LEASE.toMillis() / 4;
 
   private final Pin pin;
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
-  Hold(Pin pin) {
+  RenewingPin(Pin pin) {
     this.pin = pin;
     renew();
     var unused =
