@@ -5,7 +5,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** The servers of one store, as one of them sees them. Thread-safe. */
+/**
+ * The servers of one store, as one of them sees them: it elects their leader, passes orders to it,
+ * and spreads its news. Thread-safe.
+ */
 public interface Council extends AutoCloseable {
   /** Stands for election, and calls {@code term} each time that this server wins. */
   void stand(String url, Supplier<Leader> term);
@@ -25,7 +28,7 @@ public interface Council extends AutoCloseable {
   /** Has {@code listener} called, briefly, after each arrival and announcement at any server. */
   void listen(Runnable listener);
 
-  /** Returns how often to look at the store for what this council does not hear of. */
+  /** Returns how often to poll the store for batches and versions that nobody announces. */
   Duration pollInterval();
 
   List<Member> members();

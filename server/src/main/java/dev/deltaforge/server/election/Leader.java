@@ -3,7 +3,9 @@ package dev.deltaforge.server.election;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.concurrent.CompletableFuture;
 
-/** What a server does for one term of office. */
+/**
+ * What a server does from when it is elected until it no longer leads, which is one <em>term</em>.
+ */
 public interface Leader extends AutoCloseable {
   /** Returns the order's result. It is cancelled if the term ends first. */
   CompletableFuture<JsonNode> obey(Order order);

@@ -64,7 +64,9 @@ final class Noticeboard implements AutoCloseable {
     news.close();
   }
 
-  /** The last word may have been lost, or overwritten by a deposed leader as it woke. */
+  /**
+   * Posts this leader's last announcement again if it was lost, or a former leader overwrote it.
+   */
   private synchronized void correct() {
     if (own != null && !own.equals(posted())) {
       announce(own);

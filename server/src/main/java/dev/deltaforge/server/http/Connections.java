@@ -21,9 +21,9 @@ import org.eclipse.jetty.server.internal.HttpConnection;
 import org.eclipse.jetty.util.BufferUtil;
 
 /**
- * Makes connections of which only a few at a time may send a long request head. A head is in the
- * heap before its token is seen, and its buffers stay there until the connection ends. So the
- * answer to a long one ends the connection.
+ * Makes connections of which only a few at a time may send a long <em>head</em>, that is, URL and
+ * headers. A head is in the heap before its token is seen, and its buffers stay there until the
+ * connection ends. So the answer to a long one ends the connection.
  */
 final class Connections extends HttpConnectionFactory {
   /** Keys may be URLs of 1 MiB, which grow threefold in a query. */

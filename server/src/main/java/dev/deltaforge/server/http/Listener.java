@@ -23,7 +23,7 @@ import org.eclipse.jetty.server.handler.GracefulHandler;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
-/** Listens for requests, and passes each through the guard and its gate to its route. */
+/** Listens for requests, and passes each through the access check and its gate to its route. */
 public final class Listener implements AutoCloseable {
   private static final int SPARE_THREADS = 128;
   private static final int BACKLOG = 4096;
@@ -36,14 +36,14 @@ public final class Listener implements AutoCloseable {
           + " require-trusted-types-for 'script'";
 
   private final Address address;
-  private final Guard guard;
+  private final AccessCheck access;
   private final Metrics metrics;
   private final Javalin javalin;
 
   public Listener(Address address, List<Route> routes, Metrics metrics) {
     this.address = address;
     this.metrics = metrics;
-    guard = new Guard(address.tokens(), address.host());
+    access = new AccessCheck(address.tokens(), address.host());
     try {
       javalin = Javalin.start(config -> configure(config, routes));
     } catch (JavalinException e) {
@@ -110,7 +110,7 @@ public final class Listener implements AutoCloseable {
     request.header("X-Content-Type-Options", "nosniff");
     request.header("Cache-Control", "no-store");
     try {
-      guard.check(request, route.role());
+      access.check(request, route.role());
       queryCheck.accept(request);
       try (Gate.Pass turn = route.gate().enter()) {
         route.handler().handle(request);

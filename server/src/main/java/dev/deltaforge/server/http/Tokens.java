@@ -7,7 +7,7 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 
-/** The bearer tokens that a server knows. Once it has any, a role without one is nobody's. */
+/** The bearer tokens that a server knows. Once it has any, a role is granted only by a token. */
 public final class Tokens {
   private final Map<Role, byte[]> byRole = new EnumMap<>(Role.class);
 

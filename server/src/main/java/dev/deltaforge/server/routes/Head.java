@@ -47,7 +47,7 @@ public final class Head implements AutoCloseable {
     long deadline = System.nanoTime() + most.toNanos();
     long heard = news.rings();
     while (glimpse.get() <= number && deadline - System.nanoTime() > 0) {
-      // All who wait wake on the same beat, and so share one look.
+      // All who wait wake at the same moments, and so share one read of the store.
       news.await(heard, poll.minusNanos(Math.floorMod(System.nanoTime(), poll.toNanos())));
       heard = news.rings();
     }

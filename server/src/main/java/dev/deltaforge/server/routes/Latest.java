@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 /**
  * Asks the storage what is latest, with a deadline that the storage's own calls do not have.
  *
- * <p>Invariant: a caller gets the result of a look that began after it called, so nothing older
- * than what any server has already shown. All who call during one look share the next.
+ * <p>Invariant: a caller gets the result of a read that began after it called, so nothing older
+ * than what any server has already shown. All who call during one read share the next.
  */
 final class Latest<T> implements AutoCloseable {
   private final Supplier<T> look;
@@ -40,7 +40,7 @@ final class Latest<T> implements AutoCloseable {
         thread.execute(this::lookOnce);
       }
       result = next;
-      // While a look hangs, latecomers are refused at once and can try another server.
+      // While a read hangs, latecomers are refused at once and can try another server.
       leftNanos = nextAskedNanos + deadline.toNanos() - System.nanoTime();
     }
     try {

@@ -3,7 +3,10 @@ package dev.deltaforge.server.schedule;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
-/** Cuts a wait short. Whoever notes {@link #rings} before looking at the world misses no ring. */
+/**
+ * Wakes threads that wait for news. A thread that notes {@link #rings} before it checks for work,
+ * and passes that to {@link #await}, misses no ring.
+ */
 public final class Bell {
   private long rings;
 

@@ -5,11 +5,11 @@ import java.time.Instant;
 
 /**
  * Holds a run back while batches keep arriving. A run that left with the first of them would make
- * all the others wait for it, and then for their own. Waits are measured in runs: a lone batch
- * loses an eighth of one, and none waits for more than two.
+ * all the others wait for it, and then for their own. It waits until no batch has come for an
+ * eighth of the last run's time, but for no more than twice that run's time in all.
  */
 final class Burst {
-  /** A longer run was long for its size, and says nothing of the next one. */
+  /** A longer run counts as this long, since a big build says nothing of the small run after it. */
   private static final Duration LONGEST_RUN = Duration.ofSeconds(8);
 
   private Duration run = Duration.ZERO;

@@ -3,9 +3,7 @@ package dev.deltaforge.server.schedule;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
-import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Activity.Failure;
-import dev.deltaforge.server.election.Activity.Running;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.Order;
@@ -21,7 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One term of office. Runs go one at a time on its own thread; other orders go beside them.
+ * What a server does while it leads. Runs go one at a time on its own thread; other orders, called
+ * errands here, go beside them.
  *
  * <p>Its threads are never interrupted, since that would close files that readers share. A run that
  * outlasts the term is harmless, and its result is not reported.
@@ -34,20 +33,20 @@ public final class Scheduler implements Leader {
   /** After so many failures of the storage or the cluster, the fault may be this server's. */
   private static final int FAILURES_TO_RESIGN = 3;
 
-  /** A job may throw a whole page, and ZooKeeper hangs up on whoever sends it a megabyte. */
+  /** A job's exception may quote a whole page, and ZooKeeper takes less than a megabyte. */
   private static final int LONGEST_MESSAGE = 16_000;
 
   private final Work work;
   private final Schedule schedule;
   private final Council council;
   private final Bell news;
-  private final Upkeep upkeep;
+  private final Housekeeping housekeeping;
+  private final Announcer announcer;
   private final Orders runs = new Orders();
   private final Orders errands = new Orders();
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("leader"));
   private final CompletableFuture<Void> resignation = new CompletableFuture<>();
   private Timetable timetable;
-  private volatile Failure lastFailure;
 
   /** Starts at once. {@code news} rings when a batch may have been accepted. */
   public Scheduler(Work work, Schedule schedule, Council council, Bell news) {
@@ -55,8 +54,8 @@ public final class Scheduler implements Leader {
     this.schedule = schedule;
     this.council = council;
     this.news = news;
-    upkeep = new Upkeep(work);
-    lastFailure = council.activity().lastFailure();
+    housekeeping = new Housekeeping(work);
+    announcer = new Announcer(council, work);
     threads.execute(this::lead);
   }
 
@@ -84,17 +83,15 @@ public final class Scheduler implements Leader {
 
   @Override
   public void close() {
-    synchronized (this) {
-      // No announcement may come after this.
-      threads.shutdown();
-    }
+    announcer.close();
+    threads.shutdown();
     runs.cancelAll();
     errands.cancelAll();
-    upkeep.close();
+    housekeeping.close();
     work.close();
   }
 
-  /** However this ends, the office is given up: nobody else would start a run. */
+  /** However this ends, the server resigns, since nobody else starts a run while it leads. */
   private void lead() {
     try {
       connect();
@@ -113,7 +110,7 @@ public final class Scheduler implements Leader {
 
   private void connect() {
     timetable = new Timetable(schedule, Instant.now());
-    announce(null);
+    announcer.idle();
     try {
       work.connect().ifPresent(last -> timetable = new Timetable(schedule, last));
     } catch (Throwable e) {
@@ -133,8 +130,7 @@ public final class Scheduler implements Leader {
       long start = System.nanoTime();
       JsonNode report = run(asked.isPresent() ? asked.get().getKey() : new Order.Run(Mode.AUTO));
       timetable.succeeded(Duration.ofNanos(System.nanoTime() - start));
-      lastFailure = null;
-      announce(null);
+      announcer.succeeded();
       result.complete(report);
     } catch (Throwable e) {
       DeltaForgeException failure = explain(e);
@@ -145,16 +141,14 @@ public final class Scheduler implements Leader {
   }
 
   private JsonNode run(Order order) {
-    Instant started = Instant.now();
-    upkeep.runStarted();
+
+    housekeeping.runStarted();
     try {
-      JsonNode report =
-          work.carryOut(
-              order, (stage, stages, name) -> announce(new Running(started, stage, stages, name)));
-      upkeep.mergeSoon();
+      JsonNode report = work.carryOut(order, announcer.running());
+      housekeeping.mergeSoon();
       return report;
     } finally {
-      upkeep.cleanSoon();
+      housekeeping.cleanSoon();
     }
   }
 
@@ -170,20 +164,11 @@ public final class Scheduler implements Leader {
     if (threads.isShutdown()) {
       return;
     }
-    int attempts = lastFailure == null ? 1 : lastFailure.attempts() + 1;
-    LOG.warn("A run failed ({} in a row): {}", attempts, failure.getMessage());
-    lastFailure = new Failure(Instant.now(), failure.code(), failure.getMessage(), attempts);
-    timetable.failed(lastFailure.at(), attempts);
-    announce(null);
-    if (failure.code() == ErrorCode.UNAVAILABLE && attempts % FAILURES_TO_RESIGN == 0) {
+    Failure announced = announcer.failed(failure);
+    LOG.warn("A run failed ({} in a row): {}", announced.attempts(), failure.getMessage());
+    timetable.failed(announced.at(), announced.attempts());
+    if (failure.code() == ErrorCode.UNAVAILABLE && announced.attempts() % FAILURES_TO_RESIGN == 0) {
       resignation.complete(null);
-    }
-  }
-
-  private synchronized void announce(Running running) {
-    if (!threads.isShutdown()) {
-      Double freshnessS = work.lastFreshness().map(wait -> wait.toMillis() / 1e3).orElse(null);
-      council.announce(new Activity(running, lastFailure, freshnessS));
     }
   }
 

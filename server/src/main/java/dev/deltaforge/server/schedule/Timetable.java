@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 /**
  * Decides when a run that nobody asked for is due. It reads no clock, and is for one thread.
  *
- * <p>A time that it was given may be far ahead, from a clock that was wrong. No wait grows by that.
+ * <p>A time that it was given may lie far ahead, if a clock was wrong. It still waits for no more
+ * than one period, or one back-off.
  */
 final class Timetable {
   private static final Duration FIRST_BACK_OFF = Duration.ofMillis(500);

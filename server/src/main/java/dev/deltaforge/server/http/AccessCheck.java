@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  * Decides who may ask. With tokens, the token decides. Without, the server is on loopback and
  * trusts this machine's programs, but not the web pages that its browser has open.
  */
-final class Guard {
+final class AccessCheck {
   private static final String BEARER = "Bearer ";
   private static final Pattern LOOPBACK =
       Pattern.compile("(?i)(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?");
@@ -18,7 +18,7 @@ final class Guard {
   private final Tokens tokens;
   private final String ownHost;
 
-  Guard(Tokens tokens, String ownHost) {
+  AccessCheck(Tokens tokens, String ownHost) {
     this.tokens = tokens;
     this.ownHost = ownHost;
   }

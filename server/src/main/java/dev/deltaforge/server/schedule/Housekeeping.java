@@ -14,12 +14,12 @@ import org.slf4j.LoggerFactory;
  * Merges and cleans up in the quiet after a run, on a thread of its own. A stream of batches may
  * leave no quiet: then runs do the merges that are overdue, and clean-up goes on beside them.
  */
-final class Upkeep implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+final class Housekeeping implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Housekeeping.class);
 
   /**
-   * Merging waits for this fraction (as a divisor) of the last run's time. A run that follows at
-   * once would abandon it, and where runs are slow, so is that.
+   * Merging starts after the last run's time divided by this. A run that follows at once has to
+   * abandon the merge, which takes longer where runs do.
    */
   private static final int RUN_TIME_TO_QUIET = 8;
 
@@ -38,7 +38,7 @@ final class Upkeep implements AutoCloseable {
   private volatile long startedNanos;
   private long cleanedNanos = System.nanoTime();
 
-  Upkeep(Work work) {
+  Housekeeping(Work work) {
     this.work = work;
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     long idle = IDLE_CLEANING.toMillis();
