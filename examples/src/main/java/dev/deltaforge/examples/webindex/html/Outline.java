@@ -112,6 +112,8 @@ final class Outline {
   private void stray(Tag tag) {
     require(!isWithin(OWN_RULES));
     require(!tag.is(Tag.VOID | Tag.HEADING | Tag.GRID));
+    // After a cell's end tag of the wrong kind, jsoup reads the rest of the cell as a row.
+    require(tag.parents() != Tag.ROW || !isWithin(Tag.ROW));
     if (tag.is(Tag.P)) {
       start(tag);
       pop();

@@ -34,6 +34,16 @@ class HtmlTest {
     assertThat(isTidyAndReadRightly(html)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<table><tr><td><a href=a></th><table></table>b",
+        "<table><tr><td><a href=a>b</th><form>c</form>d</a></table>"
+      })
+  void aCellThatIsEndedByTheWrongTagReadsAsInJsoup(String html) {
+    isTidyAndReadRightly(html);
+  }
+
   @Test
   void deepAndWidePagesAreLeftToJsoup() {
     assertThat(isTidyAndReadRightly("<div>".repeat(1000) + "<a href=b>c")).isFalse();
