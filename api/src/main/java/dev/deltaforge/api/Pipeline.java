@@ -31,6 +31,11 @@ public final class Pipeline {
   /** Returns the current records of an input: one for each key. */
   public <T extends Record> Rows<T> input(Input<T> input) {
     claim("input", input.name());
+    if (((Shape.Struct) Codec.of(input.type()).shape()).names().contains(input.deleteMarker())) {
+      throw new IllegalArgumentException(
+          "The field '%s' of the input '%s' is also what marks a delete. Name another marker with deletedWhen."
+              .formatted(input.deleteMarker(), input.name()));
+    }
     inputs.add(input);
     return new Rows<>(new Node.Source<>(input), input.type());
   }

@@ -32,6 +32,14 @@ class PipelineTest {
   }
 
   @Test
+  void aFieldIsNeverTakenForTheDeleteMarker() {
+    record Post(long id, boolean deleted) {}
+
+    assertRefused(
+        job -> job.input(Input.of("posts", Post.class, "id")), "'deleted'", "deletedWhen");
+  }
+
+  @Test
   void jobNeedsATable() {
     assertRefused(job -> job.input(SALES), "no output table");
   }

@@ -52,11 +52,6 @@ public record Load(Kind kind, double percent) {
     }
   }
 
-  /** Returns a batch of changes alone, to {@code percent} of the pages. */
-  public static Load storm(double percent) {
-    return new Load(Kind.STORM, percent);
-  }
-
   /** Reads a list such as {@code tickx300,day,storm:25}: a kind, a percentage, and repeats. */
   public static List<Load> parse(String list) {
     List<Load> loads = new ArrayList<>();

@@ -25,6 +25,14 @@ class JobCheckTest {
   }
 
   @Test
+  void anotherDeleteMarkerLeavesDeletedAsAnOrdinaryField() {
+    record Post(int id, boolean deleted) {}
+    Input<Post> posts = Input.of("posts", Post.class, "id").deletedWhen("purged");
+
+    JobCheck.of(pipeline -> pipeline.output("posts", pipeline.input(posts), "id")).run();
+  }
+
+  @Test
   void floatSumIsCaught() {
     Job job =
         totals(SALES, Reducers.invertible(Double.class, Sale::amount, 0.0, Double::sum, x -> -x));
