@@ -24,6 +24,8 @@ final class MiniHdfs implements AutoCloseable {
     settings.set("dfs.heartbeat.interval", "1s");
     settings.set("dfs.ha.tail-edits.period", "1s");
     settings.setBoolean("dfs.namenode.redundancy.considerLoad", false);
+    // The DataNodes share one connection, and starve each other while it retries a dead NameNode.
+    settings.setInt("ipc.client.connect.max.retries", 0);
     cluster =
         new MiniDFSCluster.Builder(settings, folder.toFile())
             .nnTopology(MiniDFSNNTopology.simpleHATopology())
