@@ -104,3 +104,6 @@ an unsynced write can leave, and started it.
 | an empty or zeroed `replicas`, `dfsUsed`, `scanner.cursor` or unfinished replica | no error in its log | |
 
 A copy from a peer is cleaned in the same way, since that peer may not have started yet. Spark's daemons keep nothing on disk that they read again.
+
+We also took all replicas of 4 blocks from a cluster with a little over 150. At Hadoop's threshold of 99.9%, both NameNodes were still in safe mode after 100 s,
+where nothing can be written, and so nothing rebuilt. At 95%, which the launcher now sets, the cluster came up on the same disks.

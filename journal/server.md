@@ -52,3 +52,9 @@ The turns stayed. The collector's pauses were up to 0.5 s each. This is still fa
 - Javalin drops a query value that is badly encoded. `?key=%zz` lost its key, and read the whole table. The query is now parsed strictly.
 - Refusing a large upload at once gave a client that writes before it reads only a broken pipe. The rest of the body is
   read and dropped first, for at most 64 requests at a time.
+
+## Damage that only a reader meets
+
+A run reads only the state that its changes touch, so a damaged table could fail its readers for ever. Now the server that meets it orders a
+repair. A plain full run would not do: three servers would order up to three. So the order names the file, and the leader does nothing if the latest
+version no longer has it. A repair publishes what is pending, also under `--every off`.
