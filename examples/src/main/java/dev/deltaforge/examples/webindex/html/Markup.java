@@ -7,9 +7,11 @@ final class Markup {
   /** jsoup has limits of its own on these, far higher. */
   private static final int MOST_ATTRIBUTES = 100, LONGEST_REFERENCE = 40;
 
-  private static final char END = 0;
-
   private final String html;
+
+  /** The page again, and a 0 that stops every loop. */
+  private final char[] chars;
+
   private final Text text;
   private final Outline outline;
   private int at;
@@ -17,6 +19,8 @@ final class Markup {
 
   Markup(String html, String url) {
     this.html = html;
+    chars = new char[html.length() + 1];
+    html.getChars(0, html.length(), chars, 0);
     text = new Text(html.length(), url);
     outline = new Outline(text, html.regionMatches(true, 0, "<!DOCTYPE html>", 0, 15));
   }
@@ -195,7 +199,7 @@ final class Markup {
   }
 
   private char peek() {
-    return at < html.length() ? html.charAt(at) : END;
+    return chars[at];
   }
 
   private static boolean isLetterOrDigit(char c) {
