@@ -57,11 +57,7 @@ final class SourceParser {
       while (chunker.hasNext() && batch.matters(number)) {
         int mib = batch.nextChunkMib();
         source.gather(format.bytesNeededFor((long) mib << 20));
-        Chunk chunk = chunker.next(mib);
-        batch.count(chunk.length());
-        Supplier<Piece> work = () -> parse(chunk);
-        boolean shared = chunker.hasNext() && onlyPart.isEmpty();
-        pieces.add(shared ? batch.workers.share(work) : Workers.doHere(work));
+        pieces.add(batch.workers.inTurn(() -> startNext(chunker, mib)));
       }
       chunker.checkEnd();
     } catch (IOException e) {
@@ -72,6 +68,14 @@ final class SourceParser {
       pieces.add(CompletableFuture.failedFuture(e));
     }
     return join(Workers.join(pieces));
+  }
+
+  private CompletableFuture<Piece> startNext(Chunker chunker, int mib) {
+    Chunk chunk = chunker.next(mib);
+    batch.count(chunk.length());
+    Supplier<Piece> work = () -> parse(chunk);
+    boolean shared = chunker.hasNext() && onlyPart.isEmpty();
+    return shared ? batch.workers.share(work) : Workers.doHere(work);
   }
 
   private Piece parse(Chunk chunk) {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -14,7 +15,10 @@ import java.util.function.Supplier;
  * itself, which holds it back just enough, and means that work may wait for other work safely.
  */
 public final class Workers implements AutoCloseable {
+  private static final long LONGEST_WAIT_MILLIS = 1000;
+
   private final int threads;
+  private final Semaphore turns;
   private final Semaphore free;
   private final ExecutorService pool =
       Executors.newCachedThreadPool(
@@ -27,11 +31,30 @@ public final class Workers implements AutoCloseable {
   /** The caller counts as one of the threads. */
   public Workers(int threads) {
     this.threads = threads;
+    this.turns = new Semaphore(threads, true);
     this.free = new Semaphore(threads - 1);
   }
 
   int threads() {
     return threads;
+  }
+
+  /**
+   * Does the work once few other callers are at theirs, as hundreds at once would leave none of the
+   * processors to readers. It does not wait long, since those others may be stuck in a write.
+   */
+  <T> T inTurn(Supplier<T> work) {
+    boolean hasTurn = false;
+    try {
+      hasTurn = turns.tryAcquire(LONGEST_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    try {
+      return work.get();
+    } finally {
+      turns.release(hasTurn ? 1 : 0);
+    }
   }
 
   /** Starts the work on a free thread, or else does it. */
