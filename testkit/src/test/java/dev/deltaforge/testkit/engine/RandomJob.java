@@ -49,6 +49,11 @@ record RandomJob(long seed) implements Job {
 
   @Override
   public void define(Pipeline pipeline) {
+    steps(pipeline);
+  }
+
+  /** Declares the job, and returns the rows of its inputs and of each step. */
+  List<Rows<Item>> steps(Pipeline pipeline) {
     Random random = new Random(seed);
     List<Rows<Item>> steps = new ArrayList<>();
     INPUTS.forEach(input -> steps.add(pipeline.input(Input.of(input, Item.class, "id"))));
@@ -67,6 +72,7 @@ record RandomJob(long seed) implements Job {
         pipeline.output("table" + step, next, "id");
       }
     }
+    return steps;
   }
 
   private static Rows<Item> stateless(Random random, Rows<Item> one, Rows<Item> other) {
@@ -159,7 +165,7 @@ record RandomJob(long seed) implements Job {
     return itemOf(left.or(() -> right).orElseThrow().id, left + "" + right);
   }
 
-  private static Item itemOf(long id, Object result) {
+  static Item itemOf(long id, Object result) {
     String text = result.toString();
     return new Item(id, Integer.toString(text.hashCode()), text.hashCode() % 10);
   }
