@@ -10,4 +10,5 @@ known when they were written; `docs/` says how things are now.
 | the store | [the logs](logs.md), [HDFS](hdfs.md), [reading tables](reading-tables.md), [the inbox and backups](inbox-and-backup.md) |
 | the cluster | [the server](server.md), [the launcher](launcher.md), [Spark's exchange](spark-exchange.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [64 workers](scale.md) |
 | speed | [ingest](ingest.md), [extraction](extraction.md), [the Spark baseline](baseline.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md) |
+| using it | [what a first user met](first-use.md) |
 | faults | [the checker](fault-checker.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md) |

@@ -1,0 +1,43 @@
+# What a first user met
+
+Before the release, an independent review used the product from its documents alone: as a user who is not root, in a fresh
+clone, with an empty Maven cache, and with only Java 17, Maven, git and a minimal Debian's commands on the path.
+
+## Mistakes that were not refused
+
+Each of these succeeded, and did something other than what was meant. All have a test now.
+
+| the slip | what happened |
+| --- | --- |
+| `?verison=7`, `?keys=a`, `?snapshots=true` | the newest version, the whole table, a batch that deleted nothing |
+| `init "$STORE"` with the variable unset | a store in the current folder |
+| `generate` into an earlier crawl's folder, with fewer files | one batch with pages of both crawls |
+| `cluster up --every 5x` | it began to start daemons, since only the servers read the schedule |
+| an input with a field called `deleted` | a record in which it is true was taken for a delete (found by reading, not by use) |
+
+For query parameters there were three options. None was measured, since the check is one small lookup for each request.
+
+| option | why not, or why |
+| --- | --- |
+| Refuse only a name that resembles a real one | It allows tracing parameters, but whether a slip is caught would depend on an edit distance. |
+| Have each route list its parameters | A second list beside `openapi.json`, to be kept equal to it. |
+| **Refuse all that `openapi.json` does not list** | Chosen. The description cannot fall behind, and an older server says that it lacks an option instead of ignoring it. Pages, `/healthz` and `/metrics` take any query. |
+
+## The runbook
+
+Seven `node` processes on one machine stood in for three control machines and four workers. A worker and each control machine
+in turn was killed and given an empty disk; a worker was added and retired; a backup was restored under another name.
+`verify` agreed after each replacement, the addition and the restore.
+
+One step could not be followed: "wait until HDFS has three replicas of everything again". Nothing showed that, and
+`cluster status` said "Healthy" 4 s after a worker came back empty. When the count was added, it showed 87 blocks still being
+copied at that moment. It does not affect `healthy`: `cluster up` waits for that, and the cluster works meanwhile.
+
+## Alerts
+
+In Prometheus 2.42 all rules loaded. But each read a server's own metrics, so with every server down none could fire. There is
+now one on `up`. With two of three control machines stopped, it had fired after 90 s, and those for no leader and no storage were pending.
+
+## Tests
+
+`mvn verify` failed in one place, where a fault test ran `ps`, which a minimal Debian lacks. It now reads `/proc`.
