@@ -100,7 +100,7 @@ public final class BaselineCommand implements Callable<Integer> {
 
   private Rerun measure(SparkSession spark) throws TimeoutException {
     SparkWebIndex job = new SparkWebIndex(spark, PAGES_A_SLICE);
-    Meter meter = new Meter(List.of(ProcessHandle.current()));
+    Meter meter = new Meter(ProcessHandle.current());
     TaskTimes tasks = new TaskTimes();
     spark.sparkContext().addSparkListener(tasks);
     List<Cost> costs = new ArrayList<>();

@@ -63,7 +63,7 @@ public final class ChurnCommand implements Callable<Integer> {
       for (String mode : MODES) {
         Machine.Server server = machine.serve(data.resolve(mode), List.of());
         servers.add(server);
-        Meter meter = new Meter(List.of(server.process().toHandle()));
+        Meter meter = server.meter();
         drivers.add(new ServerDriver(server.url(), meter, mode));
       }
       workload.writeSteps(0).forEach(step -> compare(step, drivers));

@@ -1,5 +1,6 @@
 package dev.deltaforge.benchmarks.compare;
 
+import java.util.HashMap;
 import dev.deltaforge.benchmarks.baseline.Rerun;
 import dev.deltaforge.benchmarks.harness.Crawl;
 import dev.deltaforge.benchmarks.harness.DataFolders;
@@ -72,8 +73,9 @@ public final class CompareCommand implements Callable<Integer> {
   @Option(
       names = "--pids",
       split = ",",
+      paramLabel = "PID=ROLE",
       description = "With --servers: the processes to measure, with their descendants.")
-  List<Long> pids = List.of();
+  Map<Long, String> pids = Map.of();
 
   private final Report report = new Report();
   private Path logs;
@@ -91,6 +93,7 @@ public final class CompareCommand implements Callable<Integer> {
       DataFolders.delete(data);
     }
     System.out.println(report.table());
+    report.tableByRole().ifPresent(System.out::println);
     System.out.println(report.summary());
     return 0;
   }
@@ -128,20 +131,21 @@ public final class CompareCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     List<String> options = partitions == null ? List.of() : List.of("--partitions", partitions);
     try (Machine.Server server = machine.serve(data.resolve("store"), options)) {
-      return drive(steps, server.url(), List.of(server.process().toHandle()));
+      return drive(steps, server.url(), server.meter());
     } finally {
       DataFolders.delete(data.resolve("store"));
     }
   }
 
   private Map<String, Digest> driveGivenServers(List<Workload.Step> steps) throws IOException {
-    return drive(
-        steps, servers, pids.stream().map(pid -> ProcessHandle.of(pid).orElseThrow()).toList());
+    Map<ProcessHandle, String> roles = new HashMap<>();
+    pids.forEach((pid, role) -> roles.put(ProcessHandle.of(pid).orElseThrow(), role));
+    return drive(steps, servers, new Meter(roles));
   }
 
   private Map<String, Digest> drive(
-      List<Workload.Step> steps, String urls, List<ProcessHandle> processes) throws IOException {
-    ServerDriver deltaForge = new ServerDriver(urls, new Meter(processes), mode);
+      List<Workload.Step> steps, String urls, Meter meter) throws IOException {
+    ServerDriver deltaForge = new ServerDriver(urls, meter, mode);
     for (Workload.Step step : steps) {
       record(step.load(), deltaForge.publish(step), data.resolve("store"));
       Files.writeString(

@@ -1,5 +1,7 @@
 package dev.deltaforge.benchmarks.compare;
 
+import java.util.Optional;
+import java.util.Set;
 import dev.deltaforge.benchmarks.meter.Distribution;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -52,6 +54,25 @@ final class Report {
                     spread(load, it -> it.cost().writtenBytes()).mean() / 1e6,
                     spread(load, Sample::keptBytes).percentile(100) / 1e6)));
     return table.toString();
+  }
+
+  /** Returns the mean core-seconds of each kind of process, if there are several kinds. */
+  Optional<String> tableByRole() {
+    Set<String> roles = byLoad.values().iterator().next().get(0).cost().coreSByRole().keySet();
+    if (roles.size() < 2) {
+      return Optional.empty();
+    }
+    StringBuilder table = new StringBuilder("| core-s | " + String.join(" | ", roles) + " |\n");
+    table.append("| --- ".repeat(1 + roles.size())).append("|\n");
+    for (String load : byLoad.keySet()) {
+      table.append("| ").append(load);
+      for (String role : roles) {
+        double mean = spread(load, it -> it.cost().coreSByRole().getOrDefault(role, 0.0)).mean();
+        table.append(format(" | %.2f", mean));
+      }
+      table.append(" |\n");
+    }
+    return Optional.of(table.toString());
   }
 
   /** Returns one line of {@code name=value} pairs, for scripts. */

@@ -28,7 +28,7 @@ public final class Machine {
   /** A running {@code serve}. */
   public record Server(Process process, String url) implements AutoCloseable {
     public Meter meter() {
-      return new Meter(List.of(process.toHandle()));
+      return new Meter(process.toHandle());
     }
 
     @Override

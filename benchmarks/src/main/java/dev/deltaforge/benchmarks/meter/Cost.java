@@ -1,5 +1,7 @@
 package dev.deltaforge.benchmarks.meter;
 
+import java.util.Map;
+
 /**
  * The cost of one piece of work.
  *
@@ -8,5 +10,6 @@ package dev.deltaforge.benchmarks.meter;
  * @param peakBytes the most resident memory that the processes have had so far
  * @param readBytes read by system calls, from files, the page cache and sockets
  * @param writtenBytes written to files
+ * @param coreSByRole how {@code coreS} divides among the kinds of process
  */
-public record Cost(double wallS, double coreS, long peakBytes, long readBytes, long writtenBytes) {}
+public record Cost(double wallS, double coreS, long peakBytes, long readBytes, long writtenBytes, Map<String, Double> coreSByRole) {}

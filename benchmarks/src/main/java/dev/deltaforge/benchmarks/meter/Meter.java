@@ -1,5 +1,10 @@
 package dev.deltaforge.benchmarks.meter;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Set;
+import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,13 +19,19 @@ public final class Meter {
   private static final double TICK_S = 0.01;
 
   private static final Duration QUIET_SPELL = Duration.ofMillis(300);
-  private static final double QUIET_CORES_A_PROCESS = 0.07;
+  private static final double QUIET_CORES = 0.06;
+  private static final double QUIET_CORES_A_PROCESS = 0.01;
   private static final int MOST_SPELLS = 1000;
 
-  private final List<ProcessHandle> roots;
+  private final Map<ProcessHandle, String> roles;
 
-  public Meter(List<ProcessHandle> roots) {
-    this.roots = List.copyOf(roots);
+  public Meter(ProcessHandle root) {
+    this(Map.of(root, "all"));
+  }
+
+  /** Counts each process's descendants under its own role. */
+  public Meter(Map<ProcessHandle, String> roles) {
+    this.roles = Map.copyOf(roles);
   }
 
   /** Times {@code work}, then keeps counting until the processes have come to rest. */
@@ -30,12 +41,15 @@ public final class Meter {
     work.run();
     double wallS = (System.nanoTime() - start) / 1e9;
     Totals after = totalsAtRest();
+    Map<String, Double> byRole = new TreeMap<>();
+    after.ticksByRole.forEach(
+        (role, ticks) -> byRole.put(role, (ticks - before.ticksByRole.get(role)) * TICK_S));
     return new Cost(
         wallS,
         (after.ticks - before.ticks) * TICK_S,
         after.peakBytes,
         after.readBytes - before.readBytes,
-        after.writtenBytes - before.writtenBytes);
+        after.writtenBytes - before.writtenBytes, byRole);
   }
 
   /** Waits out start-up or background work, so that the next measurement has none of it. */
@@ -49,7 +63,7 @@ public final class Meter {
       LockSupport.parkNanos(QUIET_SPELL.toNanos());
       Totals now = totals();
       double cores = (now.ticks - last.ticks) * TICK_S * 1000 / QUIET_SPELL.toMillis();
-      if (cores <= QUIET_CORES_A_PROCESS * now.processes) {
+      if (cores <= QUIET_CORES + QUIET_CORES_A_PROCESS * now.processes) {
         return now;
       }
       last = now;
@@ -59,14 +73,18 @@ public final class Meter {
 
   private Totals totals() {
     Totals totals = new Totals();
-    roots.stream()
-        .flatMap(root -> Stream.concat(Stream.of(root), root.descendants()))
-        .distinct()
-        .forEach(totals::add);
+    Set<ProcessHandle> seen = new HashSet<>();
+    roles.forEach(
+        (root, role) -> {
+          long others = totals.ticks;
+          Stream.concat(Stream.of(root), root.descendants()).filter(seen::add).forEach(totals::add);
+          totals.ticksByRole.merge(role, totals.ticks - others, Long::sum);
+        });
     return totals;
   }
 
   private static final class Totals {
+    final Map<String, Long> ticksByRole = new HashMap<>();
     int processes;
     long ticks;
     long peakBytes;
