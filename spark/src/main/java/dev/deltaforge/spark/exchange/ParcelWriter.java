@@ -7,6 +7,8 @@ import java.io.DataOutputStream;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -20,7 +22,7 @@ import scala.collection.Iterator;
 import scala.reflect.ClassTag;
 
 /**
- * Writes a task's shuffle file in one pass, from parcels that come in the order of their
+ * Writes a task's shuffle output in one pass, from parcels that come in the order of their
  * partitions. Spark's own writers would sort them again, and spill big output to disk to do so.
  */
 final class ParcelWriter extends ShuffleWriteProcessor {
@@ -29,46 +31,64 @@ final class ParcelWriter extends ShuffleWriteProcessor {
 
   @Override
   public MapStatus write(
-      Iterator<Object> parcels,
+      Iterator<Object> records,
       ShuffleDependency<?, ?, ?> shuffle,
       long attempt,
       int task,
       TaskContext context) {
     SparkEnv env = SparkEnv.get();
     IndexShuffleBlockResolver files = (IndexShuffleBlockResolver) env.shuffleBlockResolver().get();
-    File draft = files.createTempFile(files.getDataFile(shuffle.shuffleId(), attempt));
-    try {
-      long[] sizes = writeTo(draft, parcels, shuffle);
-      noteForCleanUp(files, shuffle.shuffleId(), attempt);
-      files.writeMetadataFileAndCommit(shuffle.shuffleId(), attempt, sizes, new long[0], draft);
-      return MapStatus$.MODULE$.apply(env.blockManager().shuffleServerId(), sizes, attempt, 0);
-    } catch (IOException e) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE, "Cannot write %s: %s.".formatted(draft, e.getMessage()), e);
-    } finally {
-      draft.delete();
-    }
-  }
-
-  /** Returns the size of each partition. */
-  private static long[] writeTo(
-      File file, Iterator<Object> parcels, ShuffleDependency<?, ?, ?> shuffle) throws IOException {
     long[] sizes = new long[shuffle.partitioner().numPartitions()];
-    try (DataOutputStream out =
-        new DataOutputStream(new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES))) {
-      for (int last = 0; parcels.hasNext(); ) {
-        byte[] parcel = (byte[]) ((Product2<?, ?>) parcels.next())._1();
-        int partition = shuffle.partitioner().getPartition(parcel);
-        if (partition < last) {
-          throw new IllegalStateException("Partition %d follows %d.".formatted(partition, last));
-        }
-        out.writeInt(parcel.length);
-        out.write(parcel);
-        sizes[partition] += Integer.BYTES + parcel.length;
-        last = partition;
+    Iterator<byte[]> parcels = counted(records, shuffle.partitioner(), sizes);
+    Frames first = new Frames();
+    while (parcels.hasNext() && first.size() < Shelf.SMALL_BYTES) {
+      first.add(parcels.next());
+    }
+    if (parcels.hasNext()
+        || !(files instanceof Shelf shelf
+            && shelf.hold(shuffle.shuffleId(), attempt, first.toByteArray(), sizes))) {
+      File draft = files.createTempFile(files.getDataFile(shuffle.shuffleId(), attempt));
+      try {
+        writeTo(draft, first, parcels);
+        files.writeMetadataFileAndCommit(shuffle.shuffleId(), attempt, sizes, new long[0], draft);
+      } finally {
+        draft.delete();
       }
     }
-    return sizes;
+    noteForCleanUp(files, shuffle.shuffleId(), attempt);
+    return MapStatus$.MODULE$.apply(env.blockManager().shuffleServerId(), sizes, attempt, 0);
+  }
+
+  /** Returns the parcels, each of which is added to its partition's size as it is taken. */
+  private static Iterator<byte[]> counted(
+      Iterator<Object> records, Partitioner partitioner, long[] sizes) {
+    AtomicInteger latest = new AtomicInteger();
+    return records.map(
+        record -> {
+          byte[] parcel = (byte[]) ((Product2<?, ?>) record)._1();
+          int partition = partitioner.getPartition(parcel);
+          int last = latest.getAndSet(partition);
+          if (partition < last) {
+            throw new IllegalStateException("Partition %d follows %d.".formatted(partition, last));
+          }
+          sizes[partition] += Integer.BYTES + parcel.length;
+          return parcel;
+        });
+  }
+
+  private static void writeTo(File file, Frames first, Iterator<byte[]> rest) {
+    try (DataOutputStream out =
+        new DataOutputStream(new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES))) {
+      first.writeTo(out);
+      while (rest.hasNext()) {
+        byte[] parcel = rest.next();
+        out.writeInt(parcel.length);
+        out.write(parcel);
+      }
+    } catch (IOException e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "Cannot write %s: %s.".formatted(file, e.getMessage()), e);
+    }
   }
 
   private static void noteForCleanUp(IndexShuffleBlockResolver files, int shuffle, long attempt) {

@@ -50,6 +50,10 @@ final class Application implements AutoCloseable {
           e);
     }
     InlineBroadcasts.install(spark);
+    if (spark.ui().isEmpty() && spark.statusStore().listener().isDefined()) {
+      // It keeps a record of every task, which only the web pages show.
+      spark.removeSparkListener(spark.statusStore().listener().get());
+    }
     Application application = new Application(spark);
     application.awaitExecutors(
         standalone
