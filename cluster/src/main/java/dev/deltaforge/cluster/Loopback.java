@@ -24,6 +24,13 @@ final class Loopback {
   /** With two lost, three are left to take a write. */
   private static final int LEAST_DATANODES = 5;
 
+  // Here their compilers have no idle cores, and too little work comes to repay them.
+  private static final String SERVER_JVM =
+      "-Xmx2g -XX:Tier4InvocationThreshold=50000 -XX:Tier4MinInvocationThreshold=6000"
+          + " -XX:Tier4CompileThreshold=150000 -XX:Tier4BackEdgeThreshold=200000";
+  private static final String NAMENODE_JVM =
+      "-Xmx1g -XX:TieredStopAtLevel=1 -XX:CompileThresholdScaling=0.1";
+
   private static final int LOWEST_PORT = 10_000;
 
   /** From here on, Linux picks ports for outgoing connections. */
@@ -41,7 +48,7 @@ final class Loopback {
         .with(
             Description.ofTuning(
                 Map.of("spark.executor.memory", "1536m"),
-                Map.of("server", "-Xmx2g", "namenode", "-Xmx1g")))
+                Map.of("server", SERVER_JVM, "namenode", NAMENODE_JVM)))
         .with(hosts);
   }
 

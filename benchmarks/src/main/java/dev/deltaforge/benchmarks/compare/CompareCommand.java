@@ -1,6 +1,5 @@
 package dev.deltaforge.benchmarks.compare;
 
-import java.util.HashMap;
 import dev.deltaforge.benchmarks.baseline.Rerun;
 import dev.deltaforge.benchmarks.harness.Crawl;
 import dev.deltaforge.benchmarks.harness.DataFolders;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -143,8 +143,8 @@ public final class CompareCommand implements Callable<Integer> {
     return drive(steps, servers, new Meter(roles));
   }
 
-  private Map<String, Digest> drive(
-      List<Workload.Step> steps, String urls, Meter meter) throws IOException {
+  private Map<String, Digest> drive(List<Workload.Step> steps, String urls, Meter meter)
+      throws IOException {
     ServerDriver deltaForge = new ServerDriver(urls, meter, mode);
     for (Workload.Step step : steps) {
       record(step.load(), deltaForge.publish(step), data.resolve("store"));

@@ -1,13 +1,13 @@
 package dev.deltaforge.benchmarks.compare;
 
-import java.util.Optional;
-import java.util.Set;
 import dev.deltaforge.benchmarks.meter.Distribution;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 
 /**

@@ -12,4 +12,10 @@ import java.util.Map;
  * @param writtenBytes written to files
  * @param coreSByRole how {@code coreS} divides among the kinds of process
  */
-public record Cost(double wallS, double coreS, long peakBytes, long readBytes, long writtenBytes, Map<String, Double> coreSByRole) {}
+public record Cost(
+    double wallS,
+    double coreS,
+    long peakBytes,
+    long readBytes,
+    long writtenBytes,
+    Map<String, Double> coreSByRole) {}

@@ -1,15 +1,15 @@
 package dev.deltaforge.benchmarks.meter;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Set;
-import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -49,7 +49,8 @@ public final class Meter {
         (after.ticks - before.ticks) * TICK_S,
         after.peakBytes,
         after.readBytes - before.readBytes,
-        after.writtenBytes - before.writtenBytes, byRole);
+        after.writtenBytes - before.writtenBytes,
+        byRole);
   }
 
   /** Waits out start-up or background work, so that the next measurement has none of it. */

@@ -1,10 +1,10 @@
 package dev.deltaforge.benchmarks.compare;
 
-import java.util.Map;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.benchmarks.meter.Cost;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ReportTest {

@@ -25,6 +25,7 @@ final class DataNode extends Program {
     forgetFormatIfUnused();
     return JavaCommand.onHdfs(site, daemon)
         .tuned(JavaCommand.QUIET + " -Xmx384m -XX:ActiveProcessorCount=2")
+        .tuned("-XX:CompileThresholdScaling=0.1")
         .arguments("org.apache.hadoop.hdfs.server.datanode.DataNode");
   }
 
