@@ -35,3 +35,35 @@ defined result, and the run fails by the page's name.
 
 **What gained least.** The domain cache. Domains were 9% of the plain profile and are 13% of the new one, most of it in
 comparing the host with the remembered one: probably misses in the processor's cache, with tens of thousands of hosts.
+
+## Without jsoup, where a page is tidy
+
+**Problem.** After the above, jsoup's parser and `text()` were still well over half of extraction, and built a tree that
+nobody wants.
+
+**Options.** A whole HTML parser of our own would have to copy jsoup's every deviation from the standard, and could not be
+shown equal. So we did what had worked for links: one pass that knows only pages whose tree is plain from their tags, and
+gives up at anything else (commit 1ee962e). Where it cannot tell whether jsoup puts a space, as after a comment, it gives up
+only if that space would part two characters. Character references are still decoded by jsoup, once each.
+
+| µs of processor time a page | before | now | pages that are tidy |
+| --- | --- | --- | --- |
+| 60,000 synthetic pages | 37 | 17 | all |
+| an eighth of Debian's documentation | 579 | 194 | 98% |
+
+The best warm pass of each, side by side on one pair of cores of a badly overloaded machine, where passes varied by half.
+Documentation is generated, and tidier than the web: a custom element, a `<base>`, a `<template>` or one misnested
+`<b>` sends a page to jsoup, and what was read of it is wasted. We have no crawl of the open web to count such pages in.
+
+**How we know it is equal.** `HtmlTest` makes pages that nest well but for a slip or two, of which 46% are tidy, and compares
+text and anchors with jsoup's. Its first 53,000 pages found two rules that we had wrong: white space after `</body>` is cut
+off the text that follows it, and `<svg>` is no block inside `<noscript>`. Since then there has been no difference in 5 million
+such pages, nor in 22,020 real ones (the Debian Handbook's translations too), each also with three random cuts and slips.
+
+**Smaller steps.** A term of up to 12 ASCII characters is now a number in base 37, which needs no hash and no comparison; the noise
+hid whatever that gained. Scanning a `char[]` in place of the string gained nothing when warm, and was
+quicker in two of three cold starts on four threads (13, 11 and 24 core-seconds against 19, 14 and 20).
+
+**Why real pages looked so dear.** Their benchmark has only 16,859 pages, and our side starts cold. Extraction is 3 core-seconds
+of that build when warm. In a profile of the cold server the compilers were 31% of the build and 52% of the later ticks, and
+the map stage took 23 core-seconds, much of it in code that was still being profiled. Fallbacks to jsoup were 3%.

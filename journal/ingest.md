@@ -64,3 +64,37 @@ every byte escaped as six, were accepted in a 2 GiB heap.
 
 A compressed file that is taken over must be unpacked from its start to reach a changed line. If it were cut into many
 parts, each task of the run would do that. So such a file is one part, and a batch gets its parallelism from its files.
+
+## Nearer the floor
+
+**Problem.** Uploads were half of a recrawl. A profile of one gave, in core-seconds for each GB of lines: unpacking zstd 0.66,
+SHA-256 0.35, parsing 0.3, copies 0.3, writing 0.27, the socket 0.2, and digests and checksums 0.17. Only the first is a floor.
+All figures below are from a very busy machine (load 30 to 220 on 32 cores), with old and new taking turns.
+
+**Not storing an unchanged body: rejected on paper.** The acceptor would have to look up each key in some version, which on a
+cluster is a remote read for each line. And a pending batch may change that key, so the version would have to be kept until the
+batch is published: clean-up, backups and the model would all gain a rule on which "never lost" rests.
+
+| step | result | kept |
+| --- | --- | --- |
+| Condense values by NH before SHA-256, as UMAC does | hashing from 16% of an upload to 3% | yes |
+| Copy a string while checking it; no LZ4 for a part's index; 32 KB reads from the socket | with the last step, 4.2 to 3.4 core-seconds for 1 GB, and 124 to 113 ms for 21 MB in 8 files | yes |
+| Read single blocks of local bodies, not every chunk that has a changed line | not timed alone | yes |
+| Write bodies past the page cache (`O_DIRECT`), tried outside the product | 0.24 core-seconds for each GB against 0.31, but reading 2% back cost 0.48 against 0.26, and every wait was longer | no |
+| Keep a zstd upload as it came, on a local disk | a whole tick 637 and 611 ms against 613 and 584 | no |
+| Keep a short gzip or zstd upload as it came, on HDFS | for 120 uploads of 1.7 MB, the server 3.5 and 3.2 core-seconds against 5.9 and 4.7, while still warming up; the run's fetch 0.4 against 0.27 | 500c9d4 |
+
+On a local disk, to unpack a second time costs more than to write four times the bytes. On HDFS the choice is between that and
+compressing again, and the run had been reading nearly all the bodies anyway.
+
+**The fingerprint** is now only as strong as NH: two versions of a page collide with a chance of at most 1 in 2^62, whoever wrote
+them, as long as the store's secret is one. An author gets one try for each crawl, and cannot search offline.
+
+**Reads during a burst.** 240 uploads at once on 4 cores took the p99 of reads to 280-550 ms, as up to 128 of them parsed at a
+time. Now only as many do as there are threads: 180-280 ms, and the last upload is answered after 0.83 s in place of 0.74. What
+is left seems to be hundreds of threads arriving at once; reads wait for the one thread that confirms the latest version.
+
+**What is left on a cluster** is the cost of a file. For each of those uploads the DataNodes took 33 ms, the NameNodes 16 and the
+server 27, of which parsing is about 6; much of the last two is still the compiler's. Uploads that arrive together could share
+a file as they share a log entry. But a folder now belongs to one batch, and clean-up rests on that, so we did not try.
+gzip is also left: the JDK's zlib takes four times as long as zstd.
