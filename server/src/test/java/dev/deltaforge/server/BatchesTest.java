@@ -31,6 +31,21 @@ import org.junit.jupiter.api.Test;
 
 class BatchesTest extends ServerCase {
   @Test
+  void aBatchMayHaveSeveralEmptyFiles() throws IOException {
+    Client client = Rig.client(rig.start());
+    List<Path> files =
+        List.of(
+            Files.createFile(folder.resolve("part-0.jsonl")),
+            Files.write(folder.resolve("part-1.jsonl"), Rig.document("1", "a")),
+            Files.createFile(folder.resolve("part-2.jsonl")));
+
+    client.submit(Rig.BATCH, files);
+    client.run("auto");
+
+    assertThat(words(client)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
   void anIdNamesOneContentAtEveryServer() throws IOException {
     Client first = Rig.client(rig.start());
     Server other = rig.start();

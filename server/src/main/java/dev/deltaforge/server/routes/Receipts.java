@@ -21,6 +21,7 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -41,8 +42,9 @@ final class Receipts {
     key = new SecretKeySpec(secret, ALGORITHM);
   }
 
+  /** No two receipts are the same, though the descriptions of two empty files are. */
   String issue(byte[] description) {
-    String payload = BASE64.encodeToString(description);
+    String payload = BASE64.encodeToString(description) + "~" + UUID.randomUUID();
     return payload + "." + signature(payload);
   }
 
@@ -81,7 +83,7 @@ final class Receipts {
           ErrorCode.BAD_INPUT,
           "A receipt is not one that this store issued. None of the batch was accepted.");
     }
-    return Base64.getUrlDecoder().decode(payload);
+    return Base64.getUrlDecoder().decode(payload.substring(0, payload.indexOf('~')));
   }
 
   private String signature(String payload) {
