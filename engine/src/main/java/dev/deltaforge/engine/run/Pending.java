@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
@@ -11,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -45,6 +48,24 @@ public record Pending(Map<String, List<Part>> parts, Set<String> replaced) {
           Deploy a job that declares it, even without using it; after one run it may be dropped."""
               .formatted(String.join("' and '", strays)));
     }
+  }
+
+  /**
+   * Returns the parts that each lane is to read: by input, and then by their place in its order.
+   */
+  Map<Integer, Map<String, Map<Integer, Part>>> byLane(Runner runner, Lanes lanes) {
+    Map<Integer, Map<String, Map<Integer, Part>>> byLane = new HashMap<>();
+    parts.forEach(
+        (input, inOrder) -> {
+          int[] readers = runner.readers(inOrder.stream().map(Part::spot).toList(), lanes.count());
+          for (int part = 0; part < inOrder.size(); part++) {
+            byLane
+                .computeIfAbsent(readers[part], lane -> new HashMap<>())
+                .computeIfAbsent(input, name -> new TreeMap<>())
+                .put(part, inOrder.get(part));
+          }
+        });
+    return byLane;
   }
 
   long lines() {

@@ -43,7 +43,16 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
     Plan plan = Plan.of(job.graph());
     Lanes lanes = lanesFor(wish, expectedBytes);
     Costs costs = costsOf(base);
-    Tasks tasks = new Tasks(plan, lanes, pending, destination, base, salt, wish.isFull());
+    Tasks tasks =
+        new Tasks(
+            plan,
+            lanes,
+            pending,
+            pending.byLane(runner, lanes),
+            destination,
+            base,
+            salt,
+            wish.isFull());
     Choice choice;
     long bytes;
     try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), progress)) {

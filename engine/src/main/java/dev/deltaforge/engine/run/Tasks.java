@@ -2,7 +2,6 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.operator.Assignment;
-import dev.deltaforge.engine.operator.input.Fetch;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
@@ -15,13 +14,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Describes a stage's tasks: one for each lane that has work, which is told only of its share. */
 record Tasks(
     Plan plan,
     Lanes lanes,
     Pending pending,
+    Map<Integer, Map<String, Map<Integer, Part>>> partsByLane,
     Destination destination,
     State base,
     long salt,
@@ -29,7 +28,7 @@ record Tasks(
 
   List<StageTask> of(int stage, BitSet lanesWithBlocks, boolean handsOver) {
     Map<Integer, Map<String, Map<Integer, Part>>> parts =
-        stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane() : Map.of();
+        stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane : Map.of();
     BitSet busy = (BitSet) lanesWithBlocks.clone();
     if (stage == Plan.SCAN) {
       parts.keySet().forEach(busy::set);
@@ -57,23 +56,7 @@ record Tasks(
   }
 
   Tasks following(Choice choice) {
-    return new Tasks(plan, lanes, pending, destination, base, salt, choice.isFull());
-  }
-
-  private Map<Integer, Map<String, Map<Integer, Part>>> partsByLane() {
-    Map<Integer, Map<String, Map<Integer, Part>>> byLane = new HashMap<>();
-    pending
-        .parts()
-        .forEach(
-            (input, parts) -> {
-              for (int part = 0; part < parts.size(); part++) {
-                byLane
-                    .computeIfAbsent(Fetch.laneOf(part, lanes), lane -> new HashMap<>())
-                    .computeIfAbsent(input, name -> new TreeMap<>())
-                    .put(part, parts.get(part));
-              }
-            });
-    return byLane;
+    return new Tasks(plan, lanes, pending, partsByLane, destination, base, salt, choice.isFull());
   }
 
   private Map<Integer, Map<String, List<Segment>>> savedByLane(int stage, BitSet busy) {

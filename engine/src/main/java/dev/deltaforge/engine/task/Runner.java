@@ -1,8 +1,10 @@
 package dev.deltaforge.engine.task;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.model.State;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Runs tasks against one store. Thread-safe: several workflows may be open at once. */
 public interface Runner extends AutoCloseable {
@@ -18,6 +20,11 @@ public interface Runner extends AutoCloseable {
    */
   default int roamingLanes(long inputBytes, int partitions) {
     return lanes(inputBytes, partitions);
+  }
+
+  /** Shares out evenly, among so many lanes, pieces of files that lie around those spots. */
+  default int[] readers(List<Spot> spots, int lanes) {
+    return IntStream.range(0, spots.size()).map(piece -> piece % lanes).toArray();
   }
 
   /** Returns a view of this runner whose tasks read the store itself, and no copy of it. */

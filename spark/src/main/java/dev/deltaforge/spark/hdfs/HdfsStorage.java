@@ -2,32 +2,38 @@ package dev.deltaforge.spark.hdfs;
 
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.util.Daemon;
 
 /** A directory on HDFS. A file or a rename is in the journal when its call returns. */
 final class HdfsStorage implements Storage {
   /** Deletes that are under way together share a journal write. */
-  private static final int DELETERS = 16;
+  private static final int CALLS_AT_ONCE = 16;
 
   private final Hdfs hdfs;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
@@ -119,6 +125,11 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
+  public List<Set<String>> holders(List<Spot> spots) {
+    return together(spots, this::holders);
+  }
+
+  @Override
   public List<String> list(String folder) {
     return hdfs.call(
         "list",
@@ -134,7 +145,7 @@ final class HdfsStorage implements Storage {
   public void delete(Collection<String> paths) {
     // A deposed NameNode would say that there is nothing to delete.
     if (!paths.isEmpty()) {
-      confirm(() -> deleteTogether(new ConcurrentLinkedQueue<>(paths)));
+      confirm(() -> together(List.copyOf(paths), this::delete));
     }
   }
 
@@ -166,22 +177,42 @@ final class HdfsStorage implements Storage {
     }
   }
 
-  private Void deleteTogether(Queue<String> paths) {
-    List<CompletableFuture<Void>> deleters = new ArrayList<>();
-    for (int left = Math.min(DELETERS, paths.size()); left > 0; left--) {
-      deleters.add(CompletableFuture.runAsync(() -> deleteInTurn(paths), threads));
-    }
+  private Set<String> holders(Spot spot) {
+    return hdfs
+        .call(
+            "locate",
+            spot.path(),
+            List.<LocatedBlock>of(),
+            () -> hdfs.blocks(spot.path(), spot.position(), 1))
+        .stream()
+        .flatMap(block -> Stream.of(block.getLocations()))
+        .flatMap(holder -> Stream.of(holder.getHostName(), holder.getIpAddr()))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean delete(String path) {
+    return hdfs.call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
+  }
+
+  /** Makes a call for each item, several at a time, and returns their results in order. */
+  private <T, R> List<R> together(List<T> items, Function<T, R> call) {
+    List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
+    AtomicInteger next = new AtomicInteger();
+    Runnable caller =
+        () -> {
+          for (int i; (i = next.getAndIncrement()) < items.size(); ) {
+            results.set(i, call.apply(items.get(i)));
+          }
+        };
     try {
-      return CompletableFuture.allOf(deleters.toArray(CompletableFuture[]::new)).join();
+      CompletableFuture.allOf(
+              Stream.generate(() -> CompletableFuture.runAsync(caller, threads))
+                  .limit(Math.min(CALLS_AT_ONCE, items.size()))
+                  .toArray(CompletableFuture[]::new))
+          .join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-  }
-
-  private void deleteInTurn(Queue<String> paths) {
-    for (String next; (next = paths.poll()) != null; ) {
-      String path = next;
-      hdfs.call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
-    }
+    return results;
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.spark.FetchFailed;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
@@ -187,6 +188,14 @@ public final class Roster extends SparkListener {
   public synchronized List<String> home(int lane, int lanes) {
     return homes().executors(lane, lanes).stream()
         .map(id -> "executor_" + executors.get(id).executorHost() + "_" + id)
+        .toList();
+  }
+
+  /** Returns for each of so many lanes the hosts where its task should run now. */
+  public synchronized List<List<String>> hosts(int lanes) {
+    return IntStream.range(0, lanes)
+        .mapToObj(lane -> homes().executors(lane, lanes))
+        .map(ids -> ids.stream().map(id -> executors.get(id).executorHost()).toList())
         .toList();
   }
 

@@ -4,10 +4,13 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.spark.placement.HomeFile;
+import dev.deltaforge.spark.placement.Readers;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Spot;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import org.apache.spark.SparkConf;
@@ -15,11 +18,13 @@ import org.apache.spark.SparkConf;
 /** Runs a store's tasks in one Spark application, and starts another if that one dies. */
 final class SparkRunner implements Runner {
   private final SparkConf conf;
+  private final Storage storage;
   private volatile Application application;
   private boolean closed;
 
   SparkRunner(String masterUrl, Store store, SparkConf settings) {
     conf = Settings.forApplication(settings, masterUrl, store);
+    storage = store.storage();
     application = Application.start(conf);
   }
 
@@ -37,6 +42,11 @@ final class SparkRunner implements Runner {
   @Override
   public int roamingLanes(long inputBytes, int partitions) {
     return application().roster().roamingLanes(inputBytes, partitions);
+  }
+
+  @Override
+  public int[] readers(List<Spot> spots, int lanes) {
+    return Readers.choose(storage.holders(spots), application().roster().hosts(lanes));
   }
 
   @Override

@@ -1,12 +1,18 @@
 package dev.deltaforge.spark.hdfs;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.StorageContract;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HdfsStorageIT extends StorageContract {
@@ -22,6 +28,20 @@ class HdfsStorageIT extends StorageContract {
   @AfterAll
   static void stop() {
     hdfs.close();
+  }
+
+  @Test
+  void namesTheHostsThatHoldASpotAndNoneForAMissingFile() {
+    try (Storage storage = connect()) {
+      storage.makeRoot();
+      storage.putIfAbsent("there", new byte[10]);
+
+      List<Set<String>> holders =
+          storage.holders(List.of(new Spot("missing", 0), new Spot("there", 9)));
+
+      assertThat(holders.get(0)).isEmpty();
+      assertThat(holders.get(1)).contains("127.0.0.1");
+    }
   }
 
   @Override

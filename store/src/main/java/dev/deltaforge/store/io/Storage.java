@@ -5,9 +5,11 @@ import dev.deltaforge.store.error.ErrorCode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -80,6 +82,14 @@ public interface Storage extends FileSystem, AutoCloseable {
    * cannot be promised.
    */
   boolean secure(String path);
+
+  /**
+   * Returns for each spot the names and addresses of the hosts that keep it, as far as known. This
+   * is a hint.
+   */
+  default List<Set<String>> holders(List<Spot> spots) {
+    return Collections.nCopies(spots.size(), Set.of());
+  }
 
   /** Returns the names in a folder, in no order. A missing folder has none. */
   List<String> list(String folder);

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.model;
 
+import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
 
@@ -20,6 +21,13 @@ public record Part(Segment index, Segment bodies, long rawBytes, Original origin
 
   public Part(Segment index, Segment bodies, long rawBytes) {
     this(index, bodies, rawBytes, null);
+  }
+
+  /** Returns a spot near most of its bytes. */
+  public Spot spot() {
+    return original == null
+        ? new Spot(bodies.file(), bodies.rootOffset())
+        : new Spot(original.file(), original.start());
   }
 
   public long lines() {

@@ -3,6 +3,8 @@ package dev.deltaforge.testkit.engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.io.Spot;
+import java.util.List;
 import java.util.Random;
 
 /** Cuts each run into another number of lanes, as a cluster whose workers come and go would. */
@@ -14,6 +16,11 @@ record AnyLanes(Runner runner, Random random) implements Runner {
   @Override
   public int lanes(long inputBytes, int partitions) {
     return Math.min(partitions, 1 + random.nextInt(5));
+  }
+
+  @Override
+  public int[] readers(List<Spot> spots, int lanes) {
+    return new Random(spots.size()).ints(spots.size(), 0, lanes).toArray();
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.Spot;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
@@ -71,6 +72,11 @@ record MeddlingRunner(Runner runner, Meddler meddler) implements Runner {
   @Override
   public int lanes(long inputBytes, int partitions) {
     return runner.lanes(inputBytes, partitions);
+  }
+
+  @Override
+  public int[] readers(List<Spot> spots, int lanes) {
+    return runner.readers(spots, lanes);
   }
 
   @Override

@@ -6,7 +6,6 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
-import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
@@ -17,11 +16,6 @@ import java.util.List;
 
 /** Reads the bodies that the sieve asked for, in file order, and sends each to its key. */
 public record Fetch(Input<?> input, Shape key, int mapper) implements Operator {
-  /** Returns the lane that scans the part with this place in the order, and fetches from it. */
-  public static int laneOf(int part, Lanes lanes) {
-    return part % lanes.count();
-  }
-
   @Override
   public String name() {
     return "fetch " + input.name();

@@ -12,7 +12,10 @@ import dev.deltaforge.store.sorted.Partitions;
 import java.util.List;
 import java.util.Map;
 
-/** Sends each pending line to its key's partition as: key, part, line, fingerprint if an upsert. */
+/**
+ * Sends each pending line to its key's partition as: key, part, line, a partition of the lane that
+ * has the part, and the fingerprint if it is an upsert.
+ */
 public record Scan(String input, Shape key, int sieve) implements Operator {
   /** The bytes of a part's place in the input's order, and of a line's in its part. */
   static final int ORDINAL = 4;
@@ -44,12 +47,14 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
     int keyStart = Parts.HEADER;
     RowReader in = new RowReader();
     RowWriter out = new RowWriter();
+    int here = step.assignment().lanes().first(step.assignment().lane());
     for (Cursor line = step.reader().cursor(part.index()); line.next(); ) {
       key.skip(in.reset(line.row(), keyStart));
       Step.begin(out).writeBytes(line.row(), keyStart, in.position());
       step.route(out, out.length());
       out.writeFixed(ordinal, ORDINAL);
       out.writeBytes(line.row(), Partitions.PREFIX, keyStart);
+      out.writeFixed(here, Partitions.PREFIX);
       out.writeBytes(line.row(), in.position(), line.length());
       step.send(sieve, out, 1);
     }

@@ -4,7 +4,6 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
-import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
@@ -76,7 +75,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
       while (lines.next()) {
         lastWord.truncate(0).writeBytes(lines.row(), keyEnd, lines.length());
       }
-      int place = 2 * Scan.ORDINAL;
+      int place = 2 * Scan.ORDINAL + Partitions.PREFIX;
       if (lastWord.length() == place) {
         if (kept != null) {
           delete(lines.key(), kept);
@@ -110,10 +109,8 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
     }
 
     private void fetchBody() {
-      Lanes lanes = step.assignment().lanes();
-      int part = ByteBuffer.wrap(lastWord.bytes()).getInt();
       Step.begin(request).writeBytes(lastWord.bytes(), 0, 2 * Scan.ORDINAL);
-      Partitions.set(request.bytes(), lanes.first(Fetch.laneOf(part, lanes)));
+      Partitions.set(request.bytes(), ByteBuffer.wrap(lastWord.bytes()).getChar(2 * Scan.ORDINAL));
       step.send(fetch, request, 1);
     }
   }
