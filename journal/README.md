@@ -11,4 +11,4 @@ known when they were written; `docs/` says how things are now.
 | the cluster | [the server](server.md), [the launcher](launcher.md), [Spark's exchange](spark-exchange.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [64 workers](scale.md) |
 | speed | [ingest](ingest.md), [extraction](extraction.md), [the Spark baseline](baseline.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md) |
 | using it | [what a first user met](first-use.md) |
-| faults | [the checker](fault-checker.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md) |
+| faults | [the checker](fault-checker.md), [earlier campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md) |

@@ -28,3 +28,11 @@ addresses from what they send. The kernel at hand had neither netem nor NFQUEUE,
   about 2,960.
 - The one failure to recover needed two rounds in a row, each harmless alone: a freeze of one Spark master, then a kill of the other.
   Four tries at registering were expected to end a lost worker in 40 s. Spark waits 30 to 90 s more before it gives up, so it took 110 s.
+
+**Errands.** Snapshots, pins, backups and deployments came later, and could have joined every load. But a pin holds clean-up back, one made under a
+clock that is two days fast does so for two days, and a snapshot overwrites what a lost batch would have changed. All would have weakened the checks
+that were there. So they have two deployments of their own. Batches of many files harm nothing, and are in every load.
+
+Their first five minutes passed every check, with 11 deployments and 25 full runs because "the job changed". A run that had lost its race went
+again with the code that it had begun with, and published it after the new. The rows could not show that, since both jobs give the same tables. Only the
+count did. The checker now follows each version's job, and the same seed after the fix gave 9 full runs for 9 deployments.

@@ -1,7 +1,7 @@
 # What separate machines showed
 
 **The problem.** Faults on one machine had found one failure to recover. Three rounds of about eight minutes on sixteen virtual machines found
-two more, and two needless waits. [Reliability](../docs/reliability.md#on-separate-machines) has the numbers.
+two more, and two needless waits. [The campaigns](fault-campaigns.md#the-first-rounds-on-separate-machines) have the numbers.
 
 **ZooKeeper's first snapshot.** Under six minutes after a cluster's first start, power went to all. `snapshot.0` was empty on all three peers, and each
 refused to start: "No snapshot found, but there are log entries". Three earlier losses of power, on another cluster, had been harmless. The logs

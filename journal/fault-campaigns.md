@@ -1,0 +1,113 @@
+# The campaigns before the last
+
+[Reliability](../docs/reliability.md) has the last campaigns, and lists the bugs under the numbers used here. These came before: 843 faults on
+one machine and 104 on sixteen, and then a rehearsal. None gave a wrong answer or doubled a batch, but five times something failed to recover.
+
+## The first long run
+
+`long-run DIR 1 22` at commit `89ee274` made 382 of them: alone, in threes and in fives, with `--keep 12` so that clean-up
+was always at work. Shorter runs at `8b85e98` made the other 71. In all there were 59,086 batches and 435,830 reads, and
+the changes of 12,617 versions were compared. A fault counts only if it is seen to strike: a process is gone or stopped, a rule
+has counted packets, a write has met a full disk, a run has reported a retry.
+
+| | the long run's faults |
+| --- | --- |
+| cluster, processes | 22 kills, 18 freezes, 20 clocks off by ten minutes or two days, 3 workers lost between stages, 1% and 20% of tasks failing twice each |
+| cluster, network | 23 partitions (also with the leader on the small side), 40 one-way ones, 17 with 15% loss, 21 slow links |
+| cluster, disks | 17 full, 16 old, 16 empty, 13 losses of power (2 to all), 8 with flipped bits, 4 losses of two disks (2 just after a write with a third frozen) |
+| local store | 43 crashes and 44 long stalls at a `mkdir`, `fsync`, `link`, `rename` or `unlink`; 8 or 9 each of kill, freeze, skew, full disk, loss of power and flipped state |
+
+Each daemon has an ext4 disk of its own, and a loss of power shuts that file system down without a flush. Clients still
+reach a server that is cut off, so it has the chance to tell them something stale.
+
+### Time to recover
+
+The longest time without service from any server, in seconds, while one fault stayed in place. Each is the worst of one to
+three tries, on a shared machine with two or more runnable threads for each core. With no fault it was about 0.1, 0.2 and 1.1.
+
+| daemon | killed: read | acknowledgement | new version | frozen: read | acknowledgement | new version |
+| --- | --- | --- | --- | --- | --- | --- |
+| leading server | 0.1 | 0.3 | 19.7 | 0.2 | 0.4 | 19.3 |
+| other server | 0.1 | 0.2 | 1.3 | 0.2 | 0.4 | 2.0 |
+| active NameNode | 1.3 | 1.6 | 5.4 | 4.6 | 5.3 | 11.1 |
+| DataNode | 0.1 | 0.2 | 3.0 | 0.4 | 5.2 | 15.3 |
+| worker or executor | 0.1 | 0.2 | 4.2 | 0.2 | 0.4 | 7.0 |
+| failover controller | 0.1 | 0.2 | 1.7 | 0.7 | 0.8 | 2.9 |
+| standby NameNode, JournalNode, ZooKeeper, Spark master | 0.1 | 0.3 | 1.4 | 0.1 | 0.2 | 1.7 |
+| **must / goal** | 15 / 2 | | 60 / 10 | 15 / 2 | | 60 / 10 |
+
+Every must is met. The goals are missed when the leader goes, and when the active NameNode or a DataNode freezes. The load was
+about 70 reads a second, not the 2,000 that the target names. On a still busier machine a killed leader once cost 28 s.
+
+| other faults, each alone | read | acknowledgement | new version |
+| --- | --- | --- | --- |
+| the active NameNode cannot send | 8.4 | 7.4 | 24 |
+| the leader behind a slow link, or with 15% loss | 0.3 | 1.1 | 28 |
+| the leader cut off for 13 s, with a ZooKeeper and a worker | 0.1 | 0.6 | 39 |
+| one old, empty or full disk, or a flipped cache | 0.2 | 0.4 | 3.0 |
+| two disks lost just after a write, with a third frozen | 0.3 | 15 | 16 |
+| power to all, of which some 15 s were spent switched off | 43 | 46 | 61 |
+| the worst of five faults at once | 14 | 15 | 82 |
+
+## The first rounds on separate machines
+
+Sixteen virtual machines: three control machines of 2 cores and 8 GiB, twelve workers of 1 core and 4 GiB, and one for the checker's
+`load`. Each ran `node`, with 64 partitions, `--every now` and `--keep 20`. A loss of power drops all unsynced writes. Power to all went
+in two steps, under a second apart, while some eight batches a second were being acknowledged.
+
+| round | build | faults | batches | reads | verdict |
+| --- | --- | --- | --- | --- | --- |
+| one at a time | `19ebec5` | 16 | 3,288 | 27,038 | every promise held |
+| overlapping | `19ebec5` | 26 | 2,513 | 25,777 | every check passed, but one server stayed broken until the next loss of power (bug 3) |
+| repeats and lost machines | with bugs 3 and 4 fixed | 10 | 3,026 | 25,058 | **failed** `PUBLISHED` and `SERVED`: no recovery from a loss of power to all (bug 5) |
+
+The faults: 13 losses of power (4 to all), 8 kills, 8 freezes, 6 partitions (2 one-way; the leader and the active NameNode on the small side),
+3 of loss or delay, 2 slow disks, 5 full disks, 3 clocks off by 1 to 25 hours, a worker and a control machine replaced by empty ones, and two
+workers destroyed at once. Signals and full disks were seen to strike. For the rest, the hosts' word was taken.
+
+In the third round, the two workers and the control machine were destroyed while the cluster was down. With the fix for bug 5 put in, it came back
+on those disks, with no block missing. Reads were right, and the next batch took place 2,489, after the last acknowledged one at 2,488. But the
+machines were given up while bug 6 still held back the next version, so the last acknowledged batches were never seen in the rows.
+
+The longest time without service, in seconds, mostly from one try each. Without faults a version came every 1.5 to 3 s.
+
+| fault | read | acknowledgement | new version |
+| --- | --- | --- | --- |
+| the leader is killed, frozen or loses power | 0.2 | 0.5 | 17 to 29 |
+| the active NameNode is killed; frozen | 1.3; 4.7 | 1.6; 5.5 | 4.6; 9.6 |
+| the Spark master or ZooKeeper's leader is killed | 0.1 | 0.2 | 6.2 |
+| a worker loses power, freezes, is cut off or is replaced | 0.4 | 2.5 | 8 to 12 |
+| **must / goal**, for one daemon | 15 / 2 | | 60 / 10 |
+| a full disk on a worker or a control machine, in the third round | 0.1 | 0.3 | 4.4 |
+| the leader's clock jumps by two hours | 0.1 | 0.3 | 2.5 |
+| power to one machine with the leader, the active NameNode and the master; after bug 4 was fixed | 7.9; 5.7 | 8.2; 6.1 | 49; 26 |
+| one machine with the leader and the active NameNode is cut off for 26 s | 13 | 12 | 42 |
+| the active NameNode's machine cannot hear for 26 s | 16 | 14 | |
+| power to two control machines | 16 | 23 | 75, with later faults |
+| power to all, three times of four | 18 | 23 | 40 to 42, twice |
+| four failovers in a row, 40 to 50 s apart, one of them power to all | 18 | 23 | 169 |
+
+Every must for one daemon is met. The goals are missed when the leader or a worker goes, and for reads when the active NameNode freezes. A new leader
+starts new executors, so failovers that come faster than that stop all versions while they last.
+
+## The second check
+
+An independent review repeated both campaigns. `004aa88` is `f212720` with the fix for bug 7.
+
+| run | build | faults | batches | reads | verdict |
+| --- | --- | --- | --- | --- | --- |
+| `long-run DIR 1 22`: alone | `f212720` | 45 | 13,648 | 100,375 | every promise held |
+| in threes | `f212720` | 91 | 12,020 | 92,569 | every promise held |
+| on a local store | `f212720` | 151 | 14,622 | 121,772 | every promise held |
+| in fives | `f212720` | 26 | 5,579 | 42,544 | **failed** `SERVED`: one ZooKeeper never rejoined (bug 7). Service went on |
+| in fives again, same seed, 17 minutes | `004aa88` | 77 | 13,807 | 103,116 | every promise held, but versions once stopped for 216 s after the faults had ended (bug 9) |
+| separate machines: the round that had failed | `f212720` | 11 | 2,216 | 21,478 | every promise held |
+| one after another | `004aa88` | 8 | 2,633 | 27,140 | every promise held |
+| overlapping | `004aa88` | 33 | 1,659 | 21,156 | every check passed, but **one NameNode never started again** (bug 8). Service went on |
+
+The round that had failed kept its faults and their spacing, but for two things. Power to all came 6.6 minutes after the first start, and the leader,
+being on another machine than the active NameNode, was killed as that machine lost power. Power to all again left empty snapshots, on one ZooKeeper at least.
+This time the cluster came back, and two workers and a control machine were destroyed while it did. Reads resumed after 27 s, acknowledgements after 44 s and
+versions after 81 s. The other two rounds ran on the ten workers that were left, with faults closer together than before. Versions stopped for up to 85 s
+in the first, and 144 s in the second.
+
