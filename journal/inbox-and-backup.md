@@ -25,3 +25,7 @@ The plan was a recipe: pin a version, copy the logs, copy the rest. It is wrong.
 of pending batches, which go as soon as a later version has them, and not the files of folded ids. Making pins keep those too
 would double the disk under every long export. So `backup` is a command, which copies the logs and those two folders again
 until no version came between, and then the pinned bulk once. `BackupTest` publishes and cleans up at each of its steps.
+
+That starved. Under ten batches a second on a busy cluster, no copy fitted between two versions, and the fault checker gave a backup up after
+eight minutes; on a local store one took 15 to 81 s. Now a second pin halts clean-up, but only while the logs and those two folders are copied. A cleaner
+that overrides it, by its clock, first strikes it from the record. So the backup can tell, and copies again.

@@ -8,22 +8,22 @@ import dev.deltaforge.store.io.Mirror;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.FoldedIds;
 import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Upkeep;
+import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 
 /**
  * Copies a store that is being written to: the logs first, and then the files that they name.
  *
- * <p>A pin keeps the files of versions. Nothing keeps pending batches or folded ids, but they go
- * only after a new version or a new fold. So they and the logs are copied again, which costs only
- * what is new, until neither came between. The logs get their name last: a copy is whole, or no
- * store.
+ * <p>A pin keeps the files of versions, but not pending batches or folded ids. So clean-up is
+ * halted while those and the logs are copied. One that began earlier deletes only batches that the
+ * copied versions reflect. If it folds ids, or the halt lapses, they are copied again, which costs
+ * only what is new. The logs get their name last: a copy is whole, or no store.
  */
 record Backup(Store store, Ledger ledger, Storage target) {
   private static final int ATTEMPTS = 1000;
   private static final String ASIDE = ".new-" + Folders.LOGS;
-
-  private record Moment(long version, FoldedIds ids) {}
 
   Version make() {
     target.makeRoot();
@@ -37,17 +37,19 @@ record Backup(Store store, Ledger ledger, Storage target) {
     Mirror mirror = new Mirror(store.storage(), target);
     Pin pin = pinOldest();
     try (RenewingPin unused = new RenewingPin(pin)) {
-      long head = copyLogsAndBatches(mirror);
+      Pin halt = pin.halting();
+      Version head = copyLogsAndBatches(mirror, halt);
       List.of(Folders.JOBS, Folders.INPUT, Folders.STATE).forEach(it -> mirror.update(it, it));
       store.requireKept(pin.version());
-      for (String file : store.state(head).files()) {
+      for (String file : store.state(head.number()).files()) {
         if (!Folders.isDerived(file) && target.stamp(file).isEmpty()) {
           throw new DamagedFileException(file, "it is missing, so no backup was made");
         }
       }
       target.move(ASIDE, Folders.LOGS);
-      pin.endIn(Ledger.open(target).upkeep());
-      return store.version(head);
+      Register<Upkeep> copied = Ledger.open(target).upkeep();
+      List.of(pin, halt).forEach(held -> held.endIn(copied));
+      return head;
     }
   }
 
@@ -63,25 +65,28 @@ record Backup(Store store, Ledger ledger, Storage target) {
     }
   }
 
-  /** Returns the newest version in the copied logs. */
-  private long copyLogsAndBatches(Mirror mirror) {
-    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
-      Moment before = now();
-      boolean whole = Ledger.copy(mirror, ASIDE);
-      List.of(Folders.IDS, Folders.UPLOADS).forEach(it -> mirror.update(it, it));
-      if (whole && now().equals(before)) {
-        return before.version;
+  /** Returns the newest version in the copied logs, and ends the halt. */
+  private Version copyLogsAndBatches(Mirror mirror, Pin halt) {
+    try (halt) {
+      for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+        halt.renew(RenewingPin.LEASE);
+        FoldedIds ids = ledger.upkeep().get().ids();
+        boolean whole = Ledger.copy(mirror, ASIDE);
+        List.of(Folders.IDS, Folders.UPLOADS).forEach(it -> mirror.update(it, it));
+        if (whole && halt.hasHeld() && ledger.upkeep().get().ids().equals(ids)) {
+          Version head = Ledger.headOfCopy(target, ASIDE);
+          // An entry can be seen, and so copied, before it is durable.
+          if (head.number() <= store.head().number() && head.equals(store.version(head.number()))) {
+            return head;
+          }
+        }
       }
     }
     throw new DeltaForgeException(
         ErrorCode.UNAVAILABLE,
         """
-        Versions come faster than their batches can be copied, so %s holds no backup. Empty it, \
-        and try again with more time between runs."""
+        Clean-up would not wait for the batches to be copied, so %s holds no backup. Empty it, \
+        see that the machines' clocks agree, and try again."""
             .formatted(target.location()));
-  }
-
-  private Moment now() {
-    return new Moment(store.head().number(), ledger.upkeep().get().ids());
   }
 }

@@ -42,7 +42,9 @@ final class Cleaner {
     Version head = ledger.versions().head();
     long wanted = head.number() - keepVersions + 1;
     Upkeep fenced = ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now));
-    sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
+    if (!fenced.haltsCleanUp()) {
+      sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
+    }
     long expired = Math.max(0, fenced.oldestKept() - keptBefore);
     return new CleanUp(fenced.oldestKept(), expired, deleted);
   }

@@ -21,8 +21,14 @@ public final class Pin implements AutoCloseable {
   private final Clock clock;
   private final long version;
   private final String name;
+  private final boolean halts;
 
   Pin(Register<Upkeep> upkeep, Clock clock, long version) {
+    this(upkeep, clock, version, false);
+  }
+
+  private Pin(Register<Upkeep> upkeep, Clock clock, long version, boolean halts) {
+    this.halts = halts;
     this.upkeep = upkeep;
     this.clock = clock;
     this.version = version;
@@ -33,6 +39,16 @@ public final class Pin implements AutoCloseable {
     return version;
   }
 
+  /** Returns another pin, which keeps every file of the store once it is {@link #renew}ed. */
+  Pin halting() {
+    return new Pin(upkeep, clock, version, true);
+  }
+
+  /** Returns whether every clean-up since the last renewal has honoured this pin. */
+  boolean hasHeld() {
+    return upkeep.get().pins().containsKey(name);
+  }
+
   /** Ends this pin in a copy of its store. */
   void endIn(Register<Upkeep> copy) {
     copy.update(before -> before.withoutPin(name));
@@ -40,7 +56,7 @@ public final class Pin implements AutoCloseable {
 
   /** Makes the lease last from now on, or throws {@code EXPIRED}. */
   public void renew(Duration lease) {
-    Upkeep.Lease renewed = new Upkeep.Lease(version, clock.instant().plus(lease));
+    Upkeep.Lease renewed = new Upkeep.Lease(version, clock.instant().plus(lease), halts);
     upkeep.update(before -> before.withPin(name, renewed)).checkKept(version);
   }
 

@@ -1,6 +1,7 @@
 package dev.deltaforge.store;
 
 import static dev.deltaforge.store.Fixtures.advance;
+import static dev.deltaforge.store.Fixtures.openLater;
 import static dev.deltaforge.store.Fixtures.run;
 import static dev.deltaforge.store.Fixtures.submit;
 import static dev.deltaforge.store.Fixtures.wordsOf;
@@ -54,6 +55,63 @@ class BackupTest {
       assertUsable(Store.open(spare.connect()), accepted);
     }
     assertThat(step).isGreaterThan(50);
+  }
+
+  @Test
+  void aBackupEndsThoughVersionsNeverPause() {
+    Disk disk = new Disk(1);
+    Store writer = Store.create(disk.connect(), 1);
+    List<String> accepted = new ArrayList<>(advance(writer, "old", 3));
+    HostileStorage copier = disk.connect();
+    Store source = Store.open(copier);
+    long steps = 20_000;
+    for (long step = 60; step < steps; step += 60) {
+      String name = "new" + step + "-";
+      copier
+          .faults()
+          .pauseAt(
+              step,
+              () -> {
+                advance(writer, name, 1);
+                writer.clean(1);
+              });
+    }
+    copier.faults().crashAt(steps);
+    Disk spare = new Disk(2);
+
+    source.copyTo(spare.connect());
+
+    assertUsable(Store.open(spare.connect()), accepted);
+  }
+
+  @Test
+  void copyIsWholeWheneverAFastClockEndsItsPins() {
+    Disk original = new Disk(0);
+    Store first = Store.create(original.connect(), 1);
+    advance(first, "old", 3);
+    submit(first, "pending");
+
+    boolean struck = true;
+    for (int step = 1; struck; step++) {
+      Disk disk = original.fork(step);
+      Store writer = openLater(disk);
+      HostileStorage copier = disk.connect();
+      Store source = Store.open(copier);
+      copier
+          .faults()
+          .pauseAt(
+              step,
+              () -> {
+                run(writer);
+                writer.clean(100);
+              });
+      Disk spare = new Disk(step);
+
+      source.copyTo(spare.connect());
+
+      struck = writer.head().number() > 3;
+      assertUsable(Store.open(spare.connect()), List.of("pending"));
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -74,8 +75,13 @@ public record Ledger(
    */
   public static boolean copy(Mirror mirror, String folder) {
     mirror.target().makeFolder(folder);
-    return Stream.of(CHARTER, DEPLOYMENT, UPKEEP, VERSIONS, BATCHES)
+    return Stream.of(CHARTER, UPKEEP, VERSIONS, BATCHES, DEPLOYMENT)
         .allMatch(name -> mirror.update(Folders.LOGS + name, folder + name));
+  }
+
+  /** Returns the newest version in logs that were {@linkplain #copy copied} to a folder. */
+  public static Version headOfCopy(Storage storage, String folder) {
+    return new VersionLog(storage, folder + VERSIONS).head();
   }
 
   private static boolean exists(Storage storage) {

@@ -16,8 +16,8 @@ import java.util.Map;
 public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, FoldedIds ids) {
   static final Upkeep NEW = new Upkeep(0, Map.of(), new Progress(0, 0, 0), FoldedIds.NONE);
 
-  /** Keeps a version, and all after it, for a time. */
-  public record Lease(long version, Instant until) {}
+  /** Keeps a version, and all after it, for a time. One that halts lets nothing be deleted. */
+  public record Lease(long version, Instant until, boolean halts) {}
 
   /**
    * What need not be done again.
@@ -44,6 +44,11 @@ public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, Fo
     live.values().removeIf(lease -> lease.until.isBefore(now));
     long allowed = live.values().stream().mapToLong(Lease::version).reduce(wanted, Math::min);
     return new Upkeep(Math.max(oldestKept, allowed), live, done, ids);
+  }
+
+  /** Returns whether a clean-up that finds this record must delete nothing. */
+  public boolean haltsCleanUp() {
+    return pins.values().stream().anyMatch(Lease::halts);
   }
 
   /** Adds or renews a lease, unless its version has expired. */
