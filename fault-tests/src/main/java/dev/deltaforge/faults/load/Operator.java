@@ -9,6 +9,7 @@ import dev.deltaforge.faults.history.Event.Head;
 import dev.deltaforge.faults.history.Event.Redeployed;
 import dev.deltaforge.faults.history.Event.Restored;
 import dev.deltaforge.faults.history.Event.Sent;
+import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.Event.Unrestorable;
 import dev.deltaforge.faults.history.Tally;
 import dev.deltaforge.faults.load.Calls.Unanswered;
@@ -114,10 +115,16 @@ final class Operator {
     return new Restored(call, head, tables, again.required("duplicate").asBoolean());
   }
 
-  /** A command that fails counts as a request without an answer. */
+  /** A command that fails counts as a request without an answer. One that hangs is a breach. */
   private Call command(List<Object> words) {
     long startUs = Clock.nowUs();
-    Shell.Result result = cli.attempt(words.toArray());
+    Shell.Result result;
+    try {
+      result = cli.attempt(words.toArray());
+    } catch (IllegalStateException hang) {
+      calls.record(new Stuck(hang.getMessage()));
+      throw new Unanswered(0);
+    }
     Call call = new Call(store, startUs, Clock.nowUs());
     if (result.exitCode() != 0) {
       calls.record(new Failed(call, words.get(0).toString(), 0, result.err()));
