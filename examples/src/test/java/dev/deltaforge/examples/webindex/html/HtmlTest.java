@@ -61,6 +61,15 @@ class HtmlTest {
   }
 
   @Test
+  void whateverIsTakenForTidyReadsAsInJsoup() {
+    NearlyTidyPages pages = new NearlyTidyPages(6);
+    for (int i = 0; i < 2 * CASES; i++) {
+      assertThat(isTidyAndReadRightly(pages.grow(html -> Html.readTidy(html, URL).isPresent())))
+          .isTrue();
+    }
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "real.html", matches = ".+")
   void realPagesReadAsInJsoupAlsoWhenDamaged() throws IOException {
     NearlyTidyPages pages = new NearlyTidyPages(5);

@@ -3,6 +3,9 @@ package dev.deltaforge.examples.webindex.html;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Makes pages that nest well but for a slip or two, so that they lie on the border of tidy. */
 final class NearlyTidyPages {
@@ -36,6 +39,16 @@ final class NearlyTidyPages {
                   + " select small source span strike strong style sub summary sup svg symbol table tbody td template"
                   + " text textarea tfoot th thead time title tr track tspan tt u ul use var video wbr")
               .split(" "));
+  private static final List<String> FAMILIES =
+      List.of(
+          "table|tr|td|th|a",
+          "table|tbody|thead|tr|td|caption|colgroup|col",
+          "ul|li|dl|dd|dt|p",
+          "select|optgroup|option|p",
+          "a|pre|textarea|b",
+          "svg|g|text|noscript|p",
+          "html|head|body|title|p",
+          "h1|h2|form|button|summary|p");
   private static final List<String> VOID =
       pieces("area|br|col|hr|img|input|link|meta|source|track|wbr");
 
@@ -59,6 +72,29 @@ final class NearlyTidyPages {
       children("body", 2);
     }
     return page.toString();
+  }
+
+  /**
+   * Returns a page of any pieces at all, but for those after which it would not be {@code tidy}. So
+   * it finds what is taken for tidy, however little sense that makes.
+   */
+  String grow(Predicate<String> tidy) {
+    List<String> tags = Stream.generate(this::anyTag).limit(5).collect(Collectors.toList());
+    tags.addAll(pieces(pick(FAMILIES)));
+    String html = pick(PROLOGUES);
+    for (int left = 60; left > 0; left--) {
+      String tag = pick(tags);
+      String piece =
+          switch (random.nextInt(10)) {
+            case 0, 1, 2 -> "<" + tag + (tag.equals("a") ? " href=x>" : ">");
+            case 3, 4, 5 -> "</" + tag + ">";
+            case 6 -> "<" + tag + ">" + (oneIn(2) ? "" : pick(TEXTS)) + "</" + tag + ">";
+            case 7 -> oneIn(4) ? pick(SLIPS) : pick(TEXTS);
+            default -> "w" + left;
+          };
+      html += tidy.test(html + piece) ? piece : "";
+    }
+    return html;
   }
 
   /** Returns the page with one piece cut out, or put in. */
