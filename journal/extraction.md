@@ -60,6 +60,10 @@ text and anchors with jsoup's. Its first 53,000 pages found two rules that we ha
 off the text that follows it, and `<svg>` is no block inside `<noscript>`. Since then there has been no difference in 5 million
 such pages, nor in 22,020 real ones (the Debian Handbook's translations too), each also with three random cuts and slips.
 
+That was not enough. An independent review then found a page that we read wrongly, with a stray `</th>` in a `<td>`: it needs
+three slips at once. So a second fuzzer now adds any piece at all to a page, so long as we still take it for tidy. With the
+review's fix taken out it finds that bug 12 times in 100,000 pages, and with it, nothing in 7 million.
+
 **Smaller steps.** A term of up to 12 ASCII characters is now a number in base 37, which needs no hash and no comparison; the noise
 hid whatever that gained. Scanning a `char[]` in place of the string gained nothing when warm, and was
 quicker in two of three cold starts on four threads (13, 11 and 24 core-seconds against 19, 14 and 20).
@@ -67,3 +71,15 @@ quicker in two of three cold starts on four threads (13, 11 and 24 core-seconds 
 **Why real pages looked so dear.** Their benchmark has only 16,859 pages, and our side starts cold. Extraction is 3 core-seconds
 of that build when warm. In a profile of the cold server the compilers were 31% of the build and 52% of the later ticks, and
 the map stage took 23 core-seconds, much of it in code that was still being profiled. Fallbacks to jsoup were 3%.
+
+So we tried the compiler's settings, on servers side by side, with synthetic pages. Core-seconds; ticks change about 400 pages.
+
+| | build, 150,000 pages | 300,000 | 500,000 | first 12 ticks | later ticks | a warm full run |
+| --- | --- | --- | --- | --- | --- | --- |
+| Java's defaults | 57, 66 | 86 | 145 | 1.08, 1.27, 1.12 | 0.65, 0.69, 0.76 | 49, 47 |
+| **less inlining**, now in `./deltaforge` | 42, 44 | 69 | 133 | 0.84, 0.87, 0.83 | 0.62, 0.66, 0.74 | 50, 48 |
+| only `InlineSmallCode`, 1000 or 500 | 64, 58 | | | 1.03, 0.93 | 0.67, 0.67 | |
+| compiling later | 52 | | | 1.17 | 0.67 | |
+| fewer loop optimisations | 47 | | | 1.12 | 0.66 | |
+
+It saves 12 to 22 core-seconds of a start, and costs nothing that we could measure once warm. Spark's side is timed warm, and keeps the defaults.
