@@ -14,11 +14,11 @@
   </description>
 
   <dependencies>
-    <!-- These two versions are part of the definition of webindex. -->
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
     </dependency>
+    <!-- These two versions are part of the definition of webindex. -->
     <dependency>
       <groupId>org.jsoup</groupId>
       <artifactId>jsoup</artifactId>

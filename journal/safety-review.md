@@ -26,3 +26,25 @@ only the version log. But both had one cleaner, while the design lets cleaners o
 **Not modelled:** snapshots' borrowed files, adopted uploads, the inbox and the folding of ids. Only the Java tests cover them.
 
 **Left as it is:** a writer's token can make a server hold a receipt of up to 20 MB for each upload in flight.
+
+## A second review, of a day of speed-ups
+
+Another reader went through totals, held rows, shared stages, handovers, the new fingerprint, kept uploads, the one-pass HTML reader,
+shuffles in memory, the repair of damaged state, the fix for a NameNode without its journal, the clearing of torn files, and the
+backup's halt of clean-up.
+
+**One wrong answer.** After a `</th>` that stands in a `<td>`, or the reverse, jsoup reads the rest of the cell as if it were in the row. The
+one-pass reader ignored that tag, so a form or a table after it gave other terms and anchors. Such a page now goes to jsoup. A fuzzer
+found it that changes a page step by step and keeps each change that is still tidy. It showed once in 25 million pages, and nothing
+differed in 109 million after the fix. Nor did 166,000 pages that slide each construct across the ends of jsoup's buffers.
+
+**Nothing else failed.** The tests of random pipelines, totals, hot joins and hostile storage passed with 400 seeds each, and the new
+`RecordKeysTest`, which adds totals and zips on awkward record keys to random pipelines, with 300. The rest was only read:
+
+- The fingerprint's bound holds. NH gives 1 in 2<sup>64</sup>; signed products and the dropped carry each allow a second solution. The
+  length comes first and a key ends itself, so no two records are encoded alike.
+- A handover that is lost or saved twice changes a set's digest, and the audit refuses the run.
+- The launcher renames what it takes for torn. It cuts only ZooKeeper's log, and deletes only a DataNode's folder without a block.
+
+**Left as it is:** with 400 seeds, 15 cases of `HostileRunnerTest` find no refusal by the audit. Their jobs send no block after the
+maps any more, so nothing was miscounted; a copy of the test that says whether it struck showed that. Its usual 16 seeds all strike.
