@@ -52,6 +52,9 @@ they agree within about 3%. Each line is against the unchanged engine in its own
 | lookup blocks of twice the size, and zstd at level -1 | -1% | +3% | -1% |
 | merge at 4 segments, not 6 | +2% | +4% | -7%, over only three days |
 
+On a quiet machine, four builds at a time and five times each, huge pages with a heap that starts at its full size took 243 to 254 core-seconds
+where the default took 248 to 262, and won each time. The script now asks for huge pages. Twelve compiler threads gained nothing.
+
 Three more were judged by their share of the profile.
 
 - Compiling later (ten times the thresholds) took the compiler from 12% of a tick to 3%, and the slower code gave it all back.
