@@ -4,11 +4,13 @@ import java.util.List;
 import org.apache.spark.Partitioner;
 
 /**
- * Lays a stage's output out in a shuffle: for each stage that it sends to, a partition for each
- * lane. A parcel is its own key.
+ * Lays a stage's output out in a shuffle. Each stage that it sends to has two <i>trays</i>, with a
+ * partition for each lane: one for what leaves its lane, and one for what stays, and so should
+ * cross no network whichever way the rest takes. A parcel is its own key.
  */
 final class Addresses extends Partitioner {
-  private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 2;
+  private static final int TRAYS_A_STAGE = 2;
 
   private final int[] stages;
   private final int lanes;
@@ -20,19 +22,27 @@ final class Addresses extends Partitioner {
 
   @Override
   public int numPartitions() {
-    return Math.max(1, stages.length * lanes);
+    return Math.max(1, trays() * lanes);
   }
 
   @Override
   public int getPartition(Object key) {
     byte[] parcel = (byte[]) key;
-    return partition(Parcels.stage(parcel), Parcels.lane(parcel));
+    return Parcels.tray(parcel) * lanes + Parcels.lane(parcel);
   }
 
-  int partition(int stage, int lane) {
+  int trays() {
+    return TRAYS_A_STAGE * stages.length;
+  }
+
+  int stageOf(int tray) {
+    return stages[tray / TRAYS_A_STAGE];
+  }
+
+  int partition(int fromLane, int stage, int lane) {
     for (int i = 0; i < stages.length; i++) {
       if (stages[i] == stage && lane >= 0 && lane < lanes) {
-        return i * lanes + lane;
+        return (TRAYS_A_STAGE * i + (lane == fromLane ? 1 : 0)) * lanes + lane;
       }
     }
     throw new IllegalArgumentException(

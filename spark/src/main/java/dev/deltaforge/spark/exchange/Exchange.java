@@ -74,12 +74,13 @@ public final class Exchange implements AutoCloseable {
 
   /** Notes what each task of a finished stage sent to each of {@code stages}. */
   public void sent(Output output, List<Integer> stages, List<List<Traffic>> byTask) {
-    for (int i = 0; i < stages.size(); i++) {
-      int destination = i;
+    Addresses addresses = new Addresses(stages, lanes);
+    for (int i = 0; i < addresses.trays(); i++) {
+      int tray = i;
       Mail mail =
-          new Mail(output, i * lanes, byTask.stream().map(sent -> sent.get(destination)).toList());
+          new Mail(output, tray * lanes, byTask.stream().map(sent -> sent.get(tray)).toList());
       output.bytes += mail.bytes();
-      waiting.computeIfAbsent(stages.get(i), stage -> new ArrayList<>()).add(mail);
+      waiting.computeIfAbsent(addresses.stageOf(tray), stage -> new ArrayList<>()).add(mail);
     }
   }
 

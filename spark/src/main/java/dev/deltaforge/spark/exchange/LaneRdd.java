@@ -93,7 +93,8 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
   }
 
   private static Seq<Dependency<?>> dependencies(List<Route> routes) {
-    return CollectionConverters.asScala(routes.stream().<Dependency<?>>map(Route::shuffle).toList())
+    return CollectionConverters.asScala(
+            routes.stream().<Dependency<?>>map(Route::shuffle).distinct().toList())
         .toList();
   }
 }

@@ -3,7 +3,7 @@ package dev.deltaforge.spark.exchange;
 import java.util.List;
 
 /**
- * What one stage sent to another.
+ * What one stage sent to another in one tray.
  *
  * @param offset the partition of {@code output} that has lane 0
  * @param traffic of each sender

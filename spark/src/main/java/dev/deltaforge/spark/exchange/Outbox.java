@@ -14,7 +14,7 @@ import java.util.TreeMap;
 public final class Outbox {
   private static final int FULL_PARCEL_BYTES = 16 << 10;
 
-  private final List<Integer> stages;
+  private final int ownLane;
   private final int lanes;
   private final Addresses addresses;
   private final Spool spool;
@@ -23,8 +23,8 @@ public final class Outbox {
   private final NavigableMap<Integer, List<Block>> sealed = new TreeMap<>();
   private long blocks;
 
-  public Outbox(List<Integer> stages, int lanes, Spool spool) {
-    this.stages = stages;
+  public Outbox(int ownLane, List<Integer> stages, int lanes, Spool spool) {
+    this.ownLane = ownLane;
     this.lanes = lanes;
     this.spool = spool;
     addresses = new Addresses(stages, lanes);
@@ -32,7 +32,7 @@ public final class Outbox {
   }
 
   public synchronized void send(int stage, int lane, byte[] block) {
-    int address = addresses.partition(stage, lane);
+    int address = addresses.partition(ownLane, stage, lane);
     if (open[address] == null) {
       open[address] = new Frames();
       reached.set(address);
@@ -50,14 +50,14 @@ public final class Outbox {
   }
 
   /**
-   * Ends the sending, and returns what went to each stage.
+   * Ends the sending, and returns what went into each tray.
    *
-   * @param copiedBytes up to how many bytes for a stage the report includes the parcels themselves
+   * @param copiedBytes up to how many bytes in a tray the report includes the parcels themselves
    */
   public synchronized List<Traffic> finish(long copiedBytes) {
     reached.stream().filter(address -> open[address] != null).forEach(this::seal);
     List<Traffic> traffic = new ArrayList<>();
-    for (int i = 0; i < stages.size(); i++) {
+    for (int i = 0; i < addresses.trays(); i++) {
       Collection<List<Block>> byLane = sealed.subMap(i * lanes, (i + 1) * lanes).values();
       long bytes = byLane.stream().flatMap(List::stream).mapToLong(Block::size).sum();
       traffic.add(new Traffic(byLane.size(), bytes, bytes <= copiedBytes ? join(byLane) : null));
@@ -71,8 +71,7 @@ public final class Outbox {
   }
 
   private void seal(int address) {
-    int stage = address / lanes;
-    byte[] parcel = Parcels.pack(stages.get(stage), address % lanes, open[address]);
+    byte[] parcel = Parcels.pack(address / lanes, address % lanes, open[address]);
     sealed.computeIfAbsent(address, first -> new ArrayList<>()).add(spool.add(parcel));
     open[address] = null;
   }

@@ -14,18 +14,18 @@ import net.jpountz.lz4.LZ4Factory;
  * The bytes of a parcel: blocks for one lane of one stage.
  *
  * <pre>
- * parcel = stage (1), lane (2), size of the frames (4), the frames, in LZ4 if that is shorter
+ * parcel = tray (2), lane (2), size of the frames (4), the frames, in LZ4 if that is shorter
  * frame  = size (4), a block
  * </pre>
  */
 public final class Parcels {
-  private static final int HEADER_BYTES = 7;
+  private static final int HEADER_BYTES = 8;
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
   private Parcels() {}
 
-  static byte[] pack(int stage, int lane, Frames frames) {
+  static byte[] pack(int tray, int lane, Frames frames) {
     int size = frames.size();
     byte[] parcel = null;
     if (size >= MIN_COMPRESSED_BYTES) {
@@ -38,16 +38,16 @@ public final class Parcels {
       parcel = new byte[HEADER_BYTES + size];
       System.arraycopy(frames.bytes(), 0, parcel, HEADER_BYTES, size);
     }
-    ByteBuffer.wrap(parcel).put((byte) stage).putShort((short) lane).putInt(size);
+    ByteBuffer.wrap(parcel).putShort((short) tray).putShort((short) lane).putInt(size);
     return parcel;
   }
 
-  static int stage(byte[] parcel) {
-    return parcel[0] & 0xFF;
+  static int tray(byte[] parcel) {
+    return ByteBuffer.wrap(parcel).getChar(0);
   }
 
   static int lane(byte[] parcel) {
-    return ByteBuffer.wrap(parcel).getChar(1);
+    return ByteBuffer.wrap(parcel).getChar(2);
   }
 
   /** Returns spooled parcels, each read only when it is asked for. */
@@ -65,7 +65,7 @@ public final class Parcels {
 
   /** Hands over each block in the parcel. */
   public static void unpack(byte[] parcel, Consumer<byte[]> blocks) {
-    int size = ByteBuffer.wrap(parcel).getInt(3);
+    int size = ByteBuffer.wrap(parcel).getInt(4);
     int packed = parcel.length - HEADER_BYTES;
     if (packed == size) {
       Frames.split(parcel, HEADER_BYTES, blocks);

@@ -2,7 +2,7 @@ package dev.deltaforge.spark.exchange;
 
 import java.io.Serializable;
 
-/** What one task sent to one later stage. */
+/** What one task put in one tray for a later stage. */
 public final class Traffic implements Serializable {
   private static final long serialVersionUID = 1;
 

@@ -10,7 +10,7 @@ public sealed interface Outcome<R> extends Serializable {
   /**
    * The attempt finished.
    *
-   * @param traffic to each stage that it may send to
+   * @param traffic in each tray of its output
    */
   record Done<R>(int lane, R result, long blocks, List<Traffic> traffic) implements Outcome<R> {}
 

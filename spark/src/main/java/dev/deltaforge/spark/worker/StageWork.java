@@ -46,7 +46,7 @@ public record StageWork<R extends Serializable>(
       List<Block> inbox = new ArrayList<>();
       parcels.forEachRemaining(
           parcel -> Parcels.unpack(parcel, block -> inbox.add(received.add(block))));
-      Outbox outbox = new Outbox(sendsTo, lanes, sent);
+      Outbox outbox = new Outbox(task.lane(), sendsTo, lanes, sent);
       R result = task.run(new Attempt(site, reads, job, tasksPerHeap, inbox, outbox, spark));
       faults.strike(Faults.Moment.AFTER_WORK, spark);
       outcomes.add(
