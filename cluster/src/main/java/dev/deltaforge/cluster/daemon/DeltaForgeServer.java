@@ -43,6 +43,7 @@ public final class DeltaForgeServer extends Program {
     JavaCommand serve =
         deltaforge("serve", site.topology().storeUrl())
             .tuned("-XX:+UseG1GC -XX:MaxGCPauseMillis=50 -XX:+ExplicitGCInvokesConcurrent")
+            .tuned("-XX:MaxInlineLevel=8 -XX:InlineSmallCode=1000 -XX:FreqInlineSize=150")
             .tuned("-Xms256m -XX:MaxRAMPercentage=40")
             .options(ZooKeeperSettings.writeLogin(site, daemon))
             .environment("DELTAFORGE_ZOOKEEPER_SECRET", site.secret().password("zookeeper"))
