@@ -94,7 +94,11 @@ class ClusterIT {
   @Order(2)
   void statusCountsTheBlocksThatLackAReplica() throws Exception {
     setReplicasOfOneFile(6); // There are five DataNodes.
-    assertThat(status().json().get("blocks_short_of_replicas").asInt()).isPositive();
+    // The NameNode renews its counts once a second. The class's time limit fails a count that stays
+    // 0.
+    while (status().json().get("blocks_short_of_replicas").asInt() == 0) {
+      Thread.sleep(200);
+    }
     setReplicasOfOneFile(3);
   }
 
