@@ -29,17 +29,16 @@ final class Revision {
   void change(int step, long seed) {
     Dice dice = new Dice(seed);
     int roll = dice.below(100);
-    changedIn = step;
+    // Else a link that is replaced by its like, once in millions, would leave the page as it was.
+    touch(step, seed);
     if (!live || roll < 16) {
       rewrite(dice);
     } else if (roll < 26) {
       live = false;
-    } else if (roll < 46) {
-      invisibleSeed = dice.next();
-    } else if (roll < 80) {
-      paragraphSeeds[dice.below(Math.min(paragraphs, EDITED_APART))] = dice.next();
-    } else {
+    } else if (roll >= 80) {
       editLinks(dice);
+    } else if (roll >= 46) {
+      paragraphSeeds[dice.below(Math.min(paragraphs, EDITED_APART))] = dice.next();
     }
   }
 
