@@ -31,8 +31,27 @@ With blocks of 20 KB on 25 workers, later and so warmer: one hop 456 ms and 36 c
   with it. It cannot carry much. The limits (16 MiB a stage, and 64 KiB a piece for two hops) are reasoned, not measured.
 - The way is chosen after a stage has ended, from what it sent. For that the sender always writes the one-hop layout,
   and a first hop reads a range of it.
-- A task writes its shuffle file even when the driver gets a copy. Otherwise two attempts of one task could take
+- A task writes its shuffle output even when the driver gets a copy. Otherwise two attempts of one task could take
   different ways, and its blocks would arrive twice or never.
+
+## What wins where
+
+| workers | for blocks of about 100 bytes to 20 KB | measured on |
+| --- | --- | --- |
+| 4 to 25 | the driver, while it can carry it; then one hop | one machine: above, and the next table |
+| 64 | two hops: 0.65 s against 0.9 s for four stages | separate machines, plain Spark with 200 KB a task |
+| 255 | two hops: 1.4 s against 2.8 s | the same |
+
+Again at `9a60de8`, with small outputs in memory: 8 workers on 8 cores, blocks of 100 bytes, and a load of about 130 from other work.
+
+| way | ms a stage | core-ms a lane, workers | core-ms a lane, driver |
+| --- | --- | --- | --- |
+| through the driver | 73 | 8.3 | 4.8 |
+| one hop | 176 | 21.6 | 7.3 |
+| two hops | 250 | 26.4 | 12.4 |
+
+In real ticks on 250 workers (`b148b51`), five stages took two hops, and each ended about 0.3 s after its slowest task. One hop was not
+tried there. **Still not measured:** our own two hops against our own one hop above 25 workers, and any blocks big enough to test the limit of 64 KiB.
 
 ## Spark's broadcast of a stage's code
 
