@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""Prints a JSON line every few seconds: each role's core-seconds so far on this machine, and its memory."""
+"""Prints a JSON line every few seconds: each role's core-seconds so far on this machine and its memory,
+the whole machine's busy core-seconds, and the free space of the disk that holds the folder given as the argument.
+"""
 
 import json
 import os
+import shutil
+import sys
 import time
 from collections import Counter
 from pathlib import Path
@@ -12,7 +16,7 @@ ROLES = {
     "CoarseGrainedExecutorBackend": "executor", "deploy.worker.Worker": "worker", "deploy.master.Master": "master",
     "datanode.DataNode": "datanode", "namenode.NameNode": "namenode", "JournalNode": "journal",
     "DFSZKFailoverController": "failover", "QuorumPeerMain": "zookeeper", "Main\0serve": "server",
-    "Main\0node": "launcher", "Main\0submit": "submit", "benchmarks.Main": "baseline",
+    "Main\0node": "launcher", "Main\0submit": "submit", "FsShell": "submit", "benchmarks.Main": "baseline",
 }
 
 
@@ -31,6 +35,11 @@ def processes():
             pass  # The process has just ended.
 
 
+def busy_core_s():
+    user, nice, system, _, _, irq, soft_irq = map(int, Path("/proc/stat").read_text().split()[1:8])
+    return (user + nice + system + irq + soft_irq) / os.sysconf("SC_CLK_TCK")
+
+
 def main():
     spent = {}
     while True:
@@ -40,7 +49,9 @@ def main():
             memory[role] += megabytes
         for (role, _), seconds in spent.items():
             cpu[role] = round(cpu[role] + seconds, 2)
-        print(json.dumps(dict(time=round(time.time(), 1), cpu=cpu, memory=memory)), flush=True)
+        sample = dict(time=round(time.time(), 1), cpu=cpu, memory=memory, busy=busy_core_s(),
+                      free_mb=shutil.disk_usage(sys.argv[1]).free >> 20)
+        print(json.dumps(sample, separators=(",", ":")), flush=True)
         time.sleep(PERIOD_S - time.time() % PERIOD_S)
 
 

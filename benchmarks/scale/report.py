@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sums up the crawl.jsonl and meter.jsonl files of all machines as a table, with a line for each load."""
+"""Sums up what sequence.py and meter.py printed on all machines, as a table with a line for each load."""
 
 import argparse
 import json
@@ -16,38 +16,65 @@ def percentile(values, share):
     return sorted(values)[min(len(values) - 1, int(len(values) * share))]
 
 
-def spent(meters, start, end):
-    """Returns the core-seconds of each role between two times, rounded outwards to the samples."""
-    total = Counter()
-    for samples in meters:
-        times = [sample["time"] for sample in samples]
-        total.update(samples[min(len(times) - 1, bisect(times, end))]["cpu"])
-        total.subtract(samples[max(0, bisect(times, start) - 1)]["cpu"])
-    return total
+def within(samples, start, end):
+    """Returns the samples between two times, and the nearest on either side."""
+    times = [sample["time"] for sample in samples]
+    return samples[max(0, bisect(times, start) - 1):bisect(times, end) + 1]
+
+
+def cost(meters, start, end):
+    """Returns the cells for all machines' use between two times."""
+    roles, busy, free_mb = Counter(), 0, []
+    for samples in (within(samples, start, end) for samples in meters):
+        roles.update(samples[-1]["cpu"])
+        roles.subtract(samples[0]["cpu"])
+        busy += samples[-1]["busy"] - samples[0]["busy"]
+        free_mb += [sample["free_mb"] for sample in samples]
+    return [f"{roles.total():.0f}", ", ".join(f"{role} {seconds:.0f}" for role, seconds in roles.most_common(5)),
+            f"{busy:.0f}", f"{min(free_mb) / 1024:.1f}"]
+
+
+def describe(records, meters, after):
+    batches = [record for record in records if "seen" in record]
+    runs = [record["published"]["run"] for record in records if "published" in record]
+    assert len({batch["input_version"] for batch in batches}) == len(batches), "two batches in one place"
+    # A batch from the inbox began when the first of its files did.
+    first = min(record["begun"] for record in records if "begun" in record)
+    starts = [first] if len(batches) == 1 else [batch["begun"] for batch in batches]
+    acks = [batch["acknowledged"] - start for batch, start in zip(batches, starts)]
+    waits = [batch["seen"] - start for batch, start in zip(batches, starts)]
+    return [len(batches), sum(batch["retries"] for batch in batches),
+            " + ".join(f"{run['mode']} {run['wall_s']:.1f}" for run in runs),
+            sum(run["changed_records"] for run in runs), f"{percentile(acks, 0.99):.1f}",
+            f"{percentile(waits, 0.5):.1f}", f"{percentile(waits, 0.99):.1f}",
+            *cost(meters, first, max(batch["seen"] for batch in batches) + after)]
+
+
+def print_row(*cells):
+    print("|", " | ".join(map(str, cells)), "|")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="has a folder for each machine")
-    parser.add_argument("--after", type=float, default=6, help="seconds of merging to count after each load")
+    parser.add_argument("folder", type=Path, help="has a folder for each machine, with sequence.jsonl and meter.jsonl")
+    parser.add_argument("--after", type=float, default=8, help="seconds of merging to count after each load")
+    parser.add_argument("--span", nargs=2, type=float, action="append", default=[], metavar=("START", "END"),
+                        help="also give the cost between two Unix times, such as those of the rerun")
     args = parser.parse_args()
     loads = defaultdict(list)
-    for file in args.folder.glob("*/crawl.jsonl"):
-        for batch in lines(file):
-            loads[batch["load"]].append(batch)
+    for file in args.folder.glob("*/sequence.jsonl"):
+        for record in lines(file):
+            loads[record["load"]].append(record)
     meters = [samples for samples in map(lines, args.folder.glob("*/meter.jsonl")) if samples]
-    print("| load | batches | retries | versions | ack p99, s | fresh p50, s | fresh p99, s | core-s | of which |")
-    print("| --- " * 9 + "|")
-    for name, batches in sorted(loads.items()):
-        assert len({batch["input_version"] for batch in batches}) == len(batches), "two batches in one place"
-        acks = [batch["acknowledged"] - batch["begun"] for batch in batches]
-        waits = [batch["seen"] - batch["begun"] for batch in batches]
-        cpu = spent(meters, min(b["begun"] for b in batches), max(b["seen"] for b in batches) + args.after)
-        versions = sorted({batch["version"] for batch in batches})
-        print(f"| {name} | {len(batches)} | {sum(batch['retries'] for batch in batches)}"
-              f" | {versions[0]}-{versions[-1]} | {percentile(acks, 0.99):.1f} | {percentile(waits, 0.5):.1f}"
-              f" | {percentile(waits, 0.99):.1f} | {cpu.total():.0f}"
-              f" | {', '.join(f'{role} {seconds:.0f}' for role, seconds in cpu.most_common(5))} |")
+    heads = ["load", "batches", "retries", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
+             "core-s", "of which", "core-s of whole machines", "least free disk, GiB"]
+    print_row(*heads)
+    print_row(*["---"] * len(heads))
+    for name, records in sorted(loads.items()):
+        if any("seen" in record for record in records):
+            print_row(name, *describe(records, meters, args.after))
+    for start, end in args.span:
+        print_row(f"{end - start:.0f} s", *[""] * 7, *cost(meters, start, end))
     peaks = Counter()
     for sample in (sample for samples in meters for sample in samples):
         peaks |= Counter(sample["memory"])
