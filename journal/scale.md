@@ -93,6 +93,6 @@ page by page in HDFS while a dead DataNode is still listed. It doubles when the 
 The first worker was meant to be destroyed as a run began. That tick happened to make two runs and the fault struck as the second ended, so it
 shows a loss between runs. We destroyed another at the very end, when the executors had done only three runs.
 
-We lost a quarter of an hour of the machines' time, and so dropped the storm and put the Spark rerun before the recrawl. The storm has run only on
+The machines' time was short and we left them idle for 7 minutes of it, so we dropped the storm and put the Spark rerun before the recrawl. The storm has run only on
 8 workers with 400,000 pages, where `auto` kept it incremental. While the 16-worker build ran, the other machines were joining its network, which may have slowed it
 and so flattered the 67%. Before the big run, the tables of 8 workers and 6.4 million pages were also held against Spark's, and were equal.
