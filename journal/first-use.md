@@ -41,3 +41,8 @@ now one on `up`. With two of three control machines stopped, it had fired after 
 ## Tests
 
 `mvn verify` failed in one place, where a fault test ran `ps`, which a minimal Debian lacks. It now reads `/proc`.
+A benchmark with tiny batches then met a real bug: a batch with two empty files was refused by the servers, because their
+receipts were equal. A receipt now has a random part.
+
+At `11e0e87`, on 6 cores of a shared virtual machine, `./deltaforge demo` took 54 s with an empty Maven cache, and `mvn test`
+5 min 21 s. With the machine's load at 150 to 220, `mvn test` had taken 16 minutes.
