@@ -22,8 +22,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -78,12 +80,7 @@ class ClusterIT {
   void theLauncherReadsZooKeepersDiskAsZooKeeperDoes() throws Exception {
     Site site = Site.open(cluster);
     Daemon zooKeeper = site.topology().of(Role.ZOOKEEPER).get(0);
-    long applied;
-    try (Socket socket = new Socket(zooKeeper.host(), zooKeeper.port("client"))) {
-      socket.getOutputStream().write("srvr".getBytes(UTF_8));
-      String answer = new String(socket.getInputStream().readAllBytes(), UTF_8);
-      applied = Long.decode(answer.replaceAll("(?s).*Zxid: (\\w+).*", "$1"));
-    }
+    long applied = Long.decode(ask(zooKeeper).replaceAll("(?s).*Zxid: (\\w+).*", "$1"));
 
     long[] progress = new LocalDisks(site).inventory(zooKeeper).progress();
 
@@ -228,6 +225,30 @@ class ClusterIT {
 
   @Test
   @Order(9)
+  void aZooKeeperWithAHoleInItsLogGetsItsLeadersTree() throws Exception {
+    Sighting before = status();
+    before.kill(before.pids().keySet().toArray(String[]::new));
+    // Its newest log is as far along as its peers', but nothing is left of what came before.
+    Path data = before.folder("zookeeper-1").resolve("data/version-2");
+    system("sh", "-c", "cd $0 && rm -f snapshot.* $(ls -t log.* | tail -n +2)", data);
+
+    Sighting after = new Sighting(up().json());
+
+    List<Daemon> peers = Site.open(cluster).topology().of(Role.ZOOKEEPER);
+    Set<String> sizes = new HashSet<>();
+    for (int look = 0; look < 100 && sizes.size() != 1; look++) {
+      sizes.clear();
+      for (Daemon peer : peers) {
+        sizes.add(ask(peer).replaceAll("(?s).*Node count: (\\d+).*", "$1"));
+      }
+    }
+    assertThat(sizes).hasSize(1);
+    submit(after);
+    assertAllBatchesArePublished(after);
+  }
+
+  @Test
+  @Order(10)
   void downLeavesNoProcessAndLostImagesAreNeverFormattedOver() throws Exception {
     Sighting before = status();
     product.run("cluster", "down", cluster).json();
@@ -273,6 +294,13 @@ class ClusterIT {
         HttpRequest.newBuilder(URI.create(url)).PUT(BodyPublishers.noBody()).build();
     assertThat(HttpClient.newHttpClient().send(request, BodyHandlers.ofString()).body())
         .contains("true");
+  }
+
+  private static String ask(Daemon zooKeeper) throws IOException {
+    try (Socket socket = new Socket(zooKeeper.host(), zooKeeper.port("client"))) {
+      socket.getOutputStream().write("srvr".getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
   }
 
   private static Outcome up() throws Exception {
