@@ -68,6 +68,13 @@ A day is now: mapping 20%, of which extraction 6; reading and writing the kept r
 their writes 25; sorting 7; merges 19. Compression, spread over these, is 22%. The largest avoidable piece is the tail of `top terms`, about
 10%. It could be rebuilt from the table when a head runs short, but then a deletion would cost a pass over its domain.
 
+The next thing to try is to compress each kept record alone, with a shared dictionary. A lookup would unpack one record and not eight, and merges
+and retractions would copy bytes as they are: by the profile, about 9% of a day. Both together would still not reach 20 times
+[the stronger baseline](baseline.md).
+
+**A false alarm.** One benchmark stopped because a run found 164,999 changed pages of 165,000. Its seed was not kept. But in 5 million generated
+lines we found one "edit" that had replaced a link by its like, and left the page as it was. Every generated change now differs (`955163e`).
+
 **A cold JVM** spends most of a tick compiling, and running code that counts its own branches on eight threads at once. With the first compiler
 alone, `submit` of a tick took 2.3 core-seconds in place of 5 to 9, and `run` 4.5 in place of 12 to 20. The script now does that for a small
 `submit`. It cannot know how much a `run` will find to do, and a rebuild would be far slower, so there it is left to the user.
