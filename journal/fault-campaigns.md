@@ -111,3 +111,21 @@ This time the cluster came back, and two workers and a control machine were dest
 versions after 81 s. The other two rounds ran on the ten workers that were left, with faults closer together than before. Versions stopped for up to 85 s
 in the first, and 144 s in the second.
 
+## The rehearsal
+
+`long-run DIR 3 22` at `38c7322` had 12 cores, with some 15 runnable threads for each. Five deployments held every promise, through 217 faults. The sixth, a cluster with
+errands, **failed** after 67: a backup had not ended after eight minutes (bug 15). That also ended the checker before its last reads, so it now records
+a hang and goes on. With the fix, the same seeds passed 106 faults on that cluster and 50 on the local store, with 47 backups restored.
+
+## Fault tests that changed
+
+Each change was held against the old form by someone who had not made it.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `ClusterIT` in `dist` | gained cases | those for bugs 5, 7 and 8 fail when their fix is taken out |
+| `HostileStorageTest` | had come to merge before every run, which spent crashes outside the run | now runs both ways, on the same seeds |
+| `RosterTest` | for a while allowed one worker to be home to two lanes in a big run | was weaker. The first assertion is back, and the code now meets it |
+| `PowerLossTest`, `HdfsFaultsIT`, `StandaloneIT` | gained cases | as strict |
+| `MiniHdfs` | one setting of the DataNodes' client | as strict |
+| `fault-tests` | gained a writer of many files, and the errands; needs no `ps`; records a hang | as strict |
