@@ -117,13 +117,24 @@ in the first, and 144 s in the second.
 errands, **failed** after 67: a backup had not ended after eight minutes (bug 15). That also ended the checker before its last reads, so it now records
 a hang and goes on. With the fix, the same seeds passed 106 faults on that cluster and 50 on the local store, with 47 backups restored.
 
+## A hole in ZooKeeper's log
+
+The last long run failed in one deployment (bug 16). ZooKeeper's leader met a full disk, failed to write an entry, and carried on as a follower. A minute later
+power went to all. That peer replayed its log with "Last transaction was partial" and a digest mismatch, but was as far along as the others, so it got only the
+newest changes. It then missed a node of the Spark masters' election, and neither master ever led. The disks were gone by the time of the inquest, so
+the chain from the hole to the election is inferred from the logs. Another cluster logged mismatches after the same fault, and came to no harm.
+
+The tree is small, so `forceSnapshotSync` now sends all of it to each peer that joins. If the leader's own tree is the wrong one, all at least agree; that case
+was not planted. `ClusterIT` in `dist` takes the older logs from one peer. Without the setting no server was elected, and with it the test passes. The same
+seed then met the full disk and the loss of power again, and recovered.
+
 ## Fault tests that changed
 
 Each change was held against the old form by someone who had not made it.
 
 | test | change | verdict |
 | --- | --- | --- |
-| `ClusterIT` in `dist` | gained cases | those for bugs 5, 7 and 8 fail when their fix is taken out |
+| `ClusterIT` in `dist` | gained cases | those for bugs 5, 7 and 8 fail when their fix is taken out. So does that for bug 16, which only its author has checked |
 | `HostileStorageTest` | had come to merge before every run, which spent crashes outside the run | now runs both ways, on the same seeds |
 | `RosterTest` | for a while allowed one worker to be home to two lanes in a big run | was weaker. The first assertion is back, and the code now meets it |
 | `PowerLossTest`, `HdfsFaultsIT`, `StandaloneIT` | gained cases | as strict |
