@@ -134,7 +134,7 @@ Each change was held against the old form by someone who had not made it.
 
 | test | change | verdict |
 | --- | --- | --- |
-| `ClusterIT` in `dist` | gained cases | those for bugs 5, 7 and 8 fail when their fix is taken out. So does that for bug 16, which only its author has checked |
+| `ClusterIT` in `dist` | gained cases | those for bugs 5, 7 and 8 fail when their fix is taken out. So does that for bug 16, which a second person has read but not run |
 | `HostileStorageTest` | had come to merge before every run, which spent crashes outside the run | now runs both ways, on the same seeds |
 | `RosterTest` | for a while allowed one worker to be home to two lanes in a big run | was weaker. The first assertion is back, and the code now meets it |
 | `PowerLossTest`, `HdfsFaultsIT`, `StandaloneIT` | gained cases | as strict |
