@@ -21,6 +21,11 @@ them by their whole key and saves nothing. An unpublished total keeps the whole 
 that sees many rows of a key takes the other lanes to have as many, and spreads it. But now one lane had all of a domain's terms, so
 middling domains were spread too. All keys with one first field now count as one source.
 
+**What it cost in safety.** The audit had held each table to the rows that its writer received. A total that is its own table has no
+such writer, so a segment lost between its task and the new state would have been published. `LostSegmentsTest` plants that fault, and
+the audit let it pass. Now `Totals` takes a digest of the results that it passes on, and its set must change by exactly that. In a loop of
+their own, a build's 45 million extra hashes take 0.4 to 0.5 s on a busy machine: about a 400th of the build.
+
 ## Cancel at once
 
 A changed page sends 230 rows, of which 60% cancel. They did so in the sort buffer, after each had been copied into one of 64 cold buckets.

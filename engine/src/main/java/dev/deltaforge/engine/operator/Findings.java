@@ -27,6 +27,9 @@ public final class Findings implements Serializable {
   /** What it received or had saved, and left to another operator to keep. */
   public Digest passedOn = Digest.EMPTY;
 
+  /** The change to its results, if these are what it saves. */
+  public Digest results = Digest.EMPTY;
+
   /** By key, how many more values are now saved away from home. */
   public final Map<SpreadKey, Long> spread = new HashMap<>();
 
@@ -63,6 +66,7 @@ public final class Findings implements Serializable {
   public void add(Findings other) {
     rowsOut += other.rowsOut;
     passedOn = passedOn.plus(other.passedOn);
+    results = results.plus(other.results);
     born += other.born;
     died += other.died;
     edited += other.edited;

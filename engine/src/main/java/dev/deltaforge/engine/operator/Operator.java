@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
 import java.util.List;
 import java.util.Locale;
 
@@ -25,9 +26,14 @@ public interface Operator {
     return "step/" + operator.replace("%", "%25").replace("/", "%2F");
   }
 
-  /** Returns the sets, if any, to whose sum it adds exactly the rows that it receives and keeps. */
+  /** Returns the sets, if any, to whose sum it adds exactly the rows of {@link #mirrored}. */
   default List<String> mirror() {
     return List.of();
+  }
+
+  /** Returns the digest of what a run must add to the mirror: as a rule, the rows that it keeps. */
+  default Digest mirrored(Digest received, Findings findings) {
+    return received.minus(findings.passedOn);
   }
 
   default Placement placement() {

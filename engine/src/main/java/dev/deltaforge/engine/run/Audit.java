@@ -47,7 +47,8 @@ final class Audit {
     for (Plan.Station station : plan.stations()) {
       List<String> sets = station.operator().mirror();
       Ledger.Account account = ledger.of(station.channel());
-      Digest expected = sum(start, sets).plus(account.received).minus(account.findings.passedOn);
+      Digest change = station.operator().mirrored(account.received, account.findings);
+      Digest expected = sum(start, sets).plus(change);
       if (!sets.isEmpty() && (!sum(next, sets).equals(expected) || expected.rows() < 0)) {
         throw refusal("%s should now be %s, but is %s".formatted(sets, expected, sum(next, sets)));
       }

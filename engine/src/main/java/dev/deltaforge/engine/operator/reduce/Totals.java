@@ -4,14 +4,17 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
+import java.util.List;
 
 /**
  * Counts and sums whose saved rows are their results. So if the results are published, its set is
@@ -33,10 +36,20 @@ public record Totals<T>(
   }
 
   @Override
+  public List<String> mirror() {
+    return sets();
+  }
+
+  @Override
+  public Digest mirrored(Digest received, Findings findings) {
+    return findings.results;
+  }
+
+  @Override
   public void run(Cursor delta, Step step) {
     SetCursor saved = step.saved(set);
     SetWriter changes = step.changes(set);
-    Sink<T> sink = output.open(step);
+    Output changed = new Output(output.open(step));
     Group group = new Group(delta, format.key());
     Subtotal subtotal = new Subtotal(group, format);
     RowWriter oldRow = new RowWriter();
@@ -47,8 +60,8 @@ public record Totals<T>(
           subtotal.reset().add(group.in(saved)).settle(oldRow);
           subtotal.add(group).settle(newRow);
           if (changes.replace(oldRow, newRow)) {
-            passOn(oldRow, -1, in, sink);
-            passOn(newRow, 1, in, sink);
+            changed.add(oldRow, -1);
+            changed.add(newRow, 1);
           }
         };
     for (int homeEnd = Integer.MAX_VALUE; group.nextKey(); ) {
@@ -60,6 +73,7 @@ public record Totals<T>(
       }
       group.withKey(name, update);
     }
+    step.findings().results = changed.digest.digest();
   }
 
   @Override
@@ -67,9 +81,21 @@ public record Totals<T>(
     return format.combine(rows);
   }
 
-  private void passOn(RowWriter row, int weight, RowReader in, Sink<T> sink) {
-    if (row.length() > 0) {
-      sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
+  /** Passes on the results that changed, and takes their digest for the audit. */
+  private final class Output {
+    private final Sink<T> sink;
+    private final RowReader in = new RowReader();
+    private final Digest.Sum digest = new Digest.Sum();
+
+    Output(Sink<T> sink) {
+      this.sink = sink;
+    }
+
+    void add(RowWriter row, int weight) {
+      if (row.length() > 0) {
+        digest.add(row.bytes(), row.length(), weight);
+        sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
+      }
     }
   }
 }

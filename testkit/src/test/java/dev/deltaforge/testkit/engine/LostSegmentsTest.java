@@ -1,0 +1,84 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tasks do all their work, but the segments that they add to one table never reach the state. */
+class LostSegmentsTest {
+  private volatile String victim = "";
+
+  /** "most" has an operator that writes it, and "tags" is the set of its totals. */
+  @ParameterizedTest
+  @CsvSource({"most, FULL", "most, INCREMENTAL", "tags, FULL", "tags, INCREMENTAL"})
+  void theAuditRefusesTheRun(String table, Mode mode, @TempDir Path folder) {
+    Random random = new Random(1);
+    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    var runner = new MeddlingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
+    try (JobDriver driver = new JobDriver(new TotalsTest.AllKinds(), store, runner)) {
+      driver.submit("left", RandomJob.allChanged(random));
+      driver.run(Mode.FULL);
+      driver.submit("left", RandomJob.allChanged(random));
+
+      victim = Table.setOf(table);
+      assertThatThrownBy(() -> driver.run(mode))
+          .hasMessageContaining(victim)
+          .isInstanceOfSatisfying(
+              DeltaForgeException.class,
+              e -> assertThat(e.code()).isEqualTo(ErrorCode.AUDIT_FAILED));
+
+      victim = "";
+      assertThat(driver.run(mode).mode()).isEqualTo(mode);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @SuppressWarnings("unchecked") // A copy has the type of its original.
+  private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+    R result = task.run(context);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ObjectOutputStream out = new Forgetful(bytes)) {
+      out.writeObject(result);
+      out.flush();
+      return (R) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+    } catch (IOException | ClassNotFoundException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Leaves out the map in which a step lists the victim's new segments. */
+  private final class Forgetful extends ObjectOutputStream {
+    Forgetful(ByteArrayOutputStream bytes) throws IOException {
+      super(bytes);
+      enableReplaceObject(true);
+    }
+
+    @Override
+    protected Object replaceObject(Object part) {
+      return part instanceof Map<?, ?> bySet && bySet.containsKey(victim) ? new HashMap<>() : part;
+    }
+  }
+}
