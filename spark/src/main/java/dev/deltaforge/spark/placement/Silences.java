@@ -10,11 +10,15 @@ import java.util.Map;
  *
  * <p>To give an executor up costs about as much time as the work in progress has taken, since its
  * part is done again from the start. So patience grows with that work: a tick waits for seconds,
- * and a build sits out a long pause.
+ * and a build sits out a long pause. Between runs it is given up too, so that its stand-ins can
+ * fill their caches before the next.
  */
 public final class Silences {
   private static final Duration LEAST_PATIENCE = Duration.ofSeconds(5);
   private static final Duration MOST_PATIENCE = Duration.ofSeconds(45);
+
+  /** Longer than a tick's: a burst of uploads can hold up pulses, and a new executor is cold. */
+  private static final Duration PATIENCE_BETWEEN_RUNS = Duration.ofSeconds(10);
 
   /** Patience grows by one part in so many of the work at stake. */
   private static final int WORK_PER_PATIENCE = 4;
@@ -48,13 +52,14 @@ public final class Silences {
    */
   public synchronized List<String> overdue(Duration work) {
     // If most are silent, the fault is likelier the driver's than theirs.
-    boolean hurried =
-        !work.isZero() && 2 * silentFor(LEAST_PATIENCE.dividedBy(2)).size() <= byExecutor.size();
+    boolean hurried = 2 * silentFor(LEAST_PATIENCE.dividedBy(2)).size() <= byExecutor.size();
     return byExecutor.keySet().stream()
         .filter(
             executor -> {
               Duration silence = byExecutor.get(executor);
-              return silence.compareTo(hurried ? patience(work.minus(silence)) : MOST_PATIENCE) > 0;
+              Duration usual =
+                  work.isZero() ? PATIENCE_BETWEEN_RUNS : patience(work.minus(silence));
+              return silence.compareTo(hurried ? usual : MOST_PATIENCE) > 0;
             })
         .toList();
   }

@@ -27,17 +27,25 @@ class SilencesTest {
   }
 
   @Test
-  void thereIsNoHurryWhileNothingWaits() {
-    allBut(List.of("a"), ofSeconds(20));
+  void aShortSilenceIsBorneWhileNothingWaits() {
+    allBut(List.of("a"), ofSeconds(7));
 
     assertThat(silences.overdue(Duration.ZERO)).isEmpty();
     assertThat(silences.overdue(ofSeconds(1))).containsExactly("a");
   }
 
   @Test
+  void aLongerOneIsNotLeftForTheNextRunToFind() {
+    allBut(List.of("a"), ofSeconds(11));
+
+    assertThat(silences.overdue(Duration.ZERO)).containsExactly("a");
+  }
+
+  @Test
   void thereIsNoHurryIfMostAreSilent() {
     allBut(List.of("a", "b"), ofSeconds(20));
 
+    assertThat(silences.overdue(Duration.ZERO)).isEmpty();
     assertThat(silences.overdue(ofSeconds(1))).isEmpty();
   }
 
