@@ -50,6 +50,7 @@ final class Application implements AutoCloseable {
           e);
     }
     InlineBroadcasts.install(spark);
+    HomeRetries.install(spark);
     if (spark.ui().isEmpty() && spark.statusStore().listener().isDefined()) {
       // It keeps a record of every task, which only the web pages show.
       spark.removeSparkListener(spark.statusStore().listener().get());

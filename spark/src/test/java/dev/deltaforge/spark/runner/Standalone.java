@@ -12,8 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkConf;
+import org.apache.spark.util.Utils;
 
 /**
  * A team's own Spark: a master and workers of one core, each a process with an address of its own,
@@ -23,12 +26,14 @@ final class Standalone implements AutoCloseable {
   private static final String LOOPBACK = "127.0.0.1";
 
   private final Path home;
+  private final int workers;
   private final int port;
   private final List<Process> processes = new ArrayList<>();
   private Process master;
 
   Standalone(Path home, int workers) throws IOException {
     this.home = home;
+    this.workers = workers;
     Files.createDirectories(home.resolve("jars"));
     Files.createFile(home.resolve("RELEASE"));
     for (String entry : classPath().split(File.pathSeparator, -1)) {
@@ -82,6 +87,14 @@ final class Standalone implements AutoCloseable {
     return home.resolve("worker" + worker).resolve("cache");
   }
 
+  void emptyCaches() {
+    caches().forEach(Utils::deleteRecursively);
+  }
+
+  long cachedBytes() {
+    return caches().filter(File::exists).mapToLong(FileUtils::sizeOfDirectory).sum();
+  }
+
   /** Starts a class of the tests in a process that ends with the cluster. */
   Process launch(Class<?> main, String... arguments) throws IOException {
     return java(main.getSimpleName(), LOOPBACK, classPath(), main.getName(), List.of(arguments));
@@ -110,6 +123,10 @@ final class Standalone implements AutoCloseable {
             .toList();
     all.forEach(ProcessHandle::destroyForcibly);
     processes.forEach(process -> process.onExit().join());
+  }
+
+  private Stream<File> caches() {
+    return IntStream.range(0, workers).mapToObj(worker -> cacheOf(worker).toFile());
   }
 
   private Path recovery() {

@@ -32,7 +32,6 @@ import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Segment;
-import java.io.File;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
@@ -41,10 +40,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
-import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -250,15 +247,13 @@ class StandaloneIT {
             .mapToObj(id -> "{\"id\":%d,\"text\":\"all %x\"}".formatted(id, id * id));
     JobCode job = submit(store, Files.write(folder.resolve("notes.jsonl"), notes.toList()));
     engine.run(job, Mode.AUTO);
-    for (int worker = 0; worker < WORKERS; worker++) {
-      Utils.deleteRecursively(cluster.cacheOf(worker).toFile());
-    }
+    cluster.emptyCaches();
 
     engine.prepare(job);
     long wanted =
         HomeFile.of(store.state(1).sets().values()).stream().mapToLong(HomeFile::length).sum();
     assertThat(wanted).isPositive();
-    while (cachedBytes() < wanted) {
+    while (cluster.cachedBytes() < wanted) {
       Thread.sleep(100);
     }
 
@@ -266,14 +261,6 @@ class StandaloneIT {
     Segment rows = store.state(1).segments(Table.setOf("counts")).get(0);
     Files.delete(folder.resolve("store").resolve(rows.file()));
     assertThat(engine.verify(job, 1).damage()).singleElement().asString().contains(rows.file());
-  }
-
-  private static long cachedBytes() {
-    return IntStream.range(0, WORKERS)
-        .mapToObj(worker -> cluster.cacheOf(worker).toFile())
-        .filter(File::exists)
-        .mapToLong(FileUtils::sizeOfDirectory)
-        .sum();
   }
 
   private static Stage<String> namingStage(String sickExecutor) {

@@ -1,0 +1,165 @@
+package dev.deltaforge.spark.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.placement.HomeFile;
+import dev.deltaforge.spark.runner.StandaloneIT.Words;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.Serializable;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.rpc.RpcEndpointRef;
+import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.IsExecutorAlive;
+import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.LaunchedExecutor;
+import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import scala.reflect.ClassTag;
+
+/**
+ * Tasks run where their state is cached, also after a fault. Each test has a cluster of its own.
+ */
+@Timeout(300)
+class HomesIT {
+  private static final int WORKERS = 3;
+  private static final int PARTITIONS = 6;
+
+  @TempDir Path folder;
+  private Standalone cluster;
+  private Store store;
+  private Runner runner;
+
+  @BeforeEach
+  void start() throws Exception {
+    cluster = new Standalone(folder.resolve("spark"), WORKERS);
+    store = Store.create(new LocalStorage(folder.resolve("store")), PARTITIONS);
+    // So that no task leaves home merely because this machine is slow.
+    runner =
+        new SparkRunner(
+            cluster.url(),
+            store,
+            cluster
+                .applicationSettings()
+                .set("spark.locality.wait.process", "5m")
+                .set("spark.speculation", "false"));
+    while (runner.workers().size() < WORKERS) {
+      Thread.sleep(100);
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    runner.close();
+    store.close();
+    cluster.close();
+  }
+
+  @Test
+  void aFirstRetryStaysAtHomeThoughAnotherExecutorAsksForWork() {
+    int stages = 20;
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      Executor home = run(workflow, new Naming(0, 0));
+      Executor stranger = run(workflow, new Naming(1, 0));
+      AtomicBoolean over = new AtomicBoolean();
+      CompletableFuture<Void> offers = CompletableFuture.runAsync(() -> offer(stranger.id(), over));
+
+      List<Executor> retriedAt;
+      try {
+        retriedAt =
+            IntStream.range(0, stages).mapToObj(i -> run(workflow, new Naming(0, 1))).toList();
+      } finally {
+        over.set(true);
+        offers.join();
+      }
+
+      assertThat(stranger).isNotEqualTo(home);
+      assertThat(workflow.counts().retried()).isEqualTo(stages);
+      assertThat(retriedAt).containsOnly(home);
+    }
+  }
+
+  @Test
+  void standInsFetchALostWorkersStateBeforeAnyRunAsksForIt() throws Exception {
+    JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));
+    Stream<String> notes =
+        new Random(0)
+            .longs(200_000)
+            .mapToObj(id -> "{\"id\":%d,\"text\":\"all %x\"}".formatted(id, id * id));
+    Path batch = Files.write(folder.resolve("notes.jsonl"), notes.toList());
+    try (Ingest ingest = new Ingest(store, job, 2)) {
+      ingest.submit(Submission.fresh(), List.of(batch));
+    }
+    new Engine(store, runner).run(job, Mode.AUTO);
+    ProcessHandle lost;
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      lost = ProcessHandle.of(run(workflow, new Naming(0, 0)).process()).orElseThrow();
+    }
+
+    Standalone.signal("STOP", lost.parent().orElseThrow().pid());
+    Standalone.signal("STOP", lost.pid());
+    cluster.emptyCaches();
+    runner.expect(store.state(1));
+
+    long wanted =
+        HomeFile.of(store.state(1).sets().values()).stream().mapToLong(HomeFile::length).sum();
+    while (cluster.cachedBytes() < wanted) {
+      Thread.sleep(100);
+    }
+    assertThat(runner.workers()).hasSize(WORKERS - 1);
+  }
+
+  /** Plays a large cluster, in which the driver always has word of some core that has come free. */
+  private static void offer(String executor, AtomicBoolean over) {
+    RpcEndpointRef driver =
+        ((CoarseGrainedSchedulerBackend) SparkContext.getOrCreate().schedulerBackend())
+            .driverEndpoint();
+    while (!over.get()) {
+      for (int i = 0; i < 250; i++) {
+        driver.send(new LaunchedExecutor(executor));
+      }
+      driver.askSync(new IsExecutorAlive(executor), ClassTag.Any());
+    }
+  }
+
+  private static Executor run(Workflow workflow, Naming task) {
+    return workflow.run(new Stage<>(0, "name", List.of(), List.of(task))).get(0);
+  }
+
+  private record Executor(String id, long process) implements Serializable {}
+
+  /** Fails so many times, and then names its executor. */
+  private record Naming(int lane, int failures) implements Task<Executor> {
+    @Override
+    public Executor run(TaskContext context) {
+      if (org.apache.spark.TaskContext.get().attemptNumber() < failures) {
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "A passing fault");
+      }
+      return new Executor(SparkEnv.get().executorId(), ProcessHandle.current().pid());
+    }
+  }
+}
