@@ -8,28 +8,51 @@ import java.util.concurrent.Semaphore;
 /**
  * A client's bytes, of which the first are copied in turns. A thousand threads that all had bytes
  * to copy would leave none of the processors to readers. The turn is given up whenever the client
- * has nothing ready, so a slow one holds nobody up. For one thread.
+ * has nothing ready, so a slow one holds nobody up. All but a small upload also wait for room in
+ * the {@link Inflow}. For one thread.
  */
 final class Arrival extends FilterInputStream {
+  /** A client sends this much whether or not it is read. */
+  private static final int UNASKED_BYTES = 32 << 10;
+
+  private final Inflow inflow;
   private final Semaphore turns;
+  private Inflow.Turn sending;
+  private long received;
   private boolean takingTurns = true;
   private boolean holding;
 
-  Arrival(InputStream client, Semaphore turns) {
+  Arrival(InputStream client, Inflow inflow, Semaphore turns) {
     super(client);
+    this.inflow = inflow;
     this.turns = turns;
   }
 
   @Override
   public int read(byte[] into, int offset, int length) throws IOException {
+    if (takingTurns && sending == null && received >= UNASKED_BYTES) {
+      hold(false);
+      sending = inflow.enter();
+    }
     hold(takingTurns && in.available() > 0);
-    return in.read(into, offset, length);
+    int count = in.read(into, offset, length);
+    if (count > 0) {
+      received += count;
+      if (sending != null) {
+        sending.received(count);
+      }
+    }
+    return count;
   }
 
   /** From now on, something else bounds how many read at once. */
   void stopTakingTurns() {
     takingTurns = false;
     hold(false);
+    if (sending != null) {
+      sending.end();
+      sending = null;
+    }
   }
 
   private void hold(boolean wanted) {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Lets only so many uploads be worked on at once, as each has a file open and buffers for it. An
@@ -25,11 +26,17 @@ public final class Reception {
   private final AtomicLong spoolBudget;
   private final Semaphore copyingTurns =
       new Semaphore(Runtime.getRuntime().availableProcessors(), true);
+  private final Inflow inflow;
   private final Quota shortTurns;
   private final Quota longTurns;
 
   /** A third of the budget is for waiting bytes, beyond which they wait on local disk. */
   public Reception(long budgetBytes, Duration patience) {
+    this(budgetBytes, patience, System::nanoTime);
+  }
+
+  Reception(long budgetBytes, Duration patience, LongSupplier nanoTime) {
+    inflow = new Inflow(nanoTime);
     int turns = (int) Math.max(1, Math.min(MOST_TURNS, budgetBytes / 3 / BYTES_A_TURN));
     spoolBudget = new AtomicLong(budgetBytes / 3);
     shortTurns = new Quota(turns, patience);
@@ -38,7 +45,7 @@ public final class Reception {
 
   /** Does the work on what a client sends, when its turn comes. */
   public <T> T receive(InputStream client, Function<ReadAhead, T> work) {
-    Arrival arrival = new Arrival(client, copyingTurns);
+    Arrival arrival = new Arrival(client, inflow, copyingTurns);
     try (ReadAhead bytes = new ReadAhead(arrival, () -> new Spool(scratch, spoolBudget))) {
       try {
         bytes.gather(SHORT_UPLOAD_BYTES);
