@@ -72,6 +72,7 @@ We feared the disks, the giant domain and the driver. No disk had less than 10 G
 and [totals](fewer-copies.md) came between the two. The stage that takes the giant domain's links was the most even of the build. The
 leading server used less than a core between upload bursts. Nothing in the product was changed for this run, and nothing gave a wrong answer.
 These four are open. The causes are our reading of the logs, and none was confirmed by a fix.
+[Later work](after-253.md) took up the reads, the retries and a loss between runs, and found our guess about the reads wrong.
 
 **Uploads are half of a tick.** All 24 cores of the control machines are busy for 9 s, three quarters of the servers' share in the threads that
 decompress and parse. With two servers in place of three, acknowledgements took 15 s in place of 10.6.
