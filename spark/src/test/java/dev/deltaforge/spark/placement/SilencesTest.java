@@ -28,7 +28,7 @@ class SilencesTest {
 
   @Test
   void aShortSilenceIsBorneWhileNothingWaits() {
-    allBut(List.of("a"), ofSeconds(7));
+    allBut(List.of("a"), ofSeconds(10));
 
     assertThat(silences.overdue(Duration.ZERO)).isEmpty();
     assertThat(silences.overdue(ofSeconds(1))).containsExactly("a");
@@ -47,6 +47,14 @@ class SilencesTest {
 
     assertThat(silences.overdue(Duration.ZERO)).isEmpty();
     assertThat(silences.overdue(ofSeconds(1))).isEmpty();
+  }
+
+  @Test
+  void evenIfMostAreSilentTheyAreGivenUpWithinAMinute() {
+    allBut(List.of("a", "b"), ofSeconds(50));
+
+    assertThat(silences.overdue(Duration.ZERO)).containsExactlyInAnyOrder("a", "b");
+    assertThat(silences.overdue(ofSeconds(1))).containsExactlyInAnyOrder("a", "b");
   }
 
   private void allBut(List<String> silent, Duration time) {
