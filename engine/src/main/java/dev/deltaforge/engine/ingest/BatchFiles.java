@@ -36,7 +36,7 @@ public final class BatchFiles {
   }
 
   /** Returns the files at local paths and at URLs, in the byte order of their full names. */
-  static List<FileSource> at(List<String> locations, Inbox inbox) {
+  static List<FileSource> at(List<String> locations, InboxClaim inbox) {
     Map<String, FileSource> files = new TreeMap<>(BYTE_ORDER);
     for (String location : locations) {
       inbox

@@ -5,7 +5,7 @@ import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.part.Recipe;
 import dev.deltaforge.engine.ingest.part.Workers;
 import dev.deltaforge.engine.ingest.source.FileSource;
-import dev.deltaforge.engine.ingest.source.Sent;
+import dev.deltaforge.engine.ingest.source.Incoming;
 import dev.deltaforge.engine.ingest.stream.Buffers;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.ingest.stream.Reception;
@@ -74,7 +74,7 @@ public final class Ingest implements AutoCloseable {
    */
   public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
     try (Intake intake = begin(submission)) {
-      Inbox inbox = new Inbox(store, intake.upload(), submission.id(), locations);
+      InboxClaim inbox = new InboxClaim(store, intake.upload(), submission.id(), locations);
       List<Parsed> parsed;
       try {
         parsed = parse(intake, BatchFiles.at(locations, inbox), runner);
@@ -136,7 +136,7 @@ public final class Ingest implements AutoCloseable {
         sent,
         bytes -> {
           Recipe recipe = intake.recipe(List.of());
-          Sent source = new Sent(name, packing, bytes, recipe.bodies() != Layout.PASSING);
+          Incoming source = new Incoming(name, packing, bytes, recipe.bodies() != Layout.PASSING);
           return intake.staged(parser(intake, recipe).parse(List.of(source)).get(0));
         });
   }

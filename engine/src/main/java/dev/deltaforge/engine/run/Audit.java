@@ -24,9 +24,9 @@ final class Audit {
   }
 
   /** Checks a stage, run or skipped, before any other builds on it. */
-  static void checkExchange(Plan plan, int stage, Ledger ledger) {
+  static void checkExchange(Plan plan, int stage, Tally tally) {
     for (Plan.Station station : plan.inStage(stage)) {
-      Ledger.Account account = ledger.of(station.channel());
+      Tally.Account account = tally.of(station.channel());
       if (!account.received.equals(account.sent.digest())) {
         throw refusal(
             "step '%s' was sent %s, but received %s"
@@ -43,10 +43,10 @@ final class Audit {
     }
   }
 
-  static void checkState(Plan plan, Ledger ledger, State start, State next) {
+  static void checkState(Plan plan, Tally tally, State start, State next) {
     for (Plan.Station station : plan.stations()) {
       List<String> sets = station.operator().mirror();
-      Ledger.Account account = ledger.of(station.channel());
+      Tally.Account account = tally.of(station.channel());
       Digest change = station.operator().mirrored(account.received, account.findings);
       Digest expected = sum(start, sets).plus(change);
       if (!sets.isEmpty() && (!sum(next, sets).equals(expected) || expected.rows() < 0)) {

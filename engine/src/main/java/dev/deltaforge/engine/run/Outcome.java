@@ -18,15 +18,15 @@ public final class Outcome {
   private final State kept;
   private final State state;
   private final Choice choice;
-  private final Ledger ledger;
+  private final Tally tally;
   private final TaskCounts tasks;
 
   /** {@code kept} is the part of {@code state} that the run inherited. */
-  Outcome(State kept, State state, Choice choice, Ledger ledger, TaskCounts tasks) {
+  Outcome(State kept, State state, Choice choice, Tally tally, TaskCounts tasks) {
     this.kept = kept;
     this.state = state;
     this.choice = choice;
-    this.ledger = ledger;
+    this.tally = tally;
     this.tasks = tasks;
   }
 
@@ -36,9 +36,9 @@ public final class Outcome {
 
   /** Returns the same sets, after those merges that can wait no longer for a quiet time. */
   public Outcome withOverdueMerges(Merger merger, Destination destination) {
-    long written = Segment.bytesOf(ledger.written());
+    long written = Segment.bytesOf(tally.written());
     State merged = merger.overdue(kept, state, Merger.budgetFor(written), destination);
-    return new Outcome(State.EMPTY, merged, choice, ledger, tasks);
+    return new Outcome(State.EMPTY, merged, choice, tally, tasks);
   }
 
   public List<Table> tables(Graph graph) {
@@ -54,22 +54,22 @@ public final class Outcome {
   }
 
   public RunReport report(long version, long inputVersion, Duration wall) {
-    List<Segment> written = ledger.written();
-    double cpuS = ledger.stages().stream().mapToDouble(RunReport.StageReport::cpuS).sum();
+    List<Segment> written = tally.written();
+    double cpuS = tally.stages().stream().mapToDouble(RunReport.StageReport::cpuS).sum();
     return new RunReport(
         version,
         inputVersion,
         choice.mode(),
         choice.reason(),
-        ledger.changes().changedRecords(),
+        tally.changes().changedRecords(),
         Sets.recordsIn(state),
-        Ledger.seconds(wall.toNanos()),
-        Ledger.seconds(Math.round(cpuS * 1e9)),
+        Tally.seconds(wall.toNanos()),
+        Tally.seconds(Math.round(cpuS * 1e9)),
         tasks,
-        ledger.bytesRead(),
+        tally.bytesRead(),
         Segment.bytesOf(written),
         written.stream().map(Segment::file).distinct().count(),
         state.sets().values().stream().mapToLong(List::size).sum(),
-        ledger.stages());
+        tally.stages());
   }
 }

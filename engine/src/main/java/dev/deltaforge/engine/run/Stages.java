@@ -24,7 +24,7 @@ final class Stages implements AutoCloseable {
   private final Plan plan;
   private final Workflow workflow;
   private final Progress progress;
-  private final Ledger ledger;
+  private final Tally tally;
   private Tasks tasks;
 
   Stages(Tasks tasks, Workflow workflow, Progress progress) {
@@ -32,30 +32,30 @@ final class Stages implements AutoCloseable {
     this.tasks = tasks;
     this.workflow = workflow;
     this.progress = progress;
-    this.ledger = new Ledger(plan);
+    this.tally = new Tally(plan);
   }
 
   /** Runs the stages before the maps, which write no file. */
   Findings findDelta() {
     run(Plan.SCAN, Plan.FETCH);
-    return ledger.changes();
+    return tally.changes();
   }
 
   /** Maps a few of the changed records, to no effect. */
   Work sample() {
-    return Sample.take(workflow, tasksOf(Plan.MAP), ledger.changes().changedRecords());
+    return Sample.take(workflow, tasksOf(Plan.MAP), tally.changes().changedRecords());
   }
 
   /** Runs the maps and all later stages. The new state has the costs, and what they learned. */
   Outcome apply(Choice choice, Costs costs) {
     tasks = tasks.following(choice);
     run(Plan.MAP, plan.lastStage());
-    Audit.checkHandovers(ledger.additions());
+    Audit.checkHandovers(tally.additions());
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
-    State next = ledger.applyTo(start);
-    Audit.checkState(plan, ledger, start, next);
-    State taught = ledger.teach(costs, choice).savedIn(next);
-    return new Outcome(start, taught, choice, ledger, workflow.counts());
+    State next = tally.applyTo(start);
+    Audit.checkState(plan, tally, start, next);
+    State taught = tally.teach(costs, choice).savedIn(next);
+    return new Outcome(start, taught, choice, tally, workflow.counts());
   }
 
   @Override
@@ -69,7 +69,7 @@ final class Stages implements AutoCloseable {
       if (!busy.isEmpty()) {
         run(stage, busy);
       }
-      Audit.checkExchange(plan, stage, ledger);
+      Audit.checkExchange(plan, stage, tally);
     }
   }
 
@@ -79,11 +79,11 @@ final class Stages implements AutoCloseable {
     List<TaskResult> results =
         workflow.run(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
     Audit.checkOneResultEach(busy, results);
-    ledger.enter(stage, results, System.nanoTime() - start);
+    tally.enter(stage, results, System.nanoTime() - start);
   }
 
   private List<StageTask> tasksOf(int stage) {
-    return tasks.of(stage, ledger.lanesSentTo(stage), handsOver(stage));
+    return tasks.of(stage, tally.lanesSentTo(stage), handsOver(stage));
   }
 
   private List<Integer> sendsTo(int stage) {
@@ -98,6 +98,6 @@ final class Stages implements AutoCloseable {
     return Plan.MAP <= stage
         && stage < plan.savingStage()
         && !tasks.full()
-        && ledger.changes().work.mappedBytes() <= SMALL_RUN_BYTES * tasks.lanes().count();
+        && tally.changes().work.mappedBytes() <= SMALL_RUN_BYTES * tasks.lanes().count();
   }
 }

@@ -30,7 +30,7 @@ import java.util.UUID;
  * the batch's id and paths decide. So a second try finds all of it, wherever the first one ended,
  * and names it there: it never moves what a first try, still alive, may be about to offer.
  */
-final class Inbox {
+final class InboxClaim {
   private final Store store;
   private final Storage storage;
   private final Upload upload;
@@ -40,7 +40,7 @@ final class Inbox {
 
   private record Move(String from, String name, List<StoredFile> checked) {}
 
-  Inbox(Store store, Upload upload, String id, List<String> locations) {
+  InboxClaim(Store store, Upload upload, String id, List<String> locations) {
     this.store = store;
     this.storage = store.storage();
     this.upload = upload;
@@ -73,7 +73,7 @@ final class Inbox {
     return Optional.of(full.replaceFirst("/+$", "") + "/")
         .filter(path -> path.startsWith(inbox))
         .map(path -> path.substring(inbox.length()).replaceFirst("/$", ""))
-        .map(Inbox::pathOfEntry);
+        .map(InboxClaim::pathOfEntry);
   }
 
   /**

@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Adds up the results of the attempts that count, operator by operator. */
-final class Ledger {
+final class Tally {
   private final Plan plan;
   private final List<Account> accounts;
   private final List<StageReport> stages = new ArrayList<>();
@@ -49,7 +49,7 @@ final class Ledger {
     }
   }
 
-  Ledger(Plan plan) {
+  Tally(Plan plan) {
     this.plan = plan;
     this.accounts = plan.stations().stream().map(station -> new Account()).toList();
   }

@@ -12,7 +12,7 @@ import java.util.Optional;
  *
  * @param wantedPacked whether its bodies would be compressed, if they were copied
  */
-public record Sent(String name, Packing packing, ReadAhead bytes, boolean wantedPacked)
+public record Incoming(String name, Packing packing, ReadAhead bytes, boolean wantedPacked)
     implements Source {
   @Override
   public InputStream open() {
