@@ -5,15 +5,13 @@ import static dev.deltaforge.store.json.Json.WIRE;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Parallel;
 import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Sends files as one batch: each is staged by itself, and one last request accepts them all. */
@@ -40,21 +38,11 @@ final class Uploads {
     if (files.size() == 1) {
       return servers.ask(withFile(request("PUT", batch), files.get(0)), Accepted.class);
     }
-    ExecutorService pool = Executors.newFixedThreadPool(AT_ONCE);
-    try {
-      List<CompletableFuture<String>> receipts =
-          IntStream.range(0, files.size())
-              .mapToObj(
-                  i ->
-                      CompletableFuture.supplyAsync(
-                          () -> stage(batch.input(), files.get(i), i), pool))
-              .toList();
-      return accept(batch, receipts.stream().map(CompletableFuture::join).toList());
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    } finally {
-      pool.shutdownNow();
-    }
+    List<Supplier<String>> uploads =
+        IntStream.range(0, files.size())
+            .<Supplier<String>>mapToObj(i -> () -> stage(batch.input(), files.get(i), i))
+            .toList();
+    return accept(batch, Parallel.call(AT_ONCE, uploads));
   }
 
   String stage(String input, Path file, int offset) {

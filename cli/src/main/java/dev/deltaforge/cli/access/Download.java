@@ -9,6 +9,7 @@ import dev.deltaforge.engine.export.Staging;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.Names;
+import dev.deltaforge.store.io.Parallel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,11 +18,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** An export from servers to a local folder: shards, fetched side by side from all of them. */
 record Download(Client client, long version, Format format) {
@@ -63,26 +62,15 @@ record Download(Client client, long version, Format format) {
   }
 
   private Set<String> fetch(List<Export.Written> tables, Staging staging) {
-    ExecutorService threads = Executors.newFixedThreadPool(AT_ONCE);
-    try {
-      List<CompletableFuture<Fetched>> shards = new ArrayList<>();
-      for (Export.Written table : tables) {
-        int count = (int) Math.min(MOST_SHARDS, 1 + table.rows() / ROWS_A_SHARD);
-        for (int i = 0; i < count; i++) {
-          int shard = i;
-          shards.add(
-              CompletableFuture.supplyAsync(
-                  () -> fetch(table.name(), shard, count, staging), threads));
-        }
-      }
-      List<Fetched> files = shards.stream().map(CompletableFuture::join).toList();
-      tables.forEach(table -> checkWhole(table, files));
-      return files.stream().map(Fetched::file).collect(Collectors.toSet());
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof DeltaForgeException known ? known : e;
-    } finally {
-      threads.shutdownNow();
+    List<Supplier<Fetched>> shards = new ArrayList<>();
+    for (Export.Written table : tables) {
+      int count = (int) Math.min(MOST_SHARDS, 1 + table.rows() / ROWS_A_SHARD);
+      IntStream.range(0, count)
+          .forEach(shard -> shards.add(() -> fetch(table.name(), shard, count, staging)));
     }
+    List<Fetched> files = Parallel.call(AT_ONCE, shards);
+    tables.forEach(table -> checkWhole(table, files));
+    return files.stream().map(Fetched::file).collect(Collectors.toSet());
   }
 
   private Fetched fetch(String table, int shard, int shards, Staging staging) {
