@@ -1,10 +1,12 @@
 /**
- * A store as a service. {@link dev.deltaforge.server.Server} puts together:
+ * A store as a service. {@link dev.deltaforge.server.Server} puts these together, lowest first:
  *
  * <ul>
- *   <li>{@code routes}, the API, which stands on {@code http};
- *   <li>{@code schedule}, what the leader does, which stands on {@code election};
- *   <li>{@code metrics}, and the console in this module's resources.
+ *   <li>{@code metrics}, what a server counts;
+ *   <li>{@code http}, which lets a request in;
+ *   <li>{@code election}, which picks the leader and carries orders to it;
+ *   <li>{@code schedule}, what the leader does;
+ *   <li>{@code routes}, the API, and the console in this module's resources.
  * </ul>
  *
  * <p>A server keeps nothing of its own. Any server takes any request, and any may be killed.

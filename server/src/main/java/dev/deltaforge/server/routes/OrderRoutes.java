@@ -50,12 +50,7 @@ public final class OrderRoutes {
         new Route(POST, "/v1/runs", Role.WRITE, gates.waits(), ask(OrderRoutes::run)),
         new Route(GET, "/v1/workers", Role.READ, errands, ask(any -> new Order.ListWorkers())),
         new Route(GET, "/v1/explanation", Role.READ, errands, ask(any -> new Order.Explain())),
-        new Route(
-            POST,
-            version + "/verifications",
-            Role.ADMIN,
-            gates.errands(),
-            ask(OrderRoutes::verify)),
+        new Route(POST, version + "/verifications", Role.ADMIN, errands, ask(OrderRoutes::verify)),
         new Route(POST, version + "/exports", Role.ADMIN, errands, ask(this::export)));
   }
 

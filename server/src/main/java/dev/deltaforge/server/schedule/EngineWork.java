@@ -20,33 +20,26 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A leader's work, done by the engine on a runner that is held for the whole term. */
 public final class EngineWork implements Work {
-  private static final Logger LOG = LoggerFactory.getLogger(EngineWork.class);
-
   private record Connection(Runner runner, Engine engine) {}
 
   private final Store store;
   private final Supplier<JobCode> job;
   private final Supplier<Runner> runners;
   private final int keepVersions;
-  private final Metrics metrics;
+  private final Logbook logbook;
   private final Bell publications;
   private volatile Connection connection;
   private volatile boolean closed;
 
   /** An input version that is known to be published. */
   private volatile long published;
-
-  private volatile Duration freshness;
 
   public EngineWork(
       Store store,
@@ -59,8 +52,8 @@ public final class EngineWork implements Work {
     this.job = job;
     this.runners = runners;
     this.keepVersions = keepVersions;
-    this.metrics = metrics;
     this.publications = publications;
+    logbook = new Logbook(store, metrics);
   }
 
   @Override
@@ -83,7 +76,7 @@ public final class EngineWork implements Work {
 
   @Override
   public Optional<Duration> lastFreshness() {
-    return Optional.ofNullable(freshness);
+    return logbook.lastFreshness();
   }
 
   @Override
@@ -145,41 +138,14 @@ public final class EngineWork implements Work {
     try {
       report = run.apply(connected().engine());
     } catch (RuntimeException e) {
-      metrics.ran("failed", Duration.between(started, Instant.now()));
+      logbook.failed(started);
       throw e;
     }
     published = report.inputVersion();
     if (report.mode() != Mode.NONE) {
       publications.ring();
-      record(report, started);
+      logbook.published(report, started);
     }
     return report;
-  }
-
-  /** The version is published, so nothing here may turn the run into a failure. */
-  private void record(RunReport report, Instant started) {
-    Instant now = Instant.now();
-    LOG.info(
-        "Published version {}: {}, {} changed records, {} s.",
-        report.version(),
-        report.mode(),
-        report.changedRecords(),
-        report.wallS());
-    metrics.ran(report.mode().toString(), Duration.between(started, now));
-    metrics.count("changed.records", report.changedRecords());
-    metrics.count("tasks", report.tasks().total());
-    metrics.count("tasks.retried", report.tasks().retried());
-    metrics.count("tasks.speculated", report.tasks().speculated());
-    try {
-      List<String> added = store.version(report.version()).batchIds();
-      List<Duration> waits =
-          store.batches(published - added.size(), published).stream()
-              .map(batch -> Duration.between(batch.received(), now))
-              .toList();
-      waits.forEach(metrics::published);
-      waits.stream().max(Duration::compareTo).ifPresent(longest -> freshness = longest);
-    } catch (DeltaForgeException e) {
-      LOG.warn("The freshness of version {} is not recorded: {}", report.version(), e.getMessage());
-    }
   }
 }
