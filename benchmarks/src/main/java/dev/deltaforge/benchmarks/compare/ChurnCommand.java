@@ -6,7 +6,6 @@ import dev.deltaforge.benchmarks.harness.DataFolders;
 import dev.deltaforge.benchmarks.harness.Machine;
 import dev.deltaforge.benchmarks.harness.ServerDriver;
 import dev.deltaforge.benchmarks.harness.Workload;
-import dev.deltaforge.benchmarks.meter.Meter;
 import dev.deltaforge.corpus.Compression;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,8 +62,7 @@ public final class ChurnCommand implements Callable<Integer> {
       for (String mode : MODES) {
         Machine.Server server = machine.serve(data.resolve(mode), List.of());
         servers.add(server);
-        Meter meter = server.meter();
-        drivers.add(new ServerDriver(server.url(), meter, mode));
+        drivers.add(new ServerDriver(server.url(), server.meter(), mode));
       }
       workload.writeSteps(0).forEach(step -> compare(step, drivers));
       turns.forEach((load, all) -> table.add(line(load, all)));

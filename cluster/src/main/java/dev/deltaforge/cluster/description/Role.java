@@ -32,7 +32,7 @@ public enum Role {
   }
 
   /** Returns whether the daemon keeps anything that must outlast it. */
-  public boolean isDurable() {
+  boolean isDurable() {
     return this == ZOOKEEPER || this == JOURNAL || this == NAMENODE || this == DATANODE;
   }
 

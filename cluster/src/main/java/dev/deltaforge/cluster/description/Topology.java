@@ -40,8 +40,9 @@ public final class Topology {
   private final String store;
 
   public Topology(Description description) {
-    firstPort = Description.DEFAULTS.with(description).firstPort();
-    store = Description.DEFAULTS.with(description).store();
+    Description whole = Description.DEFAULTS.with(description);
+    firstPort = whole.firstPort();
+    store = whole.store();
     if (!store.matches("[\\w-]+")) {
       throw wrong(
           "the store's name '%s' may have only letters, digits and dashes".formatted(store));

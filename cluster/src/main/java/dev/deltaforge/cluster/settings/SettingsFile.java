@@ -12,7 +12,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 
 /** The settings of one program. A later value replaces an earlier one of the same name. */
-public final class SettingsFile {
+final class SettingsFile {
   private final Map<String, String> values = new TreeMap<>();
 
   SettingsFile() {}
@@ -53,7 +53,7 @@ public final class SettingsFile {
     return this;
   }
 
-  public void writeProperties(Path file) throws IOException {
+  void writeProperties(Path file) throws IOException {
     Properties properties = new Properties();
     properties.putAll(values);
     StringWriter text = new StringWriter();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,8 +44,8 @@ public final class NodeCommand extends Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Map<String, Path> elsewhere = new HashMap<>();
-    elsewhere.compute("scratch", (name, unset) -> scratch);
-    elsewhere.compute("logs", (name, unset) -> logs);
+    Optional.ofNullable(scratch).ifPresent(path -> elsewhere.put("scratch", path));
+    Optional.ofNullable(logs).ifPresent(path -> elsewhere.put("logs", path));
     new Node(folder, host.name()).run(description, elsewhere);
     return DONE;
   }
