@@ -4,7 +4,6 @@ import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Merge;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,13 +14,22 @@ import java.util.Map;
 
 /** Merges the blocks that a task was sent into one sorted sum for each channel. */
 public final class Inbox {
+  /**
+   * A thousand senders leave a lane many thousands of small blocks, and one merge of them all would
+   * miss the processor's cache at every row. Two narrow merges cost less.
+   */
+  private static final int MOST_SCRAPS = 2048;
+
+  private static final int SCRAPS_AT_ONCE = 256;
+  private static final int SCRAP_BYTES = 64 << 10;
+
   private final Map<Integer, Deque<Stretch>> stretches = new HashMap<>();
   private final long budget;
   private final Spool spool;
   private final int lane;
 
   /** Sorted rows, and the length of the longest. */
-  private record Stretch(SpooledRows rows, int longestRow) {
+  private record Stretch(SpooledRows rows, int longestRow, boolean isScrap) {
     long memoryToRead() {
       return BlockCursor.WINDOW + 2L * longestRow;
     }
@@ -44,21 +52,19 @@ public final class Inbox {
    */
   public Received open(int channel) {
     Deque<Stretch> waiting = stretches.getOrDefault(channel, new ArrayDeque<>());
-    while (true) {
-      List<Cursor> cursors = new ArrayList<>();
-      int longestRow = 0;
-      for (long memory = 0; !waiting.isEmpty() && (memory < budget || cursors.size() < 2); ) {
-        Stretch stretch = waiting.remove();
-        cursors.add(stretch.rows().cursor());
-        longestRow = Math.max(longestRow, stretch.longestRow());
-        memory += stretch.memoryToRead();
+    Deque<Stretch> scraps = new ArrayDeque<>(waiting.stream().filter(Stretch::isScrap).toList());
+    if (scraps.size() > MOST_SCRAPS) {
+      waiting.removeIf(Stretch::isScrap);
+      while (!scraps.isEmpty()) {
+        waiting.add(spooled(take(scraps, SCRAPS_AT_ONCE)));
       }
-      Merge sum = Merge.of(cursors);
-      if (waiting.isEmpty()) {
-        return new Received(sum);
-      }
-      waiting.add(new Stretch(SpooledRows.of(sum, spool), longestRow));
     }
+    List<Stretch> taken = take(waiting, Integer.MAX_VALUE);
+    while (!waiting.isEmpty()) {
+      waiting.add(spooled(taken));
+      taken = take(waiting, Integer.MAX_VALUE);
+    }
+    return new Received(sum(taken));
   }
 
   int lane() {
@@ -68,6 +74,26 @@ public final class Inbox {
   /** Takes a block that the task has made for itself. */
   void keep(byte[] block) {
     add(spool.add(block));
+  }
+
+  /** Takes up to so many stretches: as many as can be read at once, but two if there are two. */
+  private List<Stretch> take(Deque<Stretch> from, int most) {
+    List<Stretch> taken = new ArrayList<>();
+    long memory = 0;
+    while (!from.isEmpty() && taken.size() < most && (memory < budget || taken.size() < 2)) {
+      memory += from.element().memoryToRead();
+      taken.add(from.remove());
+    }
+    return taken;
+  }
+
+  private Stretch spooled(List<Stretch> parts) {
+    int longestRow = parts.stream().mapToInt(Stretch::longestRow).max().orElseThrow();
+    return new Stretch(SpooledRows.of(sum(parts), spool), longestRow, false);
+  }
+
+  private static Merge sum(List<Stretch> parts) {
+    return Merge.of(parts.stream().map(part -> part.rows().cursor()).toList());
   }
 
   private void add(Block block) {
@@ -80,6 +106,8 @@ public final class Inbox {
     }
     stretches
         .computeIfAbsent(header.channel(), channel -> new ArrayDeque<>())
-        .add(new Stretch(new SpooledRows(List.of(block)), header.longestRow()));
+        .add(
+            new Stretch(
+                new SpooledRows(List.of(block)), header.longestRow(), block.size() < SCRAP_BYTES));
   }
 }
