@@ -62,3 +62,19 @@ A call is repeated only after a failover, and those were counted already. So if 
 looks whether the file is closed at its length, or has its new name. If not, it is done again. A rename is known by the file's id, at the price of
 one more read: "the source is gone and the target is there" is also true when another writer won and the old epoch was dropped.
 A barrier after every change would have been simpler, and would add a journalled write to each file. It was not built.
+
+## A block that is not in the journal
+
+That barrier comes after the write, and so after the bytes have reached the DataNodes. Their block's id was never journalled, so the next
+NameNode gives it, with the same generation stamp, to another file. We had left this as an untested worry. An independent review wrote the test,
+`ReusedBlockIT`: three DataNodes are cut off with the old NameNode, and return once the new file is written elsewhere. Both files had three bytes,
+and a read of the new one **returned the lost one's**. HDFS tells replicas apart by id, stamp and length alone, and may delete the true ones as surplus.
+Our checksums would have stopped the work, but an acknowledged batch could have been gone. Equal lengths are not rare among log entries. No campaign had met it.
+
+Now a *repeated* request for a block is followed by a journalled write on the same NameNode, before the client hears the answer (`JournalledBlocks`).
+A first request costs nothing more. Not built: synchronous edit logging, which by our reading does not cover the repeated answer either; and a jump in the
+ids at each failover, which would need a patched NameNode and not help on a user's own HDFS.
+
+The fix failed two older tests. The writer now waits before its block, meets the next NameNode there, and is told that its file does not exist. That was taken
+for "the folder is gone", which ends a write. Now only the refusal to *create* a file does, and both tests pass unchanged. As they no longer reach the
+barrier at a file's end, a new case with a large file does.

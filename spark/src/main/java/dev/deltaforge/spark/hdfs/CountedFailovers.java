@@ -3,6 +3,7 @@ package dev.deltaforge.spark.hdfs;
 import java.net.URI;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
 
@@ -21,6 +22,14 @@ public final class CountedFailovers<T> extends ConfiguredFailoverProxyProvider<T
 
   static long count() {
     return COUNT.get();
+  }
+
+  @Override
+  public synchronized ProxyInfo<T> getProxy() {
+    ProxyInfo<T> plain = super.getProxy();
+    return plain.proxy instanceof ClientProtocol nameNode
+        ? new ProxyInfo<>(getInterface().cast(JournalledBlocks.before(nameNode)), plain.proxyInfo)
+        : plain;
   }
 
   @Override

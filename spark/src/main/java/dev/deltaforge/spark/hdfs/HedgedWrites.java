@@ -102,6 +102,9 @@ final class HedgedWrites {
         usualMillis.updateAndGet(usual -> (7 * usual + millis) / 8);
       }
       return name;
+    } catch (FileNotFoundException vanished) {
+      // It may never have been journalled. If its folder is gone, the next attempt is refused.
+      throw new IOException("the file vanished while it was written", vanished);
     } finally {
       file.abandon();
       if (isTwin && !useful) {

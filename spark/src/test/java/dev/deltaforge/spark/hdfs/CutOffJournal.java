@@ -1,7 +1,9 @@
 package dev.deltaforge.spark.hdfs;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.hdfs.server.namenode.EditLogOutputStream;
 import org.apache.hadoop.hdfs.server.namenode.FSEditLog;
@@ -21,6 +23,14 @@ final class CutOffJournal extends EditLogOutputStream {
     synchronized (log) {
       FieldUtils.writeField(log, "editLogStream", this, true);
     }
+  }
+
+  /** Silences the NameNode as soon as a change has returned, or waits at a barrier. */
+  void stopAnsweringAfter(Future<?> change) throws InterruptedException {
+    while (!change.isDone() && !waitsAtABarrier()) {
+      Thread.sleep(20);
+    }
+    NameNodeAdapter.getRpcServer(nameNode).stop();
   }
 
   @Override
@@ -59,5 +69,11 @@ final class CutOffJournal extends EditLogOutputStream {
     end.complete(null);
     nameNode.getRpcServer().setTimes("/", 0, -1);
     NameNodeAdapter.abortEditLogs(nameNode);
+  }
+
+  private static boolean waitsAtABarrier() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .anyMatch(frame -> frame.getMethodName().equals("setTimes"));
   }
 }

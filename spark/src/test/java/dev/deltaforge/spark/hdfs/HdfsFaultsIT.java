@@ -26,7 +26,6 @@ import org.apache.hadoop.hdfs.MiniDFSCluster.DataNodeProperties;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
-import org.apache.hadoop.hdfs.server.namenode.NameNodeAdapter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +181,21 @@ class HdfsFaultsIT {
     assertThat(read("uploads/u/file")).isEqualTo(BYTES);
   }
 
+  /** The file has its block already, so nothing but its end meets the NameNode in that state. */
+  @Test
+  void largeFileIsNotClosedByANameNodeThatCannotJournalIt() throws Exception {
+    connectImpatiently();
+    byte[] large = Arrays.copyOf(BYTES, 16 << 20);
+    try (NewFile file = storage.create("input/large")) {
+      file.write(large, 0, large.length);
+
+      boolean finished = succeedsWhileTheJournalIsCutOff(file::finish);
+
+      assertThat(hdfs.cluster.getFileSystem(1).getClient().isFileClosed("/store/input/large"))
+          .isEqualTo(finished);
+    }
+  }
+
   @Test
   void entryIsNotPutByANameNodeThatCannotJournalIt() throws Exception {
     boolean put = succeedsWhileTheJournalIsCutOff(() -> storage.putIfAbsent("entry", BYTES));
@@ -232,25 +246,21 @@ class HdfsFaultsIT {
    * change has returned, or waits at a barrier.
    */
   private boolean succeedsWhileTheJournalIsCutOff(Runnable change) throws Exception {
-    hdfs.client.set("ipc.client.rpc-timeout.ms", "1000");
-    hdfs.client.set("deltaforge.hdfs.hedge-write-after", "5m");
-    storage = hdfs.connect("store");
+    connectImpatiently();
     NameNode active = hdfs.cluster.getNameNode(0);
-    try (CutOffJournal unused = new CutOffJournal(active)) {
+    try (CutOffJournal journal = new CutOffJournal(active)) {
       CompletableFuture<Void> made = CompletableFuture.runAsync(change);
-      while (!made.isDone() && !waitsAtABarrier()) {
-        Thread.sleep(20);
-      }
-      NameNodeAdapter.getRpcServer(active).stop();
+      journal.stopAnsweringAfter(made);
       hdfs.cluster.transitionToActive(1);
       return made.handle((nothing, failure) -> failure == null).join();
     }
   }
 
-  private static boolean waitsAtABarrier() {
-    return Thread.getAllStackTraces().values().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(frame -> frame.getMethodName().equals("setTimes"));
+  /** From now on the client soon repeats a call, and starts no twins. */
+  private void connectImpatiently() {
+    hdfs.client.set("ipc.client.rpc-timeout.ms", "1000");
+    hdfs.client.set("deltaforge.hdfs.hedge-write-after", "5m");
+    storage = hdfs.connect("store");
   }
 
   private List<DataNodeProperties> stopDataNodes() {
