@@ -5,9 +5,7 @@ import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.history.Event.Struck;
 import dev.deltaforge.faults.history.History;
-import dev.deltaforge.faults.load.Load;
 import dev.deltaforge.faults.product.Cli;
-import dev.deltaforge.faults.product.Http;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +21,7 @@ import picocli.CommandLine.ScopeType;
 /** The commands of {@code fault-tests.jar}. Each exits with 0 only if every promise held. */
 @Command(
     name = "fault-tests",
+    subcommands = LoadCommand.class,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT)
@@ -35,32 +34,6 @@ public final class Main {
   public static void main(String[] arguments) {
     System.exit(
         new CommandLine(new Main()).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
-  }
-
-  @Command(
-      description =
-          "Load running servers of webindex, record, and check. Uses DELTAFORGE_TOKEN, which must allow runs.")
-  int load(
-      @Parameters(paramLabel = "URLS", description = "Joined by commas.") String urls,
-      @Option(names = "--seconds", paramLabel = "N", defaultValue = "60") int seconds,
-      @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
-      @Option(names = "--history", paramLabel = "FILE", defaultValue = "history.jsonl") Path file,
-      @Option(
-              names = "--errands",
-              description = "Also pin, and send snapshots, which DELETE all other records.")
-          boolean errands)
-      throws IOException {
-    Http http = new Http(System.getenv("DELTAFORGE_TOKEN"));
-    try (Load load = new Load(List.of(urls.split(",")), http, seed, file)) {
-      load.awaitProgress();
-      if (errands) {
-        load.addSnapshotsAndPins();
-      }
-      System.err.printf("The load is running, for %d s.%n", seconds);
-      Clock.pause(seconds * 1000L);
-      load.finish(Load.TIME_TO_FINISH);
-    }
-    return verdict(Report.of(History.read(file)));
   }
 
   @Command(description = "Check a recorded history again.")
@@ -105,7 +78,7 @@ public final class Main {
     return (long) (Double.parseDouble(seconds) * Clock.SECOND_US);
   }
 
-  private static int verdict(Report report) {
+  static int verdict(Report report) {
     System.out.print(report);
     return report.passed() ? 0 : 1;
   }

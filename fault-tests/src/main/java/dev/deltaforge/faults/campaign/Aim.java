@@ -4,29 +4,35 @@ import dev.deltaforge.faults.product.Daemon;
 
 /** A kind of daemon. */
 public enum Aim {
-  LEADING_SERVER("server", true),
-  OTHER_SERVER("server", false),
-  ACTIVE_NAMENODE("namenode", true),
-  STANDBY_NAMENODE("namenode", false),
-  FAILOVER_CONTROLLER("failover", null),
-  JOURNAL("journal", null),
-  LEADING_ZOOKEEPER("zookeeper", true),
-  OTHER_ZOOKEEPER("zookeeper", false),
-  DATANODE("datanode", null),
-  ACTIVE_MASTER("master", true),
-  WORKER("worker", null),
-  EXECUTOR("executor", null);
+  LEADING_SERVER("server", Rank.IN_CHARGE),
+  OTHER_SERVER("server", Rank.OTHER),
+  ACTIVE_NAMENODE("namenode", Rank.IN_CHARGE),
+  STANDBY_NAMENODE("namenode", Rank.OTHER),
+  FAILOVER_CONTROLLER("failover", Rank.ANY),
+  JOURNAL("journal", Rank.ANY),
+  LEADING_ZOOKEEPER("zookeeper", Rank.IN_CHARGE),
+  OTHER_ZOOKEEPER("zookeeper", Rank.OTHER),
+  DATANODE("datanode", Rank.ANY),
+  ACTIVE_MASTER("master", Rank.IN_CHARGE),
+  WORKER("worker", Rank.ANY),
+  EXECUTOR("executor", Rank.ANY);
+
+  private enum Rank {
+    IN_CHARGE,
+    OTHER,
+    ANY
+  }
 
   private final String role;
-  private final Boolean inCharge;
+  private final Rank rank;
 
-  Aim(String role, Boolean inCharge) {
+  Aim(String role, Rank rank) {
     this.role = role;
-    this.inCharge = inCharge;
+    this.rank = rank;
   }
 
   boolean isSingle() {
-    return Boolean.TRUE.equals(inCharge) || this == STANDBY_NAMENODE;
+    return rank == Rank.IN_CHARGE || this == STANDBY_NAMENODE;
   }
 
   boolean hasRoleOf(Aim other) {
@@ -34,6 +40,7 @@ public enum Aim {
   }
 
   boolean fits(Daemon daemon) {
-    return daemon.role().equals(role) && (inCharge == null || inCharge == daemon.isInCharge());
+    return daemon.role().equals(role)
+        && (rank == Rank.ANY || rank == (daemon.isInCharge() ? Rank.IN_CHARGE : Rank.OTHER));
   }
 }

@@ -1,5 +1,6 @@
 package dev.deltaforge.faults.campaign;
 
+import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.product.Cli;
@@ -119,7 +120,8 @@ public record LongRun(
     } catch (IllegalStateException stuck) {
       return campaign.giveUp(stuck.getMessage());
     }
-    return campaign.finish();
+    Report report = campaign.finish();
+    return errands ? report.alsoDue(Promise.values()) : report;
   }
 
   private static void hold(Campaign campaign, List<Fault> hand) {

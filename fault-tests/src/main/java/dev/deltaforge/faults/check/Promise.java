@@ -1,5 +1,8 @@
 package dev.deltaforge.faults.check;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** What a history can show to be broken. */
 public enum Promise {
   /** Every version equals a from-scratch run over exactly the batches that it names. */
@@ -21,5 +24,10 @@ public enum Promise {
   /** A backup has every batch that was accepted before it began, with its id, and is exact. */
   BACKED_UP,
   /** A run that is asked for after a deployment uses the new code, and the old never returns. */
-  DEPLOYED
+  DEPLOYED;
+
+  /** Returns the promises that every load puts to the test. The others need errands. */
+  public static Set<Promise> ofEveryLoad() {
+    return EnumSet.complementOf(EnumSet.of(PINNED, BACKED_UP, DEPLOYED));
+  }
 }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Sets;
 import dev.deltaforge.faults.check.Findings.Breach;
 import dev.deltaforge.faults.check.Outages.Gaps;
 import dev.deltaforge.faults.history.Clock;
@@ -31,8 +32,12 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** A history's verdict and its numbers. */
-public record Report(History history, Findings findings) {
+/**
+ * A history's verdict and its numbers.
+ *
+ * @param due the promises that the history must have put to the test, or else it does not pass
+ */
+public record Report(History history, Findings findings, Set<Promise> due) {
   private static final int SHOWN_BREACHES = 3;
   private static final int SHOWN_CHARACTERS = 700;
 
@@ -40,11 +45,16 @@ public record Report(History history, Findings findings) {
   private static final long AFTERMATH_US = 2 * Clock.SECOND_US;
 
   public static Report of(History history) {
-    return new Report(history, Checker.check(history));
+    return new Report(history, Checker.check(history), Promise.ofEveryLoad());
+  }
+
+  public Report alsoDue(Promise... more) {
+    return new Report(history, findings, Sets.union(due, Set.of(more)));
   }
 
   public boolean passed() {
-    return findings.breaches().isEmpty();
+    return findings.breaches().isEmpty()
+        && due.stream().allMatch(promise -> findings.checks(promise) > 0);
   }
 
   /** Returns the versions that the load saw being made, oldest first. */
@@ -64,7 +74,7 @@ public record Report(History history, Findings findings) {
     writeOutages(out);
     writeCounts(out);
     for (Promise promise : Promise.values()) {
-      if (findings.checks(promise) == 0) {
+      if (findings.checks(promise) == 0 && !due.contains(promise)) {
         continue;
       }
       List<Breach> breaches =
@@ -77,8 +87,14 @@ public record Report(History history, Findings findings) {
             breach.what(), Ascii.truncate(breach.evidence().toString(), SHOWN_CHARACTERS, "..."));
       }
     }
-    return out.format("%s%n", passed() ? "Every promise held." : "A PROMISE WAS BROKEN.")
-        .toString();
+    return out.format("%s%n", verdict()).toString();
+  }
+
+  private String verdict() {
+    if (!findings.breaches().isEmpty()) {
+      return "A PROMISE WAS BROKEN.";
+    }
+    return passed() ? "Every promise held." : "A PROMISE WAS NEVER PUT TO THE TEST.";
   }
 
   private void writeOutages(Formatter out) {

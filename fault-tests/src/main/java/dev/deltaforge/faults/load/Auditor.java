@@ -14,15 +14,14 @@ import java.util.concurrent.ThreadLocalRandom;
  */
 final class Auditor {
   private static final int BEHIND_VERSIONS = 8;
+  private static final int MOST_SHARDS = 3;
 
   private final Calls calls;
-
   private final NavigableSet<Long> waiting = new ConcurrentSkipListSet<>();
   private long noticed;
 
   Auditor(Calls calls, long baseVersion) {
     this.calls = calls;
-
     this.noticed = baseVersion;
   }
 
@@ -63,7 +62,9 @@ final class Auditor {
       reads.whole(version);
       var random = ThreadLocalRandom.current();
       Head older = reads.describe(Math.max(1, number - random.nextInt(4))).head();
-      reads.changes(Tables.NAMES.get(random.nextInt(Tables.NAMES.size())), older, version.head());
+      String table = Tables.NAMES.get(random.nextInt(Tables.NAMES.size()));
+      reads.changes(table, older, version.head());
+      reads.shards(version, table, 1 + random.nextInt(MOST_SHARDS));
     }
   }
 }

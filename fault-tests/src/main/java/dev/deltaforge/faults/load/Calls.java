@@ -57,6 +57,10 @@ final class Calls {
     return new Head(answer.required("version").asLong(), answer.required("input_version").asLong());
   }
 
+  List<String> servers() {
+    return servers;
+  }
+
   String anyServer() {
     return servers.get(ThreadLocalRandom.current().nextInt(servers.size()));
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.faults.load;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.history.Event;
 import dev.deltaforge.faults.history.Event.Began;
@@ -7,7 +8,6 @@ import dev.deltaforge.faults.history.Event.Ended;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.Recorder;
-import dev.deltaforge.faults.oracle.Tables;
 import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.product.StoreAccess;
 import java.io.IOException;
@@ -33,6 +33,7 @@ public final class Load implements AutoCloseable {
   private static final long RUN_PAUSE_MILLIS = 1000;
   private static final long ERRAND_PAUSE_MILLIS = 10_000;
   private static final int BAD_USAGE = 400;
+  private static final int STEADY_READERS_OF_EACH_SERVER = 48;
 
   private final Recorder recorder;
   private final Calls calls;
@@ -99,6 +100,20 @@ public final class Load implements AutoCloseable {
     errands.hire(2 * ERRAND_PAUSE_MILLIS, operator::deploy);
   }
 
+  /**
+   * Adds reads of one row, at a steady rate. While a server is silent, the others get its share.
+   */
+  public void addReads(int perSecond) {
+    RateLimiter pace = RateLimiter.create(perSecond);
+    for (String server : calls.servers()) {
+      Reads reads = new Reads(calls, began, () -> server);
+      for (int i = 0; i < STEADY_READERS_OF_EACH_SERVER; i++) {
+        Reader reader = new Reader(reads, web, new Random(seeds.nextLong()));
+        reading.hire(0, () -> reader.readOneRow(pace));
+      }
+    }
+  }
+
   /** Adds to the history what happened outside the clients. */
   public void note(Event event) {
     calls.record(event);
@@ -154,9 +169,8 @@ public final class Load implements AutoCloseable {
         new Writer(calls, web, began.tag() + "-" + writers.size(), server, seeds.nextLong());
     writers.add(writer);
     writing.hire(WRITE_PAUSE_MILLIS, writer::step);
-    Random random = new Random(seeds.nextLong());
     Reads reads = new Reads(calls, began, server);
-    reading.hire(READ_PAUSE_MILLIS, () -> read(reads, random));
+    reading.hire(READ_PAUSE_MILLIS, new Reader(reads, web, new Random(seeds.nextLong()))::step);
     reading.hire(READ_PAUSE_MILLIS, () -> auditor.step(reads));
   }
 
@@ -165,15 +179,6 @@ public final class Load implements AutoCloseable {
     Stager stager = new Stager(calls, batchNamed, name, seeds.nextLong());
     stagers.add(stager);
     return stager;
-  }
-
-  private void read(Reads reads, Random random) {
-    if (random.nextInt(4) == 0) {
-      calls.status(reads.server().get());
-    } else {
-      String table = Tables.NAMES.get(random.nextInt(Tables.NAMES.size()));
-      reads.latest(table, web.anyKey(table, random), random.nextBoolean() ? 1000 : 40);
-    }
   }
 
   private Status firstStatus() {

@@ -39,12 +39,32 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
   /** Reads every table, but none that is too big for the checker. */
   void whole(Description version) {
     for (String table : Tables.NAMES) {
-      if (version.tables().get(table).rows() <= MOST_ROWS) {
+      if (isSmall(version, table)) {
         String path =
             "/v1/tables/%s/rows?version=%d&limit=1000".formatted(table, version.head().version());
         finish(path, calls.get(server.get(), path), table, null, version.head());
       }
     }
+  }
+
+  /** Reads a table as an export does. Together its shards must have each row once. */
+  void shards(Description version, String table, int shards) {
+    if (!isSmall(version, table)) {
+      return;
+    }
+    List<Answer> answers = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      String path =
+          "/v1/tables/%s/shards/%d?of=%d&version=%d"
+              .formatted(table, shard, shards, version.head().version());
+      answers.add(calls.get(server.get(), path));
+    }
+    List<String> rows = new ArrayList<>();
+    answers.stream()
+        .flatMap(answer -> answer.body().lines())
+        .forEach(row -> keepIfOurs(Json.parse(row), rows));
+    calls.record(
+        new Read(answers.get(0).call(), table, null, List.of(version.head()), Tally.of(rows)));
   }
 
   void changes(String table, Head from, Head to) {
@@ -62,6 +82,10 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
   Description describe(long version) {
     Answer answer = calls.get(server.get(), "/v1/versions/" + version);
     return calls.record(new Described(answer.call(), descriptionOf(answer.json()))).description();
+  }
+
+  private static boolean isSmall(Description version, String table) {
+    return version.tables().get(table).rows() <= MOST_ROWS;
   }
 
   private static Description descriptionOf(JsonNode version) {

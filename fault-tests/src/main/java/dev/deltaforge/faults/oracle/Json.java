@@ -36,7 +36,6 @@ public final class Json {
   }
 
   public static JsonNode parse(String text) {
-
     try {
       return MAPPER.readTree(text);
     } catch (JsonProcessingException e) {

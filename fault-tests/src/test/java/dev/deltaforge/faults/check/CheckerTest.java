@@ -145,6 +145,16 @@ class CheckerTest {
   }
 
   @Test
+  void aRunWithErrandsDoesNotPassUnlessABackupWasRestored() {
+    History restored =
+        SOUND.with(List.of(new Restored(during(5, 20), FIRST, tablesAfter("old"), true)));
+
+    assertThat(Report.of(SOUND).passed()).isTrue();
+    assertThat(Report.of(SOUND).alsoDue(Promise.BACKED_UP).passed()).isFalse();
+    assertThat(Report.of(restored).alsoDue(Promise.BACKED_UP).passed()).isTrue();
+  }
+
+  @Test
   void replacedCodeThatReturnsIsABreach() {
     assertThat(brokenBy(madeBy(3, 7), madeBy(4, 8), madeBy(5, 8))).isEmpty();
     assertThat(brokenBy(madeBy(3, 7), madeBy(4, 8), madeBy(5, 7)))
