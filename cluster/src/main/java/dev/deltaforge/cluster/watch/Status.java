@@ -30,6 +30,7 @@ public record Status(
    * One process.
    *
    * @param state such as {@code active}, {@code standby}, {@code leader} or {@code stopped}
+   * @param folder null, like {@code log}, for a daemon of another machine
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Entry(

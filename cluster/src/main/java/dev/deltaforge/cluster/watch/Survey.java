@@ -12,6 +12,7 @@ import dev.deltaforge.cluster.description.Topology;
 import dev.deltaforge.cluster.process.Processes;
 import dev.deltaforge.cluster.watch.Status.Entry;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Survey {
   private final Site site;
   private final Topology topology;
+  private final boolean allHere;
   private final Processes processes;
   private final Map<Daemon, String> states = new ConcurrentHashMap<>();
   private final Map<Daemon, String> obstacles = new ConcurrentHashMap<>();
@@ -30,11 +32,11 @@ final class Survey {
   Survey(Site site) {
     this.site = site;
     topology = site.topology();
+    allHere = topology.isOnLoopback();
     processes = Processes.of(site);
   }
 
   Status status() throws InterruptedException {
-    boolean allHere = topology.isOnLoopback();
     List<Daemon> asked = topology.all().stream().filter(one -> allHere || isAsked(one)).toList();
     ask(asked);
     List<Entry> running = new ArrayList<>();
@@ -142,6 +144,7 @@ final class Survey {
   }
 
   private Entry entry(Daemon daemon, Optional<ProcessHandle> process, String state) {
+    boolean here = process.isPresent() || allHere || Files.exists(site.log(daemon));
     return new Entry(
         daemon.name(),
         daemon.role().toString(),
@@ -149,8 +152,8 @@ final class Survey {
         state,
         daemon.host(),
         daemon.ports(),
-        site.folderOf(daemon).toString(),
-        site.log(daemon).toString());
+        here ? site.folderOf(daemon).toString() : null,
+        here ? site.log(daemon).toString() : null);
   }
 
   private Entry executor(Daemon worker, ProcessHandle process) {
