@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.TaskFiles;
@@ -23,6 +25,7 @@ public final class Step {
   private final long memoryBytes;
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
+  private final RowReader in = new RowReader();
   private Outlet outlet;
   private long source;
 
@@ -103,6 +106,12 @@ public final class Step {
   /** Puts the row in the partition that its bytes before {@code end} hash to. */
   public void route(RowWriter row, int end) {
     Partitions.route(row.bytes(), end, assignment.lanes().partitions());
+  }
+
+  /** Returns where a row's leading fields end. */
+  public int endOf(Shape leadingFields, RowWriter row) {
+    leadingFields.skip(in.reset(row.bytes(), Partitions.PREFIX));
+    return in.position();
   }
 
   /** Sends a routed row. */

@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
@@ -9,7 +8,6 @@ import dev.deltaforge.engine.operator.HotKeys;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.join.Entrance;
-import dev.deltaforge.store.sorted.Partitions;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
@@ -83,12 +81,10 @@ final class Feeds {
       Node.Grouped<K, S> groups, Shape firstField, Value<S> value, int home, int gather) {
     return step -> {
       RowWriter out = new RowWriter();
-      RowReader in = new RowReader();
       HotKeys hot = new HotKeys(new long[0], step, 0);
       return (row, weight) -> {
         groups.keys().write(Step.begin(out), groups.key().apply(row));
-        firstField.skip(in.reset(out.bytes(), Partitions.PREFIX));
-        boolean isHot = hot.route(out, in.position());
+        boolean isHot = hot.route(out, step.endOf(firstField, out));
         if (isHot) {
           step.route(out, out.length());
         }
@@ -118,11 +114,9 @@ final class Feeds {
   static <T> Sink.Factory<T> table(Codec<T> codec, Shape firstField, int channel) {
     return step -> {
       RowWriter out = new RowWriter();
-      RowReader in = new RowReader();
       return (row, weight) -> {
         codec.write(Step.begin(out), row);
-        firstField.skip(in.reset(out.bytes(), Partitions.PREFIX));
-        step.route(out, in.position());
+        step.route(out, step.endOf(firstField, out));
         step.send(channel, out, weight);
       };
     };

@@ -1,12 +1,10 @@
 package dev.deltaforge.engine.operator.reduce;
 
-import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
-import dev.deltaforge.store.sorted.Partitions;
 import java.util.List;
 
 /**
@@ -34,11 +32,9 @@ public record Gather(String name, Subtotal.Format format, Shape firstField, int 
   @Override
   public void run(Cursor delta, Step step) {
     RowWriter row = new RowWriter();
-    RowReader in = new RowReader();
     while (delta.next()) {
       row.truncate(0).writeBytes(delta.row(), 0, delta.length());
-      firstField.skip(in.reset(row.bytes(), Partitions.PREFIX));
-      step.route(row, in.position());
+      step.route(row, step.endOf(firstField, row));
       step.send(home, row, delta.weight());
     }
   }
