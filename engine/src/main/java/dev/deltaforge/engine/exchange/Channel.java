@@ -7,14 +7,21 @@ public interface Channel {
   /** Returns the stage in which the step runs. */
   int stage();
 
-  /**
-   * Returns the stage whose tasks run the step themselves on what they make for it, so long as all
-   * of that is for their own lane. It is the step's own, or its only sender's.
-   */
-  int nearStage();
+  /** Returns how the rows that a stage's task makes get to the step. */
+  Way wayFrom(int sendingStage);
 
   /**
    * Returns rows, still sorted, that mean the same to the step as {@code rows} and may be fewer.
    */
   Cursor combine(Cursor rows);
+
+  /** How rows get from a task to a step. */
+  enum Way {
+    /** As blocks, to a later stage. */
+    EXCHANGE,
+    /** The task runs the step itself if all the rows are for its own lane, and else sends them. */
+    EITHER,
+    /** The task runs the step itself. The rows have their sender's keys, and so its lane. */
+    SAME_LANE
+  }
 }

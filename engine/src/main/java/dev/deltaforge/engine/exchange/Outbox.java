@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.exchange;
 
+import dev.deltaforge.engine.exchange.Channel.Way;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -72,10 +73,10 @@ public final class Outbox {
       return;
     }
     Channel to = channels.get(channel);
+    Way way = to.wayFrom(stage);
     boolean stays =
-        to.nearStage() == stage
-            && buffer.isWithin(lanes.first(inbox.lane()), lanes.last(inbox.lane()));
-    if (to.stage() == stage && !stays) {
+        way != Way.EXCHANGE && buffer.isWithin(lanes.first(inbox.lane()), lanes.last(inbox.lane()));
+    if (way == Way.SAME_LANE && !stays) {
       throw new DeltaForgeException(
           ErrorCode.NON_DETERMINISTIC,
           """

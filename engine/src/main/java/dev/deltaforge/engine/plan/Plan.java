@@ -17,10 +17,23 @@ public record Plan(List<Station> stations) {
   public static final int FETCH = 2;
   public static final int MAP = 3;
 
-  /** An operator in its place, with the channels that it sends to. */
+  /**
+   * An operator in its place, with the channels that it sends to.
+   *
+   * @param nearStage the stage whose tasks may run it on the rows that they make for it: its own,
+   *     or its only sender's
+   */
   public record Station(
       int channel, int stage, int nearStage, Operator operator, List<Integer> sendsTo)
       implements Channel {
+    @Override
+    public Way wayFrom(int sendingStage) {
+      if (sendingStage == stage) {
+        return Way.SAME_LANE;
+      }
+      return sendingStage == nearStage ? Way.EITHER : Way.EXCHANGE;
+    }
+
     @Override
     public Cursor combine(Cursor rows) {
       return operator.combine(rows);
