@@ -1,7 +1,5 @@
 package dev.deltaforge.engine.run;
 
-import static java.util.stream.Collectors.partitioningBy;
-
 import dev.deltaforge.engine.exchange.Inbox;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.exchange.Received;
@@ -12,12 +10,11 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Handover;
-import dev.deltaforge.engine.state.HeldFiles;
 import dev.deltaforge.engine.state.TaskFiles;
-import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.lang.management.ManagementFactory;
@@ -26,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 
 /**
  * Runs the operators of one stage over one lane, one after another.
@@ -45,54 +43,43 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     long wallStart = System.nanoTime();
     long cpuStart = cpuNanos();
     Plan plan = Plan.of(context.graph());
-    HeldFiles held = new HeldFiles(context.files());
-    Map<Boolean, List<Block>> handed =
-        context.inbox().stream().collect(partitioningBy(Handover::is));
+    Handovers handovers = new Handovers(context);
+    FileSystem target = handsOver ? handovers.holdingFiles() : context.files();
+    long memory = context.memoryBytes();
     try (SegmentReader reader = new SegmentReader(context.files());
-        TaskFiles files = new TaskFiles(handsOver ? held : context.files(), destination, lane());
-        Spool spool = new Spool(context.scratch(), new AtomicLong(context.memoryBytes() / 8))) {
-      List<Addition> copies =
-          handed.get(true).stream().flatMap(block -> Handover.save(block, files).stream()).toList();
-      Inbox inbox = new Inbox(handed.get(false), lane(), context.memoryBytes(), spool);
+        TaskFiles files = new TaskFiles(target, destination, lane());
+        Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
+      List<Addition> copies = handovers.saveReceived(files);
+      Inbox inbox = new Inbox(handovers.rowBlocks(), lane(), memory, spool);
       Outbox outbox = new Outbox(context, plan.stations(), assignment.lanes(), stage, inbox);
-      List<TaskResult.OfStep> steps = new ArrayList<>();
-      for (Plan.Station station : plan.runBy(stage)) {
-        outbox.flush(station.channel());
-        if (station.stage() != stage && !inbox.has(station.channel())) {
-          continue;
-        }
-        Step step =
-            new Step(
-                station.operator().name(),
-                assignment,
-                reader,
-                files,
-                outbox,
-                spool,
-                context.memoryBytes());
-        steps.add(run(station, inbox, step));
-      }
+      Function<String, Step> newStep =
+          name -> new Step(name, assignment, reader, files, outbox, spool, memory);
+      List<TaskResult.OfStep> steps = runSteps(plan, inbox, outbox, newStep);
       Map<Integer, Sent> sent = outbox.finish();
       files.finish();
       if (sent.values().stream().allMatch(rows -> rows.lanes().isEmpty())) {
         // The run may end here, and is not to go on for a file alone.
-        held.release();
+        handovers.saveHeld();
       }
-      held.finished()
-          .forEach(
-              (path, file) -> context.send(plan.savingStage(), lane(), pack(path, file, steps)));
-      long wallNanos = System.nanoTime() - wallStart;
+      Set<String> handed = handovers.send(plan.savingStage(), lane(), TaskResult.writtenBy(steps));
+      long wall = System.nanoTime() - wallStart;
+      long cpu = cpuNanos() - cpuStart;
       return new TaskResult(
-          stage,
-          lane(),
-          steps,
-          sent,
-          Set.copyOf(held.finished().keySet()),
-          copies,
-          reader.bytesRead(),
-          cpuNanos() - cpuStart,
-          wallNanos);
+          stage, lane(), steps, sent, handed, copies, reader.bytesRead(), cpu, wall);
     }
+  }
+
+  /** Runs the stage's own operators, and any later one whose rows have stayed in this task. */
+  private List<TaskResult.OfStep> runSteps(
+      Plan plan, Inbox inbox, Outbox outbox, Function<String, Step> newStep) {
+    List<TaskResult.OfStep> steps = new ArrayList<>();
+    for (Plan.Station station : plan.runBy(stage)) {
+      outbox.flush(station.channel());
+      if (station.stage() == stage || inbox.has(station.channel())) {
+        steps.add(run(station, inbox, newStep.apply(station.operator().name())));
+      }
+    }
+    return steps;
   }
 
   private static TaskResult.OfStep run(Plan.Station station, Inbox inbox, Step step) {
@@ -107,14 +94,6 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
         written,
         step.findings(),
         cpuNanos() - cpuStart);
-  }
-
-  private static byte[] pack(String path, byte[] file, List<TaskResult.OfStep> steps) {
-    return Handover.pack(
-        file,
-        TaskResult.writtenBy(steps).stream()
-            .filter(written -> written.segment().file().equals(path))
-            .toList());
   }
 
   private static long cpuNanos() {
