@@ -2,12 +2,10 @@ package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.TableWriter;
 import dev.deltaforge.engine.operator.input.Fetch;
@@ -19,26 +17,16 @@ import dev.deltaforge.engine.operator.join.Relay;
 import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.operator.join.Tags;
 import dev.deltaforge.engine.operator.join.Zip;
-import dev.deltaforge.engine.operator.reduce.Contract;
-import dev.deltaforge.engine.operator.reduce.Contraction;
-import dev.deltaforge.engine.operator.reduce.Count;
-import dev.deltaforge.engine.operator.reduce.Gather;
-import dev.deltaforge.engine.operator.reduce.HeadAndTail;
-import dev.deltaforge.engine.operator.reduce.MergeTree;
-import dev.deltaforge.engine.operator.reduce.Spread;
-import dev.deltaforge.engine.operator.reduce.Subtotal;
-import dev.deltaforge.engine.operator.reduce.Sum;
-import dev.deltaforge.engine.operator.reduce.Totals;
-import dev.deltaforge.engine.operator.reduce.WholeGroup;
-import dev.deltaforge.store.model.Table;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Walks back from the tables, and gives each node of the graph its operators, once. */
-final class Planner {
+final class Planner implements Upstream {
   private final Stations stations = new Stations();
+  private final Reductions reductions = new Reductions(stations, this);
   private final Map<String, Flow<?>> inputs = new HashMap<>();
   private final Map<Node<?>, Flow<?>> flows = new IdentityHashMap<>();
   private final Map<Node<?>, Graph.Table<?>> publishedTotals = new IdentityHashMap<>();
@@ -69,17 +57,14 @@ final class Planner {
       flowOf(table.rows());
       return;
     }
-    int writer = stations.add(new TableWriter(table.name(), firstFieldOf(table.codec())));
-    flowOf(table.rows())
-        .into(Feeds.table(table.codec(), firstFieldOf(table.codec()), writer), writer);
-  }
-
-  private static Shape firstFieldOf(Codec<?> rows) {
-    return ((Shape.Struct) rows.shape()).first(1);
+    Shape firstField = Feeds.firstFieldOf(table.codec());
+    int writer = stations.add(new TableWriter(table.name(), firstField));
+    flowOf(table.rows()).into(Feeds.table(table.codec(), firstField, writer), writer);
   }
 
   @SuppressWarnings("unchecked") // A node's flow carries the node's own type.
-  private <T> Flow<T> flowOf(Node<T> node) {
+  @Override
+  public <T> Flow<T> flowOf(Node<T> node) {
     if (!flows.containsKey(node)) {
       flows.put(node, newFlow(node));
     }
@@ -94,11 +79,11 @@ final class Planner {
     } else if (node instanceof Node.Union<?> union) {
       return union(union);
     } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {
-      return reduce(reduce);
+      return reductions.reduce(reduce);
     } else if (node instanceof Node.Totals<?, ?, ?> totals) {
-      return totals(totals);
+      return reductions.totals(totals, Optional.ofNullable(publishedTotals.get(totals)));
     } else if (node instanceof Node.ReduceWhole<?, ?, ?> reduce) {
-      return reduceWhole(reduce);
+      return reductions.reduceWhole(reduce);
     } else if (node instanceof Node.Join<?, ?, ?, ?> join) {
       return join(join);
     }
@@ -115,88 +100,6 @@ final class Planner {
     Flow<T> all = new Flow<>();
     union.parts().forEach(part -> flowOf(part).into(all, all));
     return all;
-  }
-
-  @SuppressWarnings("unchecked") // A reducer of a supertype of S is a reducer of S.
-  private <K, S, R> Flow<Pair<K, R>> reduce(Node.Reduce<K, S, R> reduce) {
-    String name = stations.uniqueName(reduce.name());
-    Reducer<S, R> reducer = (Reducer<S, R>) reduce.reducer();
-    if (reducer instanceof Reducer.Invertible<S, ?, R> invertible) {
-      return sum(name, reduce.groups(), invertible);
-    } else if (reducer instanceof Reducer.Ordered<S, ?, R> ordered) {
-      return ordered(name, reduce.groups(), ordered);
-    }
-    return mergeable(name, reduce.groups(), (Reducer.Mergeable<S, ?, R>) reducer);
-  }
-
-  private <K, S, V, R> Flow<Pair<K, R>> sum(
-      String name, Node.Grouped<K, S> groups, Reducer.Invertible<S, V, R> reducer) {
-    Flow<Pair<K, R>> results = new Flow<>();
-    if (reducer.zero() instanceof Unit) {
-      Count<K, R> count =
-          new Count<>(name, groups.keys(), rows -> reducer.result(reducer.zero(), rows), results);
-      feed(groups, (out, row) -> {}, stations.add(count, results));
-    } else {
-      Sum<K, V, R> sum = new Sum<>(name, groups.keys(), reducer, results);
-      feed(
-          groups,
-          (out, row) -> sum.writeValue(out, reducer.valueOf(row)),
-          stations.add(sum, results));
-    }
-    return results;
-  }
-
-  private <K, S, V, R> Flow<Pair<K, R>> ordered(
-      String name, Node.Grouped<K, S> groups, Reducer.Ordered<S, V, R> reducer) {
-    Contraction<V, R> first = new HeadAndTail<>(reducer);
-    return contract(name, groups, first, (out, row) -> first.writeValue(out, reducer.valueOf(row)));
-  }
-
-  private <K, S, V, R> Flow<Pair<K, R>> mergeable(
-      String name, Node.Grouped<K, S> groups, Reducer.Mergeable<S, V, R> reducer) {
-    Contraction<V, R> tree = new MergeTree<>(reducer);
-    return contract(name, groups, tree, (out, row) -> tree.writeValue(out, reducer.valueOf(row)));
-  }
-
-  private <K, S, V, R> Flow<Pair<K, R>> contract(
-      String name, Node.Grouped<K, S> groups, Contraction<V, R> how, Feeds.Value<S> value) {
-    Flow<Pair<K, R>> results = new Flow<>();
-    int home = stations.add(new Contract<>(name, groups.keys(), how, results), results);
-    String spreadName = stations.uniqueName(name + " (hot keys)");
-    int spread = stations.add(new Spread<>(spreadName, groups.keys().shape(), how, home), home);
-    Feeds.Detour detour = new Feeds.Detour(spread, spreadName, how.mostSurvivors());
-    flowOf(groups.from()).into(Feeds.spreading(groups, value, home, detour), home, spread);
-    return results;
-  }
-
-  private <K, S, T> Flow<T> totals(Node.Totals<K, S, T> totals) {
-    Flow<T> rows = new Flow<>();
-    String name = stations.uniqueName(totals.name());
-    Graph.Table<?> table = publishedTotals.get(totals);
-    String set = table == null ? Operator.setOf(name) : Table.setOf(table.name());
-    Shape key = totals.groups().keys().shape();
-    Shape first = table == null || totals.keyFields() == 1 ? key : firstFieldOf(totals.rows());
-    Subtotal.Format format = new Subtotal.Format(key, totals.values().size());
-    int home = stations.add(new Totals<>(name, set, format, first, totals.rows(), rows), rows);
-    Feeds.Value<S> value = Feeds.subtotal(totals.values());
-    if (first.equals(key)) {
-      feed(totals.groups(), value, home);
-    } else {
-      String gatherName = stations.uniqueName(name + " (hot keys)");
-      int gather = stations.add(new Gather(gatherName, format, first, home), home);
-      flowOf(totals.groups().from())
-          .into(Feeds.gathering(totals.groups(), first, value, home, gather), home, gather);
-    }
-    return rows;
-  }
-
-  private <K, S, T> Flow<T> reduceWhole(Node.ReduceWhole<K, S, T> reduce) {
-    Flow<T> rows = new Flow<>();
-    String name = stations.uniqueName(reduce.name());
-    WholeGroup<K, S, T> whole =
-        new WholeGroup<>(name, reduce.groups().keys(), reduce.values(), reduce.reducer(), rows);
-    feed(reduce.groups(), reduce.values()::write, stations.add(whole, rows));
-    return rows;
   }
 
   private <K, L, R, T> Flow<T> join(Node.Join<K, L, R, T> join) {
@@ -230,9 +133,5 @@ final class Planner {
         new Node.Grouped<K, Pair<K, V>>(column.from(), keys, Pair::first),
         Feeds.tagged(tag, (out, entry) -> column.values().write(out, entry.second())),
         channel);
-  }
-
-  private <K, S> void feed(Node.Grouped<K, S> groups, Feeds.Value<S> value, int channel) {
-    flowOf(groups.from()).into(Feeds.keyed(groups, value, channel), channel);
   }
 }
