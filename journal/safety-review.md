@@ -46,5 +46,6 @@ differed in 109 million after the fix. Nor did 166,000 pages that slide each con
 - A handover that is lost or saved twice changes a set's digest, and the audit refuses the run.
 - The launcher renames what it takes for torn. It cuts only ZooKeeper's log, and deletes only a DataNode's folder without a block.
 
-**Left as it is:** with 400 seeds, 15 cases of `HostileRunnerTest` find no refusal by the audit. Their jobs send no block after the
-maps any more, so nothing was miscounted; a copy of the test that says whether it struck showed that. Its usual 16 seeds all strike.
+**A test that was wrong:** with 400 seeds, 15 cases of `HostileRunnerTest` found no refusal by the audit. Their jobs send no block after the
+maps any more, so nothing was miscounted. The test now goes on stage by stage until no block is left to miscount. It demands a refusal
+whenever it struck, and otherwise that the run had ended before that stage. All 400 seeds pass.

@@ -1,8 +1,9 @@
 package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Block;
@@ -58,17 +59,27 @@ class HostileRunnerTest {
     Random random = new Random(~seed);
     Miscount miscount = new Miscount();
     try (JobDriver driver = start(seed, folder, random, miscount)) {
-      for (int stage = 1; stage <= 4; stage++) {
+      // Each job sends blocks to the stages up to its maps. Some send none after those.
+      boolean struck = true;
+      for (int stage = Plan.SIEVE; struck; stage++) {
+        struck = false;
         for (boolean twice : new boolean[] {true, false}) {
           RandomJob.INPUTS.forEach(input -> driver.submit(input, RandomJob.allChanged(random)));
           miscount.plant(stage, twice);
 
-          assertThatThrownBy(() -> driver.run(Mode.INCREMENTAL))
-              .isInstanceOfSatisfying(
-                  DeltaForgeException.class,
-                  e -> assertThat(e.code()).isEqualTo(ErrorCode.AUDIT_FAILED));
+          Throwable refusal = catchThrowable(() -> driver.run(Mode.INCREMENTAL));
 
-          assertThat(driver.run(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
+          if (miscount.disarm()) {
+            struck = true;
+            assertThat(refusal)
+                .isInstanceOfSatisfying(
+                    DeltaForgeException.class,
+                    e -> assertThat(e.code()).isEqualTo(ErrorCode.AUDIT_FAILED));
+            assertThat(driver.run(Mode.INCREMENTAL).mode()).isEqualTo(Mode.INCREMENTAL);
+          } else {
+            assertThat(refusal).isNull();
+            assertThat(stage).isGreaterThan(Math.max(Plan.MAP, miscount.lastStage));
+          }
           driver.checkAgainstRerun();
         }
       }
@@ -141,19 +152,31 @@ class HostileRunnerTest {
     }
   }
 
-  /** Delivers one block of one stage twice, or not at all. */
+  /** Delivers one block twice, or not at all: the first that comes to a stage or a later one. */
   private static final class Miscount implements MeddlingRunner.Meddler {
     private int target = -1;
     private boolean twice;
 
+    /** The last stage that ran since the fault was planted. */
+    private volatile int lastStage;
+
     synchronized void plant(int stage, boolean doubled) {
       target = stage;
       twice = doubled;
+      lastStage = 0;
+    }
+
+    /** Takes the fault away, and returns whether it had struck. */
+    synchronized boolean disarm() {
+      boolean struck = target < 0;
+      target = -1;
+      return struck;
     }
 
     @Override
     public synchronized <R extends Serializable> R attempt(
         int stage, Task<R> task, TaskContext context) {
+      lastStage = stage;
       List<Block> inbox = new ArrayList<>(context.inbox());
       if (target >= 0 && stage >= target && !inbox.isEmpty()) {
         target = -1;
