@@ -1,7 +1,5 @@
 package dev.deltaforge.api;
 
-import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.input.Input;
@@ -31,7 +29,7 @@ public final class Pipeline {
   /** Returns the current records of an input: one for each key. */
   public <T extends Record> Rows<T> input(Input<T> input) {
     claim("input", input.name());
-    if (((Shape.Struct) Codec.of(input.type()).shape()).names().contains(input.deleteMarker())) {
+    if (input.shape().names().contains(input.deleteMarker())) {
       throw new IllegalArgumentException(
           "The field '%s' of the input '%s' is also what marks a delete. Name another marker with deletedWhen."
               .formatted(input.deleteMarker(), input.name()));
@@ -48,9 +46,9 @@ public final class Pipeline {
    */
   public <T extends Record> void output(String name, Rows<T> rows, String... key) {
     claim("table", name);
-    Codec<T> codec = rows.codec();
-    ((Shape.Struct) codec.shape()).checkStartsWith("table " + name, List.of(key));
-    tables.add(new Graph.Table<>(name, rows.node(), codec, key.length));
+    Graph.Table<T> table = new Graph.Table<>(name, rows.node(), rows.codec(), key.length);
+    table.shape().checkStartsWith("table " + name, List.of(key));
+    tables.add(table);
   }
 
   private void claim(String kind, String name) {

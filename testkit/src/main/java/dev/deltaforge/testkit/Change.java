@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Partitions;
@@ -30,7 +29,7 @@ public record Change(Record record, boolean deleted) {
   }
 
   static byte[] toJsonLines(List<Change> changes, Input<?> input) {
-    RowJson json = new RowJson(shapeOf(input));
+    RowJson json = new RowJson(input.shape());
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
     try {
       for (Change change : changes) {
@@ -53,7 +52,7 @@ public record Change(Record record, boolean deleted) {
   void applyTo(Map<ByteBuffer, Record> records, Input<?> input) {
     byte[] row = encode(input).toArray();
     RowReader in = new RowReader().reset(row, Partitions.PREFIX);
-    shapeOf(input).first(input.keyFields()).skip(in);
+    input.keyShape().skip(in);
     ByteBuffer key = ByteBuffer.wrap(row, 0, in.position());
     if (deleted) {
       records.remove(key);
@@ -66,9 +65,5 @@ public record Change(Record record, boolean deleted) {
     RowWriter row = Step.begin(new RowWriter());
     Codec.of(input.type()).write(row, input.type().cast(record));
     return row;
-  }
-
-  private static Shape.Struct shapeOf(Input<?> input) {
-    return (Shape.Struct) Codec.of(input.type()).shape();
   }
 }

@@ -2,9 +2,6 @@ package dev.deltaforge.testkit;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.RowReader;
-import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.Ingest;
@@ -17,19 +14,11 @@ import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.store.model.Table;
-import dev.deltaforge.store.sorted.Cursor;
-import dev.deltaforge.store.sorted.Merge;
-import dev.deltaforge.store.sorted.Partitions;
-import dev.deltaforge.store.sorted.SegmentReader;
 import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +82,7 @@ public final class JobDriver implements AutoCloseable {
 
   /** Returns the latest version's rows of a table, in order. */
   public <T> List<T> rows(String table, Class<T> type) {
-    return published(table, Codec.of(type));
+    return new Published(store).rows(table, Codec.of(type));
   }
 
   /** Throws an {@link AssertionError} unless each table equals a rerun over all that was sent. */
@@ -101,7 +90,8 @@ public final class JobDriver implements AutoCloseable {
     Map<String, Collection<Record>> records = new HashMap<>();
     inputs.forEach((input, byKey) -> records.put(input, byKey.values()));
     Rerun rerun = new Rerun(records);
-    job.graph().tables().forEach(table -> check(table, rerun));
+    Published published = new Published(store);
+    job.graph().tables().forEach(table -> published.check(table, rerun));
   }
 
   /** Returns the engine, for what this class does not offer, such as {@code explain}. */
@@ -154,46 +144,5 @@ public final class JobDriver implements AutoCloseable {
       records.clear();
     }
     changes.forEach(change -> change.applyTo(records, input));
-  }
-
-  private <T> void check(Graph.Table<T> table, Rerun rerun) {
-    List<T> expected = rerun.rowsOf(table);
-    List<T> actual = published(table.name(), table.codec());
-    if (!actual.equals(expected)) {
-      throw new AssertionError(
-          "Table '%s' differs from a rerun. It lacks %s, and should not have %s."
-              .formatted(
-                  table.name(), firstMissing(expected, actual), firstMissing(actual, expected)));
-    }
-  }
-
-  private static <T> List<T> firstMissing(List<T> wanted, List<T> rows) {
-    Map<T, Integer> left = new HashMap<>();
-    rows.forEach(row -> left.merge(row, 1, Integer::sum));
-    return wanted.stream().filter(row -> left.merge(row, -1, Integer::sum) < 0).limit(5).toList();
-  }
-
-  private <T> List<T> published(String table, Codec<T> codec) {
-    List<T> rows = new ArrayList<>();
-    try (SegmentReader reader = new SegmentReader(store.storage())) {
-      var segments = store.state(store.head().number()).segments(Table.setOf(table));
-      for (Cursor row = Merge.of(segments.stream().map(reader::cursor).toList()); row.next(); ) {
-        checkPlace(row, table, codec);
-        T value = codec.read(new RowReader().reset(row.row(), Partitions.PREFIX));
-        rows.addAll(Collections.nCopies(Math.toIntExact(row.weight()), value));
-      }
-    }
-    return Rerun.sorted(rows, codec);
-  }
-
-  /** A row in another partition than its first field's would be missed by a reader's lookup. */
-  private void checkPlace(Cursor row, String table, Codec<?> codec) {
-    RowReader in = new RowReader().reset(row.row(), Partitions.PREFIX);
-    ((Shape.Struct) codec.shape()).first(1).skip(in);
-    byte[] routed = Arrays.copyOf(row.row(), in.position());
-    Partitions.route(routed, routed.length, store.partitions());
-    if (Partitions.of(routed) != Partitions.of(row.row())) {
-      throw new AssertionError("Table '%s' has a row in the wrong partition.".formatted(table));
-    }
   }
 }

@@ -1,7 +1,9 @@
 package dev.deltaforge.api.codec;
 
+import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -28,6 +30,11 @@ public interface Codec<T> {
   /** Returns the codec of {@code type}, or throws with the field that can have none. */
   static <T> Codec<T> of(Class<T> type) {
     return Codecs.of(type);
+  }
+
+  /** Returns the codec with which a record writes this field. */
+  static Codec<?> of(RecordComponent field) {
+    return RecordCodec.codecOf(field, new HashSet<>());
   }
 
   /** Returns a codec made of two functions, which must keep to {@code shape}. */

@@ -67,7 +67,7 @@ record RecordCodec<T>(Shape.Struct shape, MethodHandle writer, MethodHandle read
     }
   }
 
-  private static Codec<?> codecOf(RecordComponent component, Set<Class<?>> enclosing) {
+  static Codec<?> codecOf(RecordComponent component, Set<Class<?>> enclosing) {
     try {
       Codec<?> codec = Codecs.derive(component.getGenericType(), enclosing);
       return component.isAnnotationPresent(Descending.class) ? codec.descending() : codec;

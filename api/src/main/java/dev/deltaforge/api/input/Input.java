@@ -30,8 +30,20 @@ public record Input<T extends Record>(
 
   /** Declares an input whose key is the record's first fields, named in order. */
   public static <T extends Record> Input<T> of(String name, Class<T> type, String... key) {
-    ((Shape.Struct) Codec.of(type).shape()).checkStartsWith("input " + name, List.of(key));
-    return new Input<>(name, type, key.length, "deleted", Optional.empty(), Optional.empty());
+    Input<T> input =
+        new Input<>(name, type, key.length, "deleted", Optional.empty(), Optional.empty());
+    input.shape().checkStartsWith("input " + name, List.of(key));
+    return input;
+  }
+
+  /** Returns the layout of its records. */
+  public Shape.Struct shape() {
+    return (Shape.Struct) Codec.of(type).shape();
+  }
+
+  /** Returns the layout of its keys. */
+  public Shape.Struct keyShape() {
+    return shape().first(keyFields);
   }
 
   /** Names the delete marker, which is {@code deleted} by default. */

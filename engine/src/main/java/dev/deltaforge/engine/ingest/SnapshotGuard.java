@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.ingest;
 
-import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
@@ -48,7 +47,7 @@ final class SnapshotGuard {
   SnapshotGuard(Store store, Input<?> input) {
     this.store = store;
     this.input = input;
-    key = ((Shape.Struct) Codec.of(input.type()).shape()).first(input.keyFields());
+    key = input.keyShape();
   }
 
   void check(List<Part> snapshot) {

@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.job;
 
-import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import java.util.Locale;
@@ -12,8 +11,7 @@ public final class InputFormat {
 
   /** Returns, for instance, {@code {url: string, html: string} keyed by [url]}. */
   public static String of(Input<?> input) {
-    Shape.Struct shape = (Shape.Struct) Codec.of(input.type()).shape();
-    return describe(shape) + " keyed by " + shape.first(input.keyFields()).names();
+    return describe(input.shape()) + " keyed by " + input.keyShape().names();
   }
 
   private static String describe(Shape shape) {

@@ -41,10 +41,6 @@ final class Feeds {
     };
   }
 
-  static Shape firstFieldOf(Codec<?> rows) {
-    return ((Shape.Struct) rows.shape()).first(1);
-  }
-
   /** Routes by key. */
   static <K, S> Sink.Factory<S> keyed(Node.Grouped<K, S> groups, Value<S> value, int channel) {
     return step -> {

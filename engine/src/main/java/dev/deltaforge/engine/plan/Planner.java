@@ -42,10 +42,9 @@ final class Planner implements Upstream {
 
   private <T extends Record> void input(Input<T> input) {
     String name = input.name();
-    Codec<T> codec = Codec.of(input.type());
-    Shape key = ((Shape.Struct) codec.shape()).first(input.keyFields());
+    Shape key = input.keyShape();
     Flow<T> records = new Flow<>();
-    int mapper = stations.add(new Mapper<>(name, key, codec, records), records);
+    int mapper = stations.add(new Mapper<>(name, key, Codec.of(input.type()), records), records);
     int fetch = stations.add(new Fetch(input, key, mapper), mapper);
     int sieve = stations.add(new Sieve(name, key, fetch, mapper), fetch, mapper);
     stations.add(new Scan(name, key, sieve), sieve);
@@ -57,9 +56,8 @@ final class Planner implements Upstream {
       flowOf(table.rows());
       return;
     }
-    Shape firstField = Feeds.firstFieldOf(table.codec());
-    int writer = stations.add(new TableWriter(table.name(), firstField));
-    flowOf(table.rows()).into(Feeds.table(table.codec(), firstField, writer), writer);
+    int writer = stations.add(new TableWriter(table.name(), table.firstField()));
+    flowOf(table.rows()).into(Feeds.table(table.codec(), table.firstField(), writer), writer);
   }
 
   @SuppressWarnings("unchecked") // A node's flow carries the node's own type.

@@ -81,8 +81,7 @@ record Reductions(Stations stations, Upstream upstream) {
     String name = stations.uniqueName(totals.name());
     String set = table.map(Graph.Table::name).map(Table::setOf).orElse(Operator.setOf(name));
     Shape key = totals.groups().keys().shape();
-    Shape first =
-        table.isEmpty() || totals.keyFields() == 1 ? key : Feeds.firstFieldOf(totals.rows());
+    Shape first = table.isEmpty() || totals.keyFields() == 1 ? key : table.get().firstField();
     Subtotal.Format format = new Subtotal.Format(key, totals.values().size());
     int home = stations.add(new Totals<>(name, set, format, first, totals.rows(), rows), rows);
     Feeds.Value<S> value = Feeds.subtotal(totals.values());

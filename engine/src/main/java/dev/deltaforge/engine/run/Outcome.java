@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.run;
 
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
@@ -47,7 +46,7 @@ public final class Outcome {
             table ->
                 new Table(
                     table.name(),
-                    (Shape.Struct) table.codec().shape(),
+                    table.shape(),
                     table.keyFields(),
                     state.digest(Table.setOf(table.name()))))
         .toList();

@@ -1,13 +1,9 @@
 package dev.deltaforge.engine.ingest.json;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.Input;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +25,7 @@ public final class Checks<T extends Record> {
     keyFields =
         Arrays.stream(input.type().getRecordComponents())
             .limit(input.keyFields())
-            .<Codec<?>>map(Checks::codecOf)
+            .<Codec<?>>map(Codec::of)
             .toList();
   }
 
@@ -66,18 +62,5 @@ public final class Checks<T extends Record> {
       key.add(field.read(in));
     }
     return key;
-  }
-
-  private static Codec<?> codecOf(RecordComponent field) {
-    Codec<?> codec = codecOf(field.getGenericType());
-    return field.isAnnotationPresent(Descending.class) ? codec.descending() : codec;
-  }
-
-  private static Codec<?> codecOf(Type type) {
-    if (type instanceof ParameterizedType generic) {
-      Codec<?> inner = codecOf(generic.getActualTypeArguments()[0]);
-      return generic.getRawType() == List.class ? inner.list() : inner.optional();
-    }
-    return Codec.of((Class<?>) type);
   }
 }

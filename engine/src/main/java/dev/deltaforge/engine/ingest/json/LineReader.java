@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.ingest.json;
 
-import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
@@ -25,7 +24,7 @@ public final class LineReader {
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, byte[] bytes, int length) {
-    Shape.Struct shape = (Shape.Struct) Codec.of(input.type()).shape();
+    Shape.Struct shape = input.shape();
     in = new Scanner(bytes);
     end = length;
     object = new ObjectEncoder(shape);

@@ -3,10 +3,8 @@ package dev.deltaforge.engine.ingest.part;
 import static dev.deltaforge.engine.ingest.part.Parts.FINGERPRINT;
 import static dev.deltaforge.engine.ingest.part.Parts.HEADER;
 
-import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.json.LineReader;
 import dev.deltaforge.engine.ingest.stream.FileStream;
@@ -48,7 +46,7 @@ public final class Bodies implements AutoCloseable {
       return;
     }
     RowReader in = new RowReader().reset(rows.row(), HEADER);
-    ((Shape.Struct) Codec.of(input.type()).shape()).first(input.keyFields()).skip(in);
+    input.keyShape().skip(in);
     int place = in.position() + FINGERPRINT;
     out.writeBytes(rows.row(), HEADER, place);
     in.reset(rows.row(), place);

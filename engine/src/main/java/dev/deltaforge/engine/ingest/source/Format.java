@@ -1,7 +1,5 @@
 package dev.deltaforge.engine.ingest.source;
 
-import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.convert.ParquetLines;
 import dev.deltaforge.engine.ingest.convert.WarcLines;
@@ -46,7 +44,7 @@ public enum Format {
   }
 
   private static List<String> columns(Input<?> input) {
-    List<String> names = new ArrayList<>(((Shape.Struct) Codec.of(input.type()).shape()).names());
+    List<String> names = new ArrayList<>(input.shape().names());
     names.add(input.deleteMarker());
     return names;
   }

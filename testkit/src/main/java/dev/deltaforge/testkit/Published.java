@@ -1,0 +1,72 @@
+package dev.deltaforge.testkit;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Merge;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The tables of a store's newest version, as a job's own records. */
+record Published(Store store) {
+  /** Returns a table's rows, in order. */
+  <T> List<T> rows(String table, Codec<T> codec) {
+    List<T> rows = new ArrayList<>();
+    forEachRow(
+        table,
+        row -> {
+          T value = codec.read(new RowReader().reset(row.row(), Partitions.PREFIX));
+          rows.addAll(Collections.nCopies(Math.toIntExact(row.weight()), value));
+        });
+    return Rerun.sorted(rows, codec);
+  }
+
+  /** Throws unless the table has just the rerun's rows, each where a reader will look for it. */
+  <T> void check(Graph.Table<T> table, Rerun rerun) {
+    List<T> expected = rerun.rowsOf(table);
+    forEachRow(table.name(), row -> checkPlace(row, table));
+    List<T> actual = rows(table.name(), table.codec());
+    if (!actual.equals(expected)) {
+      throw new AssertionError(
+          "Table '%s' differs from a rerun. It lacks %s, and should not have %s."
+              .formatted(
+                  table.name(), firstMissing(expected, actual), firstMissing(actual, expected)));
+    }
+  }
+
+  private void forEachRow(String table, Consumer<Cursor> visit) {
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      var segments = store.state(store.head().number()).segments(Table.setOf(table));
+      for (Cursor row = Merge.of(segments.stream().map(reader::cursor).toList()); row.next(); ) {
+        visit.accept(row);
+      }
+    }
+  }
+
+  private void checkPlace(Cursor row, Graph.Table<?> table) {
+    RowReader in = new RowReader().reset(row.row(), Partitions.PREFIX);
+    table.shape().first(1).skip(in);
+    byte[] routed = Arrays.copyOf(row.row(), in.position());
+    Partitions.route(routed, routed.length, store.partitions());
+    if (Partitions.of(routed) != Partitions.of(row.row())) {
+      throw new AssertionError(
+          "Table '%s' has a row in the wrong partition.".formatted(table.name()));
+    }
+  }
+
+  private static <T> List<T> firstMissing(List<T> wanted, List<T> rows) {
+    Map<T, Integer> left = new HashMap<>();
+    rows.forEach(row -> left.merge(row, 1, Integer::sum));
+    return wanted.stream().filter(row -> left.merge(row, -1, Integer::sum) < 0).limit(5).toList();
+  }
+}
