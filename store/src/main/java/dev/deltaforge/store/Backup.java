@@ -40,7 +40,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
       Pin halt = pin.halting();
       Version head = copyLogsAndBatches(mirror, halt);
       List.of(Folders.JOBS, Folders.INPUT, Folders.STATE).forEach(it -> mirror.update(it, it));
-      store.requireKept(pin.version());
+      store.kept().require(pin.version());
       for (String file : store.state(head.number()).files()) {
         if (!Folders.isDerived(file) && target.stamp(file).isEmpty()) {
           throw new DamagedFileException(file, "it is missing, so no backup was made");
@@ -56,7 +56,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
   private Pin pinOldest() {
     while (true) {
       try {
-        return store.pin(store.oldestKept(), RenewingPin.LEASE);
+        return store.kept().pin(store.kept().oldest(), RenewingPin.LEASE);
       } catch (DeltaForgeException e) {
         if (e.code() != ErrorCode.EXPIRED) {
           throw e;

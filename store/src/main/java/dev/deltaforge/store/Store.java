@@ -10,13 +10,11 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
-import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * The accepted batches and the published versions in one directory. Thread-safe, and any number of
@@ -36,7 +34,7 @@ public final class Store implements AutoCloseable {
     this.storage = storage;
     this.clock = clock;
     this.ledger = Ledger.open(storage);
-    this.kept = new KeptVersions(ledger);
+    this.kept = new KeptVersions(ledger, clock);
   }
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
@@ -140,21 +138,6 @@ public final class Store implements AutoCloseable {
   }
 
   /**
-   * Runs a read of a version's files, and throws {@code EXPIRED} if clean-up took one meanwhile.
-   */
-  public <T> T reading(long version, Supplier<T> read) {
-    return kept.reading(version, read);
-  }
-
-  /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
-  public <T> T holding(long version, Supplier<T> read) {
-    kept.requirePublished(version);
-    try (RenewingPin unused = new RenewingPin(new Pin(ledger.upkeep(), clock, version))) {
-      return reading(version, read);
-    }
-  }
-
-  /**
    * Runs {@code work} on the confirmed newest version. If it fails while another is published,
    * clean-up may have taken its files or batches, so it runs again on that one.
    */
@@ -162,35 +145,14 @@ public final class Store implements AutoCloseable {
     return kept.atHead(work);
   }
 
-  /** Throws {@code EXPIRED} if clean-up has taken the version, which explains a missing file. */
-  public void requireKept(long version) {
-    kept.requireKept(version);
-  }
-
-  /** Returns the confirmed number of the oldest version that has not expired. */
-  public long oldestKept() {
-    return kept.oldest();
-  }
-
-  /** Returns at most {@code limit} kept versions, newest first, and never the empty version 0. */
-  public List<Version> history(int limit) {
-    return kept.history(limit);
+  /** Returns the way to list versions, and to keep reading one while clean-up goes on. */
+  public KeptVersions kept() {
+    return kept;
   }
 
   /** Starts an attempt at the version after {@code base}. */
   public Draft draft(Version base) {
     return new Draft(storage, ledger.versions(), base);
-  }
-
-  /**
-   * Keeps a version from expiring, or throws {@code NOT_FOUND} or {@code EXPIRED}. This writes to
-   * the store.
-   */
-  public Pin pin(long version, Duration lease) {
-    kept.requirePublished(version);
-    Pin pin = new Pin(ledger.upkeep(), clock, version);
-    pin.renew(lease);
-    return pin;
   }
 
   /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */

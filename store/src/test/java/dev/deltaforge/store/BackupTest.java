@@ -131,7 +131,7 @@ class BackupTest {
   }
 
   private static void assertUsable(Store copy, List<String> accepted) {
-    copy.history(100).forEach(it -> assertThat(wordsOf(copy, it.number())).isNotEmpty());
+    copy.kept().history(100).forEach(it -> assertThat(wordsOf(copy, it.number())).isNotEmpty());
     accepted.forEach(id -> assertThat(submit(copy, id).duplicate()).as(id).isTrue());
     long head = run(copy).number();
     assertThat(wordsOf(copy, head)).containsAll(accepted).hasSize((int) copy.accepted());

@@ -155,7 +155,7 @@ class EveryStepTest {
   private void recoverAndCheck() {
     Store store = openLater(disk);
     assertThat(store.head().number()).isGreaterThanOrEqualTo(versionSeen);
-    for (long kept = store.oldestKept(); kept <= store.head().number(); kept++) {
+    for (long kept = store.kept().oldest(); kept <= store.head().number(); kept++) {
       assertThat(wordsOf(store, kept)).hasSize((int) store.version(kept).inputVersion());
     }
     assertThat(submit(store, "old0")).isEqualTo(new Accepted(1, true));

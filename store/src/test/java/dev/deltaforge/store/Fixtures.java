@@ -74,15 +74,17 @@ public final class Fixtures {
   /** Returns the words that a version keeps, once it has checked them against their count. */
   public static List<String> wordsOf(Store store, long version) {
     State state = store.state(version);
-    return store.reading(
-        version,
-        () -> {
-          List<String> words = read(store, state.segments(WORDS));
-          for (String count : read(store, state.segments(COUNT))) {
-            Assertions.assertThat(words).hasSize(Integer.parseInt(count));
-          }
-          return words;
-        });
+    return store
+        .kept()
+        .reading(
+            version,
+            () -> {
+              List<String> words = read(store, state.segments(WORDS));
+              for (String count : read(store, state.segments(COUNT))) {
+                Assertions.assertThat(words).hasSize(Integer.parseInt(count));
+              }
+              return words;
+            });
   }
 
   public static void assertFails(ErrorCode code, ThrowingCallable call) {
@@ -110,7 +112,7 @@ public final class Fixtures {
   /** Checks that the data files are exactly those that the kept versions name. */
   static void assertNoGarbage(Store store, Disk disk) {
     Set<String> named = new HashSet<>();
-    for (long version = store.oldestKept(); version <= store.head().number(); version++) {
+    for (long version = store.kept().oldest(); version <= store.head().number(); version++) {
       named.addAll(store.state(version).files());
     }
     Assertions.assertThat(disk.files().keySet())

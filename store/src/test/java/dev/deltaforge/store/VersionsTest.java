@@ -130,8 +130,8 @@ class VersionsTest {
   @Test
   void pinHoldsBackCleanUpUntilItIsClosedOrRunsOut() {
     advance(store, "b", 10);
-    Pin closed = other.pin(2, Duration.ofHours(1));
-    other.pin(4, Duration.ofHours(1));
+    Pin closed = other.kept().pin(2, Duration.ofHours(1));
+    other.kept().pin(4, Duration.ofHours(1));
 
     assertThat(store.clean(3).oldestKept()).isEqualTo(2);
     assertThat(wordsOf(other, 2)).hasSize(2);
@@ -140,8 +140,8 @@ class VersionsTest {
     assertThat(openLater(disk).clean(3).versionsExpired()).isEqualTo(4);
 
     assertFails(ErrorCode.EXPIRED, () -> wordsOf(other, 4));
-    assertFails(ErrorCode.EXPIRED, () -> other.pin(7, Duration.ofHours(1)));
-    assertThat(other.history(5)).extracting(Version::number).containsExactly(10L, 9L, 8L);
+    assertFails(ErrorCode.EXPIRED, () -> other.kept().pin(7, Duration.ofHours(1)));
+    assertThat(other.kept().history(5)).extracting(Version::number).containsExactly(10L, 9L, 8L);
     assertNoGarbage(store, disk);
   }
 

@@ -98,7 +98,7 @@ final class StoreTarget implements Target {
   @Override
   public JsonNode history(int limit) {
     return WIRE.tree(
-        Map.of("versions", store.history(limit).stream().map(VersionReport::of).toList()));
+        Map.of("versions", store.kept().history(limit).stream().map(VersionReport::of).toList()));
   }
 
   @Override
@@ -144,7 +144,7 @@ final class StoreTarget implements Target {
   @Override
   public void pin(long version, Duration lease) {
     // Never closed: it is to outlast this process.
-    Pin unused = store.pin(version, lease);
+    Pin unused = store.kept().pin(version, lease);
   }
 
   @Override

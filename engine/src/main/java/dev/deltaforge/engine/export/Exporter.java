@@ -41,7 +41,7 @@ public final class Exporter {
     List<Table> tables = chosen.stream().map(version::table).toList();
     try (ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
       Staging staging = folder.begin();
-      List<Written> files = store.holding(number, () -> write(chosen, staging));
+      List<Written> files = store.kept().holding(number, () -> write(chosen, staging));
       List<Export.Written> audited = tables.stream().map(table -> audit(table, files)).toList();
       folder.publish(files.stream().map(Written::path).collect(Collectors.toSet()));
       return new Export(number, version.inputVersion(), format, staging.location(), audited);

@@ -23,10 +23,10 @@ public record Verifier(Store store, Run run) {
           "Version %d was computed by other code than the job's present one. Verify a later one."
               .formatted(number));
     }
-    Verification found = store.holding(number, () -> verify(version, store.state(number)));
+    Verification found = store.kept().holding(number, () -> verify(version, store.state(number)));
     if (!found.ok()) {
       // Where no pin held, files that are missing may only have expired.
-      store.requireKept(number);
+      store.kept().require(number);
     }
     return found;
   }

@@ -152,7 +152,7 @@ class ExportTest {
 
     export(1, Format.JSONL);
 
-    assertThat(store.oldestKept()).isEqualTo(1);
+    assertThat(store.kept().oldest()).isEqualTo(1);
     assertThat(store.clean(1).oldestKept()).isEqualTo(2);
   }
 

@@ -122,8 +122,8 @@ class PlantedBugsIT {
             new Bug(
                 "server",
                 "VersionRoutes",
-                "store.pin(version, length)",
-                "store.pin(version, Duration.ZERO)"),
+                "store.kept().pin(version, length)",
+                "store.kept().pin(version, Duration.ZERO)"),
             new Bug(
                 "store",
                 "Backup",

@@ -114,7 +114,7 @@ public final class TableRoutes implements AutoCloseable {
     try {
       shard.writeTo(body, format, files);
     } catch (DeltaForgeException failure) {
-      store.requireKept(version);
+      store.kept().require(version);
       throw failure;
     }
   }

@@ -52,7 +52,8 @@ public final class VersionRoutes {
         Math.min(
             MOST_VERSIONS,
             new Parameters(request).count("limit", USUAL_VERSIONS, Integer.MAX_VALUE));
-    List<VersionReport> versions = store.history(limit).stream().map(VersionReport::of).toList();
+    List<VersionReport> versions =
+        store.kept().history(limit).stream().map(VersionReport::of).toList();
     Answers.json(request, Map.of("versions", versions));
   }
 
@@ -79,7 +80,7 @@ public final class VersionRoutes {
     leases.values().removeIf(lease -> lease.until().isBefore(now));
     Lease held = leases.get(version);
     if (held == null) {
-      leases.put(version, new Lease(store.pin(version, length), until));
+      leases.put(version, new Lease(store.kept().pin(version, length), until));
     } else if (held.until().isBefore(until)) {
       held.pin().renew(length);
       leases.put(version, new Lease(held.pin(), until));

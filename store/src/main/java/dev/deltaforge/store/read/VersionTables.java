@@ -33,7 +33,7 @@ final class VersionTables {
   }
 
   void requireKept() {
-    store.requireKept(version.number());
+    store.kept().require(version.number());
   }
 
   private TableFiles index(String name) {
