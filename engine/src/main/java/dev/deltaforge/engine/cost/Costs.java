@@ -124,6 +124,7 @@ public final class Costs {
     return saved.rebuild.orElse(1);
   }
 
+  /** The guess puts the crossover at its first place, where a full run is half maps. */
   private double update() {
     double rewritten = 2 * FIRST_CROSSOVER;
     double guess = (2 - rewritten) / Math.pow(rewritten, ECONOMY_OF_SCALE);

@@ -17,7 +17,14 @@ public record Lanes(int count, int partitions) implements Serializable {
 
   /** Returns the lane's first partition. */
   public int first(int lane) {
-    return (int) (((long) lane * partitions + count - 1) / count);
+    return first(lane, count, partitions);
+  }
+
+  /**
+   * Returns where one of so many ranges starts. If they outnumber the partitions, some are empty.
+   */
+  public static int first(int range, int count, int partitions) {
+    return (int) (((long) range * partitions + count - 1) / count);
   }
 
   /** Returns the lane's last partition. */

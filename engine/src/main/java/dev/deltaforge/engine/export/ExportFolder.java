@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.export;
 
+import dev.deltaforge.engine.export.Staging.Phase;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Storage;
@@ -37,15 +38,15 @@ public final class ExportFolder implements AutoCloseable {
     storage.makeRoot();
     refuseToMix();
     deleteFolders(Staging.HIDDEN);
-    chosen.forEach(table -> storage.makeFolder(staging.folder("open", table)));
+    chosen.forEach(table -> storage.makeFolder(staging.folder(Phase.OPEN, table)));
     return staging;
   }
 
   /** Shows these finished files, and no other attempt's, in place of an earlier export's. */
   public void publish(Set<String> files) {
     for (String table : chosen) {
-      String open = staging.folder("open", table);
-      String closed = staging.folder("closed", table);
+      String open = staging.folder(Phase.OPEN, table);
+      String closed = staging.folder(Phase.CLOSED, table);
       // From here on, a late attempt cannot add a file.
       move(open, closed);
       storage.delete(
@@ -55,8 +56,8 @@ public final class ExportFolder implements AutoCloseable {
               .toList());
     }
     refuseToMix();
-    chosen.forEach(table -> storage.move(table, staging.folder("old", table)));
-    chosen.forEach(table -> move(staging.folder("closed", table), table));
+    chosen.forEach(table -> storage.move(table, staging.folder(Phase.OLD, table)));
+    chosen.forEach(table -> move(staging.folder(Phase.CLOSED, table), table));
   }
 
   @Override

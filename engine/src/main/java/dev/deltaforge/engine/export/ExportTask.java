@@ -19,13 +19,13 @@ record ExportTask(int lane, List<Shard> shards, Staging staging)
   private static final int BUFFER_BYTES = 256 << 10;
 
   /** A finished file. */
-  record Written(String table, String path, Digest digest) implements Serializable {}
+  record ShardFile(String table, String path, Digest digest) implements Serializable {}
 
-  record Result(List<Written> files) implements Serializable {}
+  record Result(List<ShardFile> files) implements Serializable {}
 
   @Override
   public Result run(TaskContext context) {
-    List<Written> files = new ArrayList<>();
+    List<ShardFile> files = new ArrayList<>();
     try (Storage storage = Storage.at(staging.location())) {
       for (Shard shard : shards) {
         String path = staging.newFile(shard.table().name(), lane);
@@ -34,7 +34,7 @@ record ExportTask(int lane, List<Shard> shards, Staging staging)
           Digest digest = shard.writeTo(out, staging.format(), context.files());
           out.flush();
           file.finish();
-          files.add(new Written(shard.table().name(), path, digest));
+          files.add(new ShardFile(shard.table().name(), path, digest));
         }
       }
     } catch (IOException e) {

@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.export;
 
-import dev.deltaforge.engine.export.ExportTask.Written;
+import dev.deltaforge.engine.export.ExportTask.ShardFile;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -41,14 +41,14 @@ public final class Exporter {
     List<Table> tables = chosen.stream().map(version::table).toList();
     try (ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
       Staging staging = folder.begin();
-      List<Written> files = store.kept().holding(number, () -> write(chosen, staging));
+      List<ShardFile> files = store.kept().holding(number, () -> write(chosen, staging));
       List<Export.Written> audited = tables.stream().map(table -> audit(table, files)).toList();
-      folder.publish(files.stream().map(Written::path).collect(Collectors.toSet()));
+      folder.publish(files.stream().map(ShardFile::path).collect(Collectors.toSet()));
       return new Export(number, version.inputVersion(), format, staging.location(), audited);
     }
   }
 
-  private List<Written> write(List<String> tables, Staging staging) {
+  private List<ShardFile> write(List<String> tables, Staging staging) {
     State state = store.state(staging.version());
     long bytes =
         tables.stream()
@@ -71,11 +71,11 @@ public final class Exporter {
     }
   }
 
-  private static Export.Written audit(Table table, List<Written> files) {
+  private static Export.Written audit(Table table, List<ShardFile> files) {
     Digest written =
         files.stream()
             .filter(file -> file.table().equals(table.name()))
-            .map(Written::digest)
+            .map(ShardFile::digest)
             .reduce(Digest.EMPTY, Digest::plus);
     if (!written.equals(table.digest())) {
       throw new DeltaForgeException(

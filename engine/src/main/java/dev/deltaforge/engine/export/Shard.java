@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.export;
 
+import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -31,8 +32,9 @@ public record Shard(Table table, List<Segment> segments, int first, int end)
           "There is no shard %d of %d. Count from 0.".formatted(number, count));
     }
     Table table = store.version(version).table(name);
-    int first = start(number, count, store.partitions());
-    int end = start(number + 1, count, store.partitions());
+    // Cut as a run's lanes are, so that a task finds its files where that lane left them.
+    int first = Lanes.first(number, count, store.partitions());
+    int end = Lanes.first(number + 1, count, store.partitions());
     List<Segment> segments = store.state(version).segments(Table.setOf(name));
     return new Shard(
         table, segments.stream().filter(s -> s.overlaps(first, end - 1)).toList(), first, end);
@@ -60,10 +62,5 @@ public record Shard(Table table, List<Segment> segments, int first, int end)
     }
     sink.finish();
     return written.digest();
-  }
-
-  /** Shards are cut as a run's lanes are, so a task finds its files where that lane left them. */
-  private static int start(int number, int count, int partitions) {
-    return (int) (((long) number * partitions + count - 1) / count);
   }
 }

@@ -13,15 +13,31 @@ public record Staging(String location, String id, long version, Format format)
 
   private static final Pattern FILE = Pattern.compile("v(\\d{1,18})-\\d+-[0-9a-f]{8}\\.\\w+");
 
+  /** What a table's hidden folder holds. */
+  enum Phase {
+    /** The files of any attempt, as they are written. */
+    OPEN,
+    /** The same, where no attempt can add to them. */
+    CLOSED,
+    /** An earlier export's files, on their way out. */
+    OLD
+  }
+
   /** Returns a path within the location that no other attempt at this shard will get. */
   public String newFile(String table, int shard) {
     String attempt = UUID.randomUUID().toString().substring(0, 8);
     return String.format(
-        Locale.ROOT, "%s/v%d-%05d-%s.%s", folder("open", table), version, shard, attempt, format);
+        Locale.ROOT,
+        "%s/v%d-%05d-%s.%s",
+        folder(Phase.OPEN, table),
+        version,
+        shard,
+        attempt,
+        format);
   }
 
-  String folder(String phase, String table) {
-    return HIDDEN + id + "-" + phase + "-" + table;
+  String folder(Phase phase, String table) {
+    return HIDDEN + id + "-" + phase.name().toLowerCase(Locale.ROOT) + "-" + table;
   }
 
   /** Returns the version that an exported file is of, or -1 if no export wrote it. */

@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.ingest.part;
 
 import dev.deltaforge.engine.ingest.source.FileSource;
-import dev.deltaforge.engine.ingest.source.Format;
 import dev.deltaforge.engine.ingest.source.Source;
+import dev.deltaforge.engine.ingest.source.SourceFormat;
 import dev.deltaforge.engine.ingest.stream.BulkStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,7 +19,7 @@ final class Hashed implements Source {
   Hashed(FileSource file, Recipe recipe) {
     this.file = file;
     byte[] context =
-        String.join("\n", recipe.job(), Format.of(file).name(), file.packing().name(), "")
+        String.join("\n", recipe.job(), SourceFormat.of(file).name(), file.packing().name(), "")
             .getBytes(StandardCharsets.UTF_8);
     hash = new Fingerprints(recipe.secret()).add(context, 0, context.length);
   }

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -50,21 +49,13 @@ public final class Parser {
         Stream.generate(CompletableFuture<Parsed>::new).limit(sources.size()).toList();
     try (SegmentFile shared = new SegmentFile(files, recipe.newPath())) {
       AtomicInteger next = new AtomicInteger();
-      Supplier<Void> reader =
+      Runnable takeSources =
           () -> {
             for (int i; (i = next.getAndIncrement()) < sources.size(); ) {
-              int number = i;
-              results
-                  .get(i)
-                  .completeAsync(() -> parse(sources.get(number), number, shared), Runnable::run)
-                  .whenComplete((parsed, failure) -> failIf(failure != null, number));
+              parseInto(results.get(i), sources.get(i), i, shared);
             }
-            return null;
           };
-      for (int i = 1; i < Math.min(workers.threads(), sources.size()); i++) {
-        workers.share(reader);
-      }
-      reader.get();
+      workers.runOnUpTo(sources.size(), takeSources);
       List<Parsed> parsed = Workers.join(results);
       shared.finish();
       return parsed;
@@ -89,6 +80,13 @@ public final class Parser {
 
   void count(int bytes) {
     bytesRead.addAndGet(bytes);
+  }
+
+  private void parseInto(
+      CompletableFuture<Parsed> result, Source source, int number, SegmentFile shared) {
+    result
+        .completeAsync(() -> parse(source, number, shared), Runnable::run)
+        .whenComplete((parsed, failure) -> failIf(failure != null, number));
   }
 
   private Parsed parse(Source source, int number, SegmentFile shared) {

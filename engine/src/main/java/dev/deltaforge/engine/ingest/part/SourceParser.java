@@ -3,8 +3,8 @@ package dev.deltaforge.engine.ingest.part;
 import dev.deltaforge.engine.ingest.json.BadLineException;
 import dev.deltaforge.engine.ingest.json.Checks;
 import dev.deltaforge.engine.ingest.json.LineReader;
-import dev.deltaforge.engine.ingest.source.Format;
 import dev.deltaforge.engine.ingest.source.Source;
+import dev.deltaforge.engine.ingest.source.SourceFormat;
 import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.engine.ingest.stream.Chunker;
 import dev.deltaforge.engine.ingest.stream.Packing;
@@ -30,7 +30,7 @@ final class SourceParser {
   private final Source source;
   private final int number;
   private final SegmentFile file;
-  private final Format format;
+  private final SourceFormat format;
   private final Optional<Part.Original> original;
   private final Optional<PartWriter> onlyPart;
 
@@ -46,8 +46,8 @@ final class SourceParser {
     this.source = source;
     this.number = number;
     this.file = file;
-    format = Format.of(source);
-    original = format == Format.JSON_LINES ? source.keep(file) : Optional.empty();
+    format = SourceFormat.of(source);
+    original = format == SourceFormat.JSON_LINES ? source.keep(file) : Optional.empty();
     onlyPart = original.filter(kept -> source.packing() != Packing.UNSTATED).map(kept -> newPart());
   }
 
@@ -119,6 +119,6 @@ final class SourceParser {
     }
     onlyPart.ifPresent(part -> parts.add(part.finish()));
     Parsed parsed = Parsed.join(parts);
-    return parsed.withSkipped(format == Format.WARC ? line - parsed.content().lines() : 0);
+    return parsed.withSkipped(format == SourceFormat.WARC ? line - parsed.content().lines() : 0);
   }
 }

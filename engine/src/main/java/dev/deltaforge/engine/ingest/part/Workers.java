@@ -35,8 +35,16 @@ public final class Workers implements AutoCloseable {
     this.free = new Semaphore(threads - 1);
   }
 
-  int threads() {
-    return threads;
+  /** Does the work, and has free threads do it too, up to so many in all. Waits for no other. */
+  void runOnUpTo(int most, Runnable work) {
+    for (int i = 1; i < Math.min(threads, most); i++) {
+      share(
+          () -> {
+            work.run();
+            return null;
+          });
+    }
+    work.run();
   }
 
   /**

@@ -9,14 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The kinds of file that a batch may have. */
-public enum Format {
+public enum SourceFormat {
   JSON_LINES("line"),
   WARC("record"),
   PARQUET("row");
 
   private final String unit;
 
-  Format(String unit) {
+  SourceFormat(String unit) {
     this.unit = unit;
   }
 
@@ -25,7 +25,7 @@ public enum Format {
     return unit;
   }
 
-  public static Format of(Source source) {
+  public static SourceFormat of(Source source) {
     String name = source.name().replaceFirst("\\.(gz|zst)$", "");
     return name.endsWith(".warc") ? WARC : name.endsWith(".parquet") ? PARQUET : JSON_LINES;
   }
