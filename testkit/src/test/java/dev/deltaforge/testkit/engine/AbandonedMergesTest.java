@@ -8,7 +8,6 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.Serializable;
 import java.nio.file.Path;
@@ -33,7 +32,7 @@ class AbandonedMergesTest implements MeddlingRunner.Meddler {
   @MethodSource("seeds")
   void aRunAndACleanUpInTheMiddleOfAMergeLoseNothing(long seed, @TempDir Path folder) {
     Random random = new Random(~seed);
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 7);
+    Store store = Drivers.newStore(folder, 7);
     Runner runner =
         new MeddlingRunner(
             new AnyLanes(new ThreadRunner(store.storage(), 3, 32 << 20), seed), this);

@@ -23,11 +23,15 @@ final class Drivers {
     return one != null ? LongStream.of(one) : LongStream.range(0, Long.getLong("seeds", usually));
   }
 
+  static Store newStore(Path folder, int partitions) {
+    return Store.create(new LocalStorage(folder.resolve("store")), partitions);
+  }
+
   /** Starts a job with a drawn number of partitions, lanes and bytes of memory. */
   static JobDriver anyShape(Job job, Path folder, Random random, UnaryOperator<Runner> wrap) {
     int partitions = new int[] {1, 2, 7, 64, 2000}[random.nextInt(5)];
     long memory = random.nextBoolean() ? 6 << 10 : 32 << 20;
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), partitions);
+    Store store = newStore(folder, partitions);
     Runner threads = new ThreadRunner(store.storage(), 3, memory);
     return new JobDriver(job, store, wrap.apply(new AnyLanes(threads, random.nextLong())));
   }

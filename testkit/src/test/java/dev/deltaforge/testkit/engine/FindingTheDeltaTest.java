@@ -7,7 +7,6 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.RunReport.StepReport;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.Pages.Page;
@@ -25,7 +24,7 @@ class FindingTheDeltaTest {
 
   @BeforeEach
   void build(@TempDir Path folder) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    Store store = Drivers.newStore(folder, 16);
     driver = new JobDriver(new Pages(mapped), store, new ThreadRunner(store.storage(), 2));
     run(Pages.range(0, 1000, Change::upsert));
   }

@@ -13,7 +13,6 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.Serializable;
@@ -54,7 +53,7 @@ class HandoverTest {
 
   @BeforeEach
   void build(@TempDir Path folder) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    Store store = Drivers.newStore(folder, 16);
     driver =
         new JobDriver(
             new Pages(new AtomicLong()),

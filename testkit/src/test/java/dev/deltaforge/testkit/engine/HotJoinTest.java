@@ -12,7 +12,6 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
@@ -138,7 +137,7 @@ class HotJoinTest {
 
   @Test
   void oneChangedRowOfTheSmallSideIsPairedInManyTasks() {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    Store store = Drivers.newStore(folder, 16);
     Runner runner =
         new LanesBySize(
             new ThreadRunner(store.storage(), 3, TASK_MEMORY), bytes -> 1 + bytes / 2000);
@@ -156,7 +155,7 @@ class HotJoinTest {
   }
 
   private JobDriver start(int partitions, long seed) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), partitions);
+    Store store = Drivers.newStore(folder, partitions);
     return new JobDriver(
         new Joins(), store, new AnyLanes(new ThreadRunner(store.storage(), 3, TASK_MEMORY), seed));
   }

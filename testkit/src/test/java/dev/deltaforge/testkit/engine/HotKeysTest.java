@@ -82,7 +82,7 @@ class HotKeysTest {
 
   @BeforeEach
   void start(@TempDir Path folder) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    Store store = Drivers.newStore(folder, 16);
     driver =
         new JobDriver(
             new Summaries(), store, new AnyLanes(new ThreadRunner(store.storage(), 4), 1));

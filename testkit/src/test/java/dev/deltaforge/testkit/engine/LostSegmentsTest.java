@@ -10,7 +10,6 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.ByteArrayInputStream;
@@ -36,7 +35,7 @@ class LostSegmentsTest {
   @CsvSource({"most, FULL", "most, INCREMENTAL", "tags, FULL", "tags, INCREMENTAL"})
   void theAuditRefusesTheRun(String table, Mode mode, @TempDir Path folder) {
     Random random = new Random(1);
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    Store store = Drivers.newStore(folder, 16);
     var runner = new MeddlingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
     try (JobDriver driver = new JobDriver(new TotalsTest.AllKinds(), store, runner)) {
       driver.submit("left", RandomJob.allChanged(random));

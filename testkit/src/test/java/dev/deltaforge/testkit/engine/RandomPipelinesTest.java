@@ -2,6 +2,7 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.testkit.JobDriver;
@@ -10,6 +11,7 @@ import java.util.EnumSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,23 @@ class RandomPipelinesTest {
         .flatMap(stage -> stage.steps().stream())
         .filter(step -> step.name().endsWith("(hot keys)") && step.rowsIn() > 0)
         .forEach(step -> SPREAD.add(step.kind()));
+  }
+
+  /** Builds a job of the random inputs, and holds nine incremental versions to a rerun. */
+  static void checkTenVersions(Job job, long seed, Path folder, Predicate<Random> merges) {
+    Random random = new Random(~seed);
+    try (JobDriver driver = Drivers.anyShape(job, folder, random, same -> same)) {
+      for (int version = 1; version <= 10; version++) {
+        submitSome(driver, random);
+        Mode mode = version == 1 ? Mode.FULL : Mode.INCREMENTAL;
+        assertThat(driver.run(mode).mode()).isEqualTo(mode);
+        driver.checkAgainstRerun();
+        if (merges.test(random)) {
+          driver.engine().prepare(driver.job());
+        }
+      }
+      assertThat(driver.engine().verify(driver.job(), 10).ok()).isTrue();
+    }
   }
 
   static void submitSome(JobDriver driver, Random random) {

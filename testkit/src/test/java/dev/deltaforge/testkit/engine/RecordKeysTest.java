@@ -1,7 +1,5 @@
 package dev.deltaforge.testkit.engine;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.deltaforge.api.Groups;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
@@ -9,8 +7,6 @@ import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.reduce.Reducers;
-import dev.deltaforge.engine.report.Mode;
-import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,18 +90,6 @@ class RecordKeysTest {
   @ParameterizedTest(name = "-Dseed={0}")
   @MethodSource("seeds")
   void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
-    Random random = new Random(~seed);
-    try (JobDriver driver = Drivers.anyShape(new Extended(seed), folder, random, same -> same)) {
-      for (int version = 1; version <= 10; version++) {
-        RandomPipelinesTest.submitSome(driver, random);
-        Mode mode = version == 1 ? Mode.FULL : Mode.INCREMENTAL;
-        assertThat(driver.run(mode).mode()).isEqualTo(mode);
-        driver.checkAgainstRerun();
-        if (random.nextBoolean()) {
-          driver.engine().prepare(driver.job());
-        }
-      }
-      assertThat(driver.engine().verify(driver.job(), 10).ok()).isTrue();
-    }
+    RandomPipelinesTest.checkTenVersions(new Extended(seed), seed, folder, Random::nextBoolean);
   }
 }

@@ -6,7 +6,6 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.Pages.Page;
@@ -28,7 +27,7 @@ class SwitchTest {
 
   @BeforeEach
   void build(@TempDir Path folder) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 16);
+    Store store = Drivers.newStore(folder, 16);
     driver =
         new JobDriver(
             new Pages(mapped),

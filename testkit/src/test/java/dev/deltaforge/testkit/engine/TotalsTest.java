@@ -13,7 +13,6 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
@@ -82,27 +81,12 @@ class TotalsTest {
   @ParameterizedTest(name = "-Dseed={0}")
   @MethodSource("seeds")
   void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
-    Random random = new Random(~seed);
-    try (JobDriver driver = Drivers.anyShape(new AllKinds(), folder, random, same -> same)) {
-      for (int version = 1; version <= 10; version++) {
-        RandomPipelinesTest.submitSome(driver, random);
-        Mode mode = version == 1 ? Mode.FULL : Mode.INCREMENTAL;
-
-        assertThat(driver.run(mode).mode()).isEqualTo(mode);
-
-        driver.checkAgainstRerun();
-        driver.engine().prepare(driver.job());
-      }
-      assertThat(driver.engine().verify(driver.job(), 10).ok()).isTrue();
-    }
+    RandomPipelinesTest.checkTenVersions(new AllKinds(), seed, folder, always -> true);
   }
 
   @Test
   void theRowsOfAHotFirstFieldMeetByTheirWholeKeyBeforeTheyGoHome(@TempDir Path folder) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 64);
-    var threads = new ThreadRunner(store.storage(), 4, 64 << 10);
-    try (JobDriver driver =
-        new JobDriver(new AllKinds(), store, new LanesBySize(threads, bytes -> 8))) {
+    try (JobDriver driver = onEightLanes(folder, 64 << 10)) {
       driver.submit("left", items(0, 5000));
       RunReport build = driver.run(Mode.FULL);
       assertThat(rowsInto("counts (hot keys)", build)).isEqualTo(9);
@@ -117,10 +101,7 @@ class TotalsTest {
 
   @Test
   void aTableThatIsKeyedLikeItsReducerNeedsNoStageOfItsOwn(@TempDir Path folder) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 64);
-    var threads = new ThreadRunner(store.storage(), 4);
-    try (JobDriver driver =
-        new JobDriver(new AllKinds(), store, new LanesBySize(threads, bytes -> 8))) {
+    try (JobDriver driver = onEightLanes(folder, 32 << 20)) {
       driver.submit("left", RandomJob.anyChanges(new Random(1), 200));
 
       assertThat(driver.run(Mode.FULL).stages())
@@ -144,6 +125,12 @@ class TotalsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> Pipeline.graphOf(job))
         .withMessageContaining("'tags', TagSum must have the fields of the key");
+  }
+
+  private static JobDriver onEightLanes(Path folder, long memoryBytes) {
+    Store store = Drivers.newStore(folder, 64);
+    var threads = new ThreadRunner(store.storage(), 4, memoryBytes);
+    return new JobDriver(new AllKinds(), store, new LanesBySize(threads, bytes -> 8));
   }
 
   private static List<Change> items(int from, int to) {

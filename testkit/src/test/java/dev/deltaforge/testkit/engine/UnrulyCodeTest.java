@@ -13,7 +13,6 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.WatchedFiles;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
@@ -178,7 +177,7 @@ class UnrulyCodeTest {
 
   /** Starts a job whose tasks show each buffer to {@code watcher} before they read into it. */
   private JobDriver watchingReads(Job job, Consumer<byte[]> watcher) {
-    Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+    Store store = Drivers.newStore(folder, 1);
     WatchedFiles files = new WatchedFiles(store.storage());
     files.beforeRead = watcher;
     return new JobDriver(job, store, new ThreadRunner(files, 1));
