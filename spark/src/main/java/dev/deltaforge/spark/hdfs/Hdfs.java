@@ -79,6 +79,10 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
         client.getConf().getTimeDuration("deltaforge.hdfs." + setting, 0, TimeUnit.MILLISECONDS));
   }
 
+  Duration raceReadsAfter() {
+    return Duration.ofMillis(client.getClient().getConf().getHedgedReadThresholdMillis());
+  }
+
   List<LocatedBlock> blocks(String path, long from, long length) throws IOException {
     return client.getClient().getLocatedBlocks(absolute(path), from, length).getLocatedBlocks();
   }

@@ -31,6 +31,12 @@ final class HdfsReader implements OpenFile {
   private final String path;
   private volatile DFSInputStream in;
 
+  /**
+   * Whether the last read was so slow that it was raced. A stream would go on asking the same
+   * replica first, even a dead one. A new stream gets them in a new order, with silent ones last.
+   */
+  private volatile boolean stalled;
+
   HdfsReader(Hdfs hdfs, String path) {
     this.hdfs = hdfs;
     this.path = path;
@@ -49,7 +55,15 @@ final class HdfsReader implements OpenFile {
   @Override
   public void read(long position, byte[] into, int offset, int length) {
     try {
+      if (stalled) {
+        stalled = false;
+        reopen();
+      }
+      long start = System.nanoTime();
       readFrom(in, position, into, offset, length);
+      if (System.nanoTime() - start >= hdfs.raceReadsAfter().toNanos()) {
+        stalled = true;
+      }
     } catch (IOException first) {
       try {
         persist(position, into, offset, length);
@@ -74,10 +88,7 @@ final class HdfsReader implements OpenFile {
     List<LocatedBlock> atFirst = confirmedBlocks(position, length);
     while (true) {
       try {
-        DFSInputStream fresh = hdfs.open(path);
-        // The old stream is not closed: others may be reading it, and it holds no connection.
-        in = fresh;
-        readFrom(fresh, position, into, offset, length);
+        readFrom(reopen(), position, into, offset, length);
         return;
       } catch (IOException e) {
         List<LocatedBlock> now = confirmedBlocks(position, length);
@@ -98,6 +109,13 @@ final class HdfsReader implements OpenFile {
         Hdfs.pause(PAUSE_MILLIS);
       }
     }
+  }
+
+  /** The old stream is not closed: others may be reading it, and it holds no connection. */
+  private DFSInputStream reopen() throws IOException {
+    DFSInputStream fresh = hdfs.open(path);
+    in = fresh;
+    return fresh;
   }
 
   /** When all replicas fail their checksums, HDFS's client suspects itself and tells nobody. */

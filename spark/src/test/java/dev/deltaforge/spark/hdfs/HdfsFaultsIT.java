@@ -14,6 +14,9 @@ import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.Channel;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.hdfs.MiniDFSCluster.DataNodeProperties;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
@@ -107,6 +111,31 @@ class HdfsFaultsIT {
 
     assertThat(read("input/some")).isEqualTo(BYTES);
     assertFails(ErrorCode.DAMAGED_FILE, () -> read("input/all"));
+  }
+
+  /** A third of the files ask it first. If they kept to it, it would be asked some 200 times. */
+  @Test
+  void readerTurnsAwayFromAReplicaThatHasStoppedAnswering() throws IOException {
+    write("state/file");
+    List<OpenFile> files = Stream.generate(() -> storage.open("state/file")).limit(30).toList();
+    InetSocketAddress address = hdfs.cluster.getDataNodes().get(0).getXferAddress();
+    hdfs.cluster.stopDataNode(0);
+
+    try (ServerSocketChannel silent = ServerSocketChannel.open().bind(address, 1000)) {
+      for (OpenFile file : files) {
+        for (int read = 0; read < 20; read++) {
+          byte[] bytes = new byte[BYTES.length];
+          file.read(0, bytes, 0, bytes.length);
+          assertThat(bytes).isEqualTo(BYTES);
+        }
+      }
+      silent.configureBlocking(false);
+      int asked = 0;
+      for (Channel caller; (caller = silent.accept()) != null; asked++) {
+        caller.close();
+      }
+      assertThat(asked).isBetween(1, 60);
+    }
   }
 
   @Test
