@@ -3,24 +3,16 @@ package dev.deltaforge.examples.webindex.html;
 import static dev.deltaforge.examples.webindex.html.Untidy.require;
 
 /** Cuts a page into tags, comments and text for an {@link Outline}, or throws {@link Untidy}. */
-final class Markup {
+final class Markup extends Characters {
   /** jsoup has limits of its own on these, far higher. */
   private static final int MOST_ATTRIBUTES = 100, LONGEST_REFERENCE = 40;
 
-  private final String html;
-
-  /** The page again, and a 0 that stops every loop. */
-  private final char[] chars;
-
   private final Text text;
   private final Outline outline;
-  private int at;
   private int nextReference = -1;
 
   Markup(String html, String url) {
-    this.html = html;
-    chars = new char[html.length() + 1];
-    html.getChars(0, html.length(), chars, 0);
+    super(html);
     text = new Text(html.length(), url);
     outline = new Outline(text, html.regionMatches(true, 0, "<!DOCTYPE html>", 0, 15));
   }
@@ -163,46 +155,5 @@ final class Markup {
     require(
         at - start <= Tag.LONGEST_NAME && (peek() == '>' || peek() == '/' || Text.isSpace(peek())));
     return Tag.of(code);
-  }
-
-  /** Returns whether what lies from {@code start} up to here is that word, in any case. */
-  private boolean spells(int start, String word) {
-    return at - start == word.length() && html.regionMatches(true, start, word, 0, word.length());
-  }
-
-  private boolean startsWith(String word) {
-    return html.regionMatches(true, at, word, 0, word.length());
-  }
-
-  private int next(char wanted) {
-    int found = html.indexOf(wanted, at);
-    return found < 0 ? html.length() : found;
-  }
-
-  private int find(String wanted, int from) {
-    int found = html.indexOf(wanted, from);
-    require(found >= 0);
-    return found;
-  }
-
-  private char skipSpace() {
-    while (Text.isSpace(peek())) {
-      at++;
-    }
-    return peek();
-  }
-
-  private boolean take(char wanted) {
-    boolean found = peek() == wanted;
-    at += found ? 1 : 0;
-    return found;
-  }
-
-  private char peek() {
-    return chars[at];
-  }
-
-  private static boolean isLetterOrDigit(char c) {
-    return (char) ((c | 0x20) - 'a') < 26 || (char) (c - '0') < 10;
   }
 }
