@@ -78,6 +78,29 @@ class ErrorsTableTest {
   }
 
   @Test
+  void aMapOfOneRowToOneSetsItsFailuresAsideToo() {
+    Job parse =
+        pipeline -> {
+          Tried<Line, Value> values =
+              pipeline
+                  .input(Input.of("lines", Line.class, "id"))
+                  .tryMap(Value.class, line -> new Value(Long.parseLong(line.text())));
+          pipeline.output("values", values.results(), "value");
+          pipeline.output(
+              "errors",
+              values.failures(Problem.class, (line, thrown) -> new Problem(line.id(), thrown)),
+              "id");
+        };
+    try (JobDriver driver = JobDriver.of(parse)) {
+      driver.submit("lines", List.of(upsert(new Line(1, "7")), upsert(new Line(2, "x"))));
+      driver.run(Mode.AUTO);
+
+      assertThat(driver.rows("values", Value.class)).containsExactly(new Value(7));
+      assertThat(driver.rows("errors", Problem.class)).containsExactly(new Problem(2, UNREADABLE));
+    }
+  }
+
+  @Test
   void laterStepThatThrowsStillFailsTheRun() {
     try (JobDriver driver = JobDriver.of(job)) {
       driver.submit("lines", List.of(upsert(new Line(1, "0"))));
