@@ -20,6 +20,9 @@ import java.util.stream.IntStream;
  * partition in it. The strongest likings are served first. So a change of workers moves few lanes,
  * and when the lanes are cut anew a worker tends to keep some of what it had. A worker that is away
  * keeps its lanes, and only those go to stand-ins.
+ *
+ * <p>A cold cache makes a tick's task thirty times as slow. So each lane has an understudy, the
+ * worker of the next lane, who keeps its state in reserve and is the first to stand in.
  */
 final class Homes {
   private static final Hasher64 HASH = Hashing.komihash5_0();
@@ -35,7 +38,10 @@ final class Homes {
   /** For each lane, the index of its worker, who may be away. */
   private final int[] owners;
 
-  /** The same with stand-ins, by how many lanes a run has. */
+  /** The owners once those who are away are forgotten, as they are by a new leader. */
+  private final int[] heirs;
+
+  /** The owners with stand-ins, by how many lanes a run has. */
   private final Map<Integer, int[]> hosts = new HashMap<>();
 
   Homes(int partitions, List<Worker> workers) {
@@ -43,9 +49,9 @@ final class Homes {
     int cores = workers.stream().mapToInt(Worker::cores).sum();
     lanes = new Lanes(lanes(Math.max(1, cores), partitions), partitions);
     pairs = pairsByLiking(partitions);
-    owners = new int[lanes.count()];
-    Arrays.fill(owners, NOBODY);
-    match(owners, new int[workers.size()], worker -> true);
+    owners = matchAmong(worker -> true);
+    int coresHere = workers.stream().filter(Worker::isHere).mapToInt(Worker::cores).sum();
+    heirs = lanes.count() <= coresHere && coresHere < cores ? matchAmong(Worker::isHere) : owners;
   }
 
   /**
@@ -63,8 +69,32 @@ final class Homes {
 
   /** Returns the executors that suit one of so many lanes best, or none if there are none. */
   List<String> executors(int lane, int count) {
-    int host = hosts.computeIfAbsent(count, this::withStandIns)[homeOf(lane, count)];
-    return host == NOBODY ? List.of() : workers.get(host).executors();
+    return executorsOf(hosts.computeIfAbsent(count, this::withStandIns)[homeOf(lane, count)]);
+  }
+
+  /** Returns the executors of a lane's understudy, if the run's lanes are the usual ones. */
+  List<String> understudy(int lane, int count) {
+    return executorsOf(understudyOf(lane, count));
+  }
+
+  /** Returns the executors that will have one of the usual lanes if nobody comes back. */
+  List<String> heir(int lane) {
+    return executorsOf(heirs[lane]);
+  }
+
+  private List<String> executorsOf(int worker) {
+    return worker == NOBODY ? List.of() : workers.get(worker).executors();
+  }
+
+  /** A run that cuts other lanes is big, and wants an idle core more than a warm cache. */
+  private int understudyOf(int lane, int count) {
+    for (int step = 1; step < count && count == owners.length; step++) {
+      int next = owners[(lane + step) % count];
+      if (next != owners[lane]) {
+        return next;
+      }
+    }
+    return NOBODY;
   }
 
   /** However a run cuts its lanes, each is at home where its middle partition is. */
@@ -78,13 +108,23 @@ final class Homes {
     int[] loads = new int[workers.size()];
     for (int home :
         IntStream.range(0, count).map(lane -> homeOf(lane, count)).distinct().toArray()) {
-      if (owners[home] == NOBODY || workers.get(owners[home]).isAway()) {
-        byLane[home] = NOBODY;
-      } else {
-        loads[owners[home]]++;
+      byLane[home] =
+          IntStream.of(owners[home], understudyOf(home, count))
+              .filter(worker -> !executorsOf(worker).isEmpty())
+              .findFirst()
+              .orElse(NOBODY);
+      if (byLane[home] != NOBODY) {
+        loads[byLane[home]]++;
       }
     }
-    match(byLane, loads, worker -> !worker.isAway());
+    match(byLane, loads, Worker::isHere);
+    return byLane;
+  }
+
+  private int[] matchAmong(Predicate<Worker> eligible) {
+    int[] byLane = new int[lanes.count()];
+    Arrays.fill(byLane, NOBODY);
+    match(byLane, new int[workers.size()], eligible);
     return byLane;
   }
 

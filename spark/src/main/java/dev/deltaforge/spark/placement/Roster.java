@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.FetchFailed;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
@@ -133,9 +134,9 @@ public final class Roster extends SparkListener {
   }
 
   /** Returns the files that an executor should hold, or none if it has been told already. */
-  public synchronized List<HomeFile> newsFor(String executor) {
+  public synchronized Stock.Share newsFor(String executor) {
     // Or the homes would be worked out again for each executor that joins a new application.
-    return stock.isEmpty() ? List.of() : stock.newsFor(executor, homes());
+    return stock.isEmpty() ? Stock.Share.NONE : stock.newsFor(executor, homes());
   }
 
   /** Returns how often output was lost, with its executor or as a fetch failed. */
@@ -153,7 +154,7 @@ public final class Roster extends SparkListener {
 
   /** Returns the names of the workers that are here. */
   public synchronized List<String> present() {
-    return workers().stream().filter(worker -> !worker.isAway()).map(Worker::name).toList();
+    return workers().stream().filter(Worker::isHere).map(Worker::name).toList();
   }
 
   /** Returns the most tasks that share one executor's heap. */
@@ -184,10 +185,14 @@ public final class Roster extends SparkListener {
     return Math.max(1, lanes / homes().lanes().count());
   }
 
-  /** Returns the locations where Spark should run a lane's task now. */
+  /**
+   * Returns the locations where Spark should run a lane's task now. Spark prefers an executor to a
+   * host, so the understudy gets only twins, and tasks that cannot wait for their home.
+   */
   public synchronized List<String> home(int lane, int lanes) {
-    return homes().executors(lane, lanes).stream()
-        .map(id -> "executor_" + executors.get(id).executorHost() + "_" + id)
+    return Stream.concat(
+            homes().executors(lane, lanes).stream().map(id -> "executor_" + hostOf(id) + "_" + id),
+            homes().understudy(lane, lanes).stream().map(this::hostOf))
         .toList();
   }
 
@@ -195,8 +200,12 @@ public final class Roster extends SparkListener {
   public synchronized List<List<String>> hosts(int lanes) {
     return IntStream.range(0, lanes)
         .mapToObj(lane -> homes().executors(lane, lanes))
-        .map(ids -> ids.stream().map(id -> executors.get(id).executorHost()).toList())
+        .map(ids -> ids.stream().map(this::hostOf).toList())
         .toList();
+  }
+
+  private String hostOf(String executor) {
+    return executors.get(executor).executorHost();
   }
 
   private Homes homes() {

@@ -10,8 +10,8 @@ import java.util.stream.Stream;
  * @param executors their ids; none while the worker is away or on the bench
  */
 record Worker(String name, int cores, List<String> executors) {
-  boolean isAway() {
-    return executors.isEmpty();
+  boolean isHere() {
+    return !executors.isEmpty();
   }
 
   Worker plus(Worker other) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.spark.placement.Arrivals;
 import dev.deltaforge.spark.placement.Roster;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -13,12 +14,6 @@ import org.apache.spark.SparkContext$;
 
 /** One Spark application, from when it has its executors until it is stopped or killed. */
 final class Application implements AutoCloseable {
-  /** How long a new application waits for there to be any executor at all. */
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-
-  /** Executors that have not come this long after the last one are not waited for. */
-  private static final Duration QUIET = Duration.ofSeconds(3);
-
   private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -99,21 +94,18 @@ final class Application implements AutoCloseable {
 
   /** The first run cuts its lanes for the executors that it sees, so let them all come. */
   private void awaitExecutors(IntSupplier clusterCores) {
-    int cores = 0;
-    long lastArrival = System.nanoTime();
-    while (cores == 0 || cores < clusterCores.getAsInt()) {
+    int allowed = spark.conf().getInt("spark.cores.max", Integer.MAX_VALUE);
+    Arrivals arrivals = new Arrivals();
+    long start = System.nanoTime();
+    while (arrivals.areAwaited(
+            Duration.ofNanos(System.nanoTime() - start),
+            roster.cores(),
+            Math.min(allowed, clusterCores.getAsInt()))
+        && !spark.isStopped()
+        && !Thread.currentThread().isInterrupted()) {
       LockSupport.parkNanos(POLL.toNanos());
-      if (roster.cores() > cores) {
-        cores = roster.cores();
-        lastArrival = System.nanoTime();
-      }
-      if (System.nanoTime() - lastArrival > (cores == 0 ? PATIENCE : QUIET).toNanos()
-          || spark.isStopped()
-          || Thread.currentThread().isInterrupted()) {
-        break;
-      }
     }
-    if (cores == 0) {
+    if (roster.cores() == 0) {
       throw giveUpForLackOfExecutors();
     }
   }

@@ -43,7 +43,7 @@ final class Registration {
     return registration;
   }
 
-  /** Returns the cores of all workers, or more until the leading master has told. */
+  /** Returns the cores of all live workers, or more until the leading master has told. */
   int clusterCores() {
     return clusterCores;
   }
@@ -75,7 +75,11 @@ final class Registration {
       if (clusterCores == Integer.MAX_VALUE || roster.cores() == 0) {
         endRivals(master, state);
       }
-      clusterCores = Arrays.stream(state.workers()).mapToInt(WorkerInfo::cores).sum();
+      clusterCores =
+          Arrays.stream(state.workers())
+              .filter(WorkerInfo::isAlive)
+              .mapToInt(WorkerInfo::cores)
+              .sum();
     } catch (Exception e) {
       LOG.debug("The Spark master at {} does not answer", url, e);
     }

@@ -1,6 +1,6 @@
 package dev.deltaforge.spark.worker;
 
-import dev.deltaforge.spark.placement.HomeFile;
+import dev.deltaforge.spark.placement.Stock;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +24,7 @@ final class Pulse implements AutoCloseable {
    * @param patience how long a peer may be silent in the middle of a fetch
    * @param files those that the cache should hold, or none if they are as before
    */
-  record Answer(Duration patience, List<HomeFile> files, List<Integer> droppedShuffles)
+  record Answer(Duration patience, Stock.Share files, List<Integer> droppedShuffles)
       implements Serializable {}
 
   private final PluginContext driver;

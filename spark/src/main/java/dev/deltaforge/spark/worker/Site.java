@@ -54,6 +54,10 @@ final class Site {
     return files instanceof CachedFiles cached ? Optional.of(cached) : Optional.empty();
   }
 
+  long cacheBytes() {
+    return cache.capacityBytes();
+  }
+
   synchronized Storage storage() {
     files();
     return storage;

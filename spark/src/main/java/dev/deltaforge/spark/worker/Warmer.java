@@ -2,26 +2,32 @@ package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.spark.placement.HomeFile;
+import dev.deltaforge.spark.placement.Stock;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.io.OpenFile;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.util.ThreadUtils;
 import org.slf4j.LoggerFactory;
 
 /**
  * Fills the cache with the files of this worker's lanes that were written elsewhere, so that a
- * tick's probes need not fetch them page by page. It works only between runs. Thread-safe.
+ * tick's probes need not fetch them page by page; and then, at leisure, with those that it keeps in
+ * reserve. It works only between runs. Thread-safe.
  */
 final class Warmer implements AutoCloseable {
   private static final int STEP_BYTES = 2 << 20;
 
   /** Longer than the gap between two stages. */
   private static final Duration QUIET = Duration.ofMillis(500);
+
+  /** The reserve takes a third of the time at most, since uploads come between runs too. */
+  private static final int RESERVE_REST = 2;
 
   private final Site site;
   private final ExecutorService thread = ThreadUtils.newDaemonSingleThreadExecutor("warmer");
@@ -38,15 +44,18 @@ final class Warmer implements AutoCloseable {
   }
 
   /** Drops the files wanted before, and goes for these. */
-  void want(List<HomeFile> files) {
+  void want(Stock.Share share) {
     int list = newestList.incrementAndGet();
     thread.execute(
         () -> {
-          seenTo.retainAll(Set.copyOf(files));
+          Set<HomeFile> own = Set.copyOf(share.own());
+          Set<HomeFile> files = new LinkedHashSet<>(share.own());
+          files.addAll(share.reserveWithin(site.cacheBytes()));
+          seenTo.retainAll(files);
           files.stream()
               .takeWhile(file -> newestList.get() == list)
               .filter(seenTo::add)
-              .forEach(this::fetch);
+              .forEach(file -> fetch(file, own.contains(file) ? 0 : RESERVE_REST));
         });
   }
 
@@ -65,10 +74,11 @@ final class Warmer implements AutoCloseable {
     thread.shutdownNow();
   }
 
-  private void fetch(HomeFile file) {
+  /** Rests after each step, so many times as long as the step took. */
+  private void fetch(HomeFile file, int rest) {
     try {
       if (site.files() instanceof CachedFiles cache && !cache.holds(file.path(), file.length())) {
-        readThrough(cache, file);
+        readThrough(cache, file, rest);
       }
     } catch (DeltaForgeException e) {
       LoggerFactory.getLogger(Warmer.class).info("Left out of the cache: {}", e.getMessage());
@@ -77,14 +87,16 @@ final class Warmer implements AutoCloseable {
     }
   }
 
-  private void readThrough(CachedFiles cache, HomeFile file) throws InterruptedException {
+  private void readThrough(CachedFiles cache, HomeFile file, int rest) throws InterruptedException {
     byte[] step = new byte[STEP_BYTES];
     try (OpenFile open = cache.open(file.path())) {
       for (long at = 0; at < file.length(); at += STEP_BYTES) {
         while (runningTasks.get() > 0 || System.nanoTime() - lastTaskEndNanos < QUIET.toNanos()) {
           Thread.sleep(QUIET.toMillis());
         }
+        long start = System.nanoTime();
         open.read(at, step, 0, (int) Math.min(STEP_BYTES, file.length() - at));
+        TimeUnit.NANOSECONDS.sleep(rest * (System.nanoTime() - start));
       }
     }
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
@@ -165,11 +167,63 @@ class RosterTest {
     roster.stock().want(List.of(file));
     String home = homes(4).get(1).replace("host", "");
 
-    assertThat(roster.newsFor(home)).containsExactly(file);
-    assertThat(Stream.of("0", "1", "2", "3").map(roster::newsFor)).allMatch(List::isEmpty);
+    assertThat(roster.newsFor(home).own()).containsExactly(file);
+    assertThat(Stream.of("0", "1", "2", "3").map(id -> roster.newsFor(id).own()))
+        .allMatch(List::isEmpty);
 
     leave(home);
-    assertThat(roster.newsFor(homes(4).get(1).replace("host", ""))).containsExactly(file);
+    assertThat(roster.newsFor(homes(4).get(1).replace("host", "")).own()).containsExactly(file);
+  }
+
+  @Test
+  void whoeverStandsInHasHeldTheStateInReserveThoughOthersAreIdle() {
+    join(253);
+    HomeFile state = new HomeFile("state/a", 1 << 30, 80, 87);
+    roster.stock().want(List.of(state, new HomeFile("input/a", 1 << 30, 80, 87)));
+    Map<String, List<HomeFile>> reserves = reserves(253);
+
+    leave(homes(250).get(10).replace("host", ""));
+
+    assertThat(reserves).isEqualTo(Map.of(homes(250).get(10), List.of(state)));
+  }
+
+  @Test
+  void aNewLeaderWhoNeverKnewALostWorkerFindsEveryLaneCached() {
+    join(253);
+    List<HomeFile> files =
+        IntStream.range(0, 250).mapToObj(i -> new HomeFile("state/" + i, 1, 8 * i, 8 * i)).toList();
+    roster.stock().want(files);
+    List<String> before = homes(250);
+    leave(before.get(10).replace("host", ""));
+    Map<String, List<HomeFile>> reserves = reserves(253);
+
+    roster = new Roster(() -> now, PARTITIONS);
+    join(253);
+    leave(before.get(10).replace("host", ""));
+    now = now.plus(Roster.GRACE).plusSeconds(1);
+    List<String> after = homes(250);
+
+    assertThat(IntStream.range(0, 250).filter(lane -> !after.get(lane).equals(before.get(lane))))
+        .isNotEmpty()
+        .allSatisfy(lane -> assertThat(reserves.get(after.get(lane))).contains(files.get(lane)));
+  }
+
+  @Test
+  void noReserveIsKeptInACacheThatIsShortOfRoom() {
+    HomeFile file = new HomeFile("state/a", 100, 0, 0);
+    Stock.Share share = new Stock.Share(List.of(file), List.of(file));
+
+    assertThat(share.reserveWithin(400)).containsExactly(file);
+    assertThat(share.reserveWithin(300)).isEmpty();
+  }
+
+  /** Returns the reserves that are not empty, by host. */
+  private Map<String, List<HomeFile>> reserves(int workers) {
+    Map<String, List<HomeFile>> byHost = new HashMap<>();
+    IntStream.range(0, workers)
+        .forEach(i -> byHost.put("host" + i, roster.newsFor("" + i).reserve()));
+    byHost.values().removeIf(List::isEmpty);
+    return byHost;
   }
 
   private static TaskEndReason failure(Exception cause) {

@@ -13,12 +13,16 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.cache.CacheFolder;
+import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.runner.StandaloneIT.Words;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,8 +30,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.rpc.RpcEndpointRef;
@@ -58,18 +64,7 @@ class HomesIT {
   void start() throws Exception {
     cluster = new Standalone(folder.resolve("spark"), WORKERS);
     store = Store.create(new LocalStorage(folder.resolve("store")), PARTITIONS);
-    // So that no task leaves home merely because this machine is slow.
-    runner =
-        new SparkRunner(
-            cluster.url(),
-            store,
-            cluster
-                .applicationSettings()
-                .set("spark.locality.wait.process", "5m")
-                .set("spark.speculation", "false"));
-    while (runner.workers().size() < WORKERS) {
-      Thread.sleep(100);
-    }
+    connect(patientSettings().set("spark.speculation", "false"));
   }
 
   @AfterEach
@@ -105,16 +100,7 @@ class HomesIT {
 
   @Test
   void standInsFetchALostWorkersStateBeforeAnyRunAsksForIt() throws Exception {
-    JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));
-    Stream<String> notes =
-        new Random(0)
-            .longs(200_000)
-            .mapToObj(id -> "{\"id\":%d,\"text\":\"all %x\"}".formatted(id, id * id));
-    Path batch = Files.write(folder.resolve("notes.jsonl"), notes.toList());
-    try (Ingest ingest = new Ingest(store, job, 2)) {
-      ingest.submit(Submission.fresh(), List.of(batch));
-    }
-    new Engine(store, runner).run(job, Mode.AUTO);
+    List<HomeFile> files = build();
     ProcessHandle lost;
     try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
       lost = ProcessHandle.of(run(workflow, new Naming(0, 0)).process()).orElseThrow();
@@ -125,12 +111,80 @@ class HomesIT {
     cluster.emptyCaches();
     runner.expect(store.state(1));
 
-    long wanted =
-        HomeFile.of(store.state(1).sets().values()).stream().mapToLong(HomeFile::length).sum();
-    while (cluster.cachedBytes() < wanted) {
+    while (files.stream().anyMatch(file -> copies(file) == 0)) {
       Thread.sleep(100);
     }
     assertThat(runner.workers()).hasSize(WORKERS - 1);
+  }
+
+  @Test
+  void derivedStateIsCachedTwiceBeforeAnyoneIsLost() throws Exception {
+    List<HomeFile> files = build();
+
+    runner.expect(store.state(1));
+
+    List<HomeFile> derived = files.stream().filter(file -> Folders.isDerived(file.path())).toList();
+    assertThat(derived).hasSizeGreaterThanOrEqualTo(WORKERS);
+    while (derived.stream().anyMatch(file -> copies(file) < 2)) {
+      Thread.sleep(100);
+    }
+    assertThat(files)
+        .filteredOn(file -> !derived.contains(file))
+        .allMatch(file -> copies(file) == 1);
+  }
+
+  @Test
+  void aTwinRunsOnTheUnderstudy() throws InterruptedException {
+    runner.close();
+    connect(patientSettings().set("spark.speculation.minTaskRuntime", "300ms"));
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      for (int round = 0; round < 3 * WORKERS; round++) {
+        int lane = round % WORKERS;
+        int next = (lane + 1) % WORKERS;
+        Executor understudy = run(workflow, new Naming(next, 0));
+        List<Task<Executor>> tasks = List.of(new Stalling(lane), new Naming(next, 0));
+
+        assertThat(workflow.run(new Stage<>(0, "stall", List.of(), tasks)).get(0))
+            .isEqualTo(understudy);
+      }
+    }
+  }
+
+  /** Makes version 1, and returns the files that its homes should hold. */
+  private List<HomeFile> build() throws IOException {
+    JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));
+    Stream<String> notes =
+        new Random(0)
+            .longs(200_000)
+            .mapToObj(id -> "{\"id\":%d,\"text\":\"all %x\"}".formatted(id, id * id));
+    Path batch = Files.write(folder.resolve("notes.jsonl"), notes.toList());
+    try (Ingest ingest = new Ingest(store, job, 2)) {
+      ingest.submit(Submission.fresh(), List.of(batch));
+    }
+    new Engine(store, runner).run(job, Mode.AUTO);
+    return HomeFile.of(store.state(1).sets().values());
+  }
+
+  /** Returns how many workers' caches hold the file. */
+  private long copies(HomeFile file) {
+    return IntStream.range(0, WORKERS)
+        .mapToObj(worker -> new CacheFolder(cluster.cacheOf(worker), Long.MAX_VALUE))
+        .map(
+            cache -> new CachedFiles(store.storage(), Settings.storeId(store), cache, path -> true))
+        .filter(cache -> cache.holds(file.path(), file.length()))
+        .count();
+  }
+
+  /** So that no task leaves home merely because this machine is slow. */
+  private SparkConf patientSettings() {
+    return cluster.applicationSettings().set("spark.locality.wait.process", "5m");
+  }
+
+  private void connect(SparkConf settings) throws InterruptedException {
+    runner = new SparkRunner(cluster.url(), store, settings);
+    while (runner.workers().size() < WORKERS) {
+      Thread.sleep(100);
+    }
   }
 
   /** Plays a large cluster, in which the driver always has word of some core that has come free. */
@@ -151,6 +205,18 @@ class HomesIT {
   }
 
   private record Executor(String id, long process) implements Serializable {}
+
+  /** Waits until a twin has won. */
+  private record Stalling(int lane) implements Task<Executor> {
+    @Override
+    public Executor run(TaskContext context) {
+      while (org.apache.spark.TaskContext.get().attemptNumber() == 0) {
+        context.checkWanted();
+        LockSupport.parkNanos(1_000_000);
+      }
+      return new Naming(lane, 0).run(context);
+    }
+  }
 
   /** Fails so many times, and then names its executor. */
   private record Naming(int lane, int failures) implements Task<Executor> {

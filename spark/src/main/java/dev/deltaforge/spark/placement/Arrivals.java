@@ -1,0 +1,32 @@
+package dev.deltaforge.spark.placement;
+
+import java.time.Duration;
+
+/**
+ * How long a new application waits for its executors. One thread.
+ *
+ * <p>A run that starts without some of them finds other homes than the last leader's, and so cold
+ * caches. One machine may be twice as slow as another, so the next executor is given as long as the
+ * first one took.
+ */
+public final class Arrivals {
+  private static final Duration PATIENCE_FOR_THE_FIRST = Duration.ofSeconds(60);
+  private static final long LEAST_GAP_MILLIS = 3_000;
+  private static final long MOST_GAP_MILLIS = 10_000;
+
+  private int cores;
+  private long gapMillis;
+  private Duration deadline = PATIENCE_FOR_THE_FIRST;
+
+  /** Notes how many cores have come by now, and returns whether to wait for more. */
+  public boolean areAwaited(Duration waited, int coresHere, int coresExpected) {
+    if (coresHere > cores) {
+      if (cores == 0) {
+        gapMillis = Math.max(LEAST_GAP_MILLIS, Math.min(MOST_GAP_MILLIS, waited.toMillis()));
+      }
+      cores = coresHere;
+      deadline = waited.plusMillis(gapMillis);
+    }
+    return (cores == 0 || cores < coresExpected) && waited.compareTo(deadline) <= 0;
+  }
+}

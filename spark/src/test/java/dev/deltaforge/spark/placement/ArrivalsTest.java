@@ -1,0 +1,29 @@
+package dev.deltaforge.spark.placement;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class ArrivalsTest {
+  private final Arrivals arrivals = new Arrivals();
+
+  @Test
+  void aMachineThatIsTwiceAsSlowIsWaitedFor() {
+    assertThat(arrivals.areAwaited(ofSeconds(8), 249, 250)).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(15), 249, 250)).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(16), 250, 250)).isFalse();
+  }
+
+  @Test
+  void aDeadMachineIsNotWaitedForLong() {
+    assertThat(arrivals.areAwaited(ofSeconds(40), 249, 250)).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(51), 249, 250)).isFalse();
+  }
+
+  @Test
+  void theFirstIsGivenAMinuteThoughNoneIsKnown() {
+    assertThat(arrivals.areAwaited(ofSeconds(59), 0, 0)).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(61), 0, 0)).isFalse();
+  }
+}
