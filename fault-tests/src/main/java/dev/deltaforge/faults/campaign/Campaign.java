@@ -83,7 +83,7 @@ public final class Campaign implements AutoCloseable {
   }
 
   /** Ends a campaign whose system has had its time to recover, and has not. */
-  Report giveUp(String why) throws IOException {
+  public Report giveUp(String why) throws IOException {
     say(why);
     load.note(new Stuck(why));
     load.finish(Duration.ofSeconds(10));

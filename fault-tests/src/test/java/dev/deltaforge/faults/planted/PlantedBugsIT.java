@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.deltaforge.faults.campaign.Campaign;
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
+import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.SharedFolder;
@@ -55,11 +56,13 @@ class PlantedBugsIT {
         .containsExactly(Promise.MONOTONIC);
   }
 
+  /** This one can also cost a version its kept input, after which the product rightly stops. */
   @Test
   void aCommitWithoutItsFence() throws IOException {
     String ifAbsent = "Files.createLink(target, staged);";
     String regardless = "Files.move(staged, target, StandardCopyOption.ATOMIC_MOVE);";
-    assertThat(brokenBy(new Bug("store", "LocalStorage", ifAbsent, regardless)))
+    Bug bug = new Bug("store", "LocalStorage", ifAbsent, regardless);
+    assertThat(brokenIn(runUnlessStuck(campaign -> {}, bug)))
         .containsAnyOf(Promise.ONCE, Promise.WHOLE);
   }
 
@@ -144,13 +147,23 @@ class PlantedBugsIT {
   }
 
   private Report run(Consumer<Campaign> moreLoad, Bug... bugs) throws IOException {
+    Report report = runUnlessStuck(moreLoad, bugs);
+    assertThat(report.history().all(Stuck.class)).isEmpty();
+    return report;
+  }
+
+  private Report runUnlessStuck(Consumer<Campaign> moreLoad, Bug... bugs) throws IOException {
     try (SharedFolder servers =
         new SharedFolder(Bug.plant(folder.resolve("product"), bugs), folder, 2)) {
       servers.start(Map.of());
       try (Campaign campaign = new Campaign(servers, 1, folder.resolve("history.jsonl"))) {
         moreLoad.accept(campaign);
-        for (int round = 0; round < ROUNDS; round++) {
-          campaign.load().awaitProgress();
+        try {
+          for (int round = 0; round < ROUNDS; round++) {
+            campaign.load().awaitProgress();
+          }
+        } catch (IllegalStateException stuck) {
+          return campaign.giveUp(stuck.getMessage());
         }
         return campaign.finish();
       }
