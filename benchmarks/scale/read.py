@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
-"""Reads single keys at a steady rate. Prints a JSON line each period: latencies, and the longest silence."""
+"""Reads single keys at a steady rate. Prints a JSON line each second: how many took how long, and the longest silence."""
 
 import argparse
 import json
 import random
 import threading
 import time
+from collections import Counter
 from urllib.parse import quote
 
 from servers import Servers
@@ -30,25 +31,21 @@ def main():
     parser.add_argument("--keys", type=argparse.FileType(), required=True, help="JSON Lines with that field")
     parser.add_argument("--rate", type=float, default=1000, help="reads a second")
     parser.add_argument("--threads", type=int, default=32)
-    parser.add_argument("--seconds", type=float, default=60)
-    parser.add_argument("--period", type=float, default=10)
+    parser.add_argument("--seconds", type=int, default=60)
     args = parser.parse_args()
     keys = [json.loads(line)[args.field] for line in args.keys]
     answers = []
     for number in range(args.threads):
         threading.Thread(target=read, args=(args, number, keys, answers), daemon=True).start()
     last_answer = time.time()
-    for _ in range(round(args.seconds / args.period)):
-        time.sleep(args.period)
+    for _ in range(args.seconds):
+        time.sleep(1 - time.time() % 1)
         taken = sorted(answers.pop(0) for _ in range(len(answers)))
         ends = [last_answer] + [end for end, _ in taken]
         last_answer = ends[-1]
-        waits = sorted(wait for _, wait in taken) or [float("nan")]
+        waits = Counter(float(f"{1000 * wait:.2g}") for _, wait in taken)
         silence = max(b - a for a, b in zip(ends, ends[1:] + [time.time()]))
-        print(json.dumps(dict(time=round(time.time()), per_s=len(taken) / args.period,
-                              p50_ms=round(1000 * waits[len(waits) // 2], 1),
-                              p99_ms=round(1000 * waits[len(waits) * 99 // 100], 1),
-                              longest_silence_s=round(silence, 2))), flush=True)
+        print(json.dumps(dict(time=round(time.time()), waits_ms=waits, longest_silence_s=round(silence, 2))), flush=True)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sums up what sequence.py and meter.py printed on all machines, as a table with a line for each load."""
+"""Sums up what sequence.py, meter.py and read.py printed on all machines, as tables with a line for each load."""
 
 import argparse
 import json
@@ -50,13 +50,40 @@ def describe(records, meters, after):
             *cost(meters, first, max(batch["seen"] for batch in batches) + after)]
 
 
+def reading(seconds, start, end):
+    """Returns the cells for the reads that ended in the seconds nearest to those between two times."""
+    waits = [float(wait) for second in seconds if round(start) < second["time"] <= round(end)
+             for wait in Counter(second["waits_ms"]).elements()] or [float("nan")]
+    return [f"{len(waits) / max(1, round(end) - round(start)):.0f}", f"{percentile(waits, 0.99):.0f}"]
+
+
+def print_reads(loads, seconds):
+    print_heads("load", "reads a second during uploads", "p99, ms", "from then until published", "p99, ms",
+                "longest silence, s")
+    for name, records in loads.items():
+        batches = [record for record in records if "seen" in record]
+        begun = min(batch["begun"] for batch in batches)
+        acknowledged, seen = (max(batch[event] for batch in batches) for event in ("acknowledged", "seen"))
+        silences = [second["longest_silence_s"] for second in seconds if begun < second["time"] <= seen + 1]
+        if silences:
+            print_row(name, *reading(seconds, begun, acknowledged), *reading(seconds, acknowledged, seen),
+                      max(silences))
+
+
 def print_row(*cells):
     print("|", " | ".join(map(str, cells)), "|")
 
 
+def print_heads(*heads):
+    print()
+    print_row(*heads)
+    print_row(*["---"] * len(heads))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="has a folder for each machine, with sequence.jsonl and meter.jsonl")
+    parser.add_argument("folder", type=Path,
+                        help="has a folder for each machine, with sequence.jsonl, meter.jsonl and any read*.jsonl")
     parser.add_argument("--after", type=float, default=8, help="seconds of merging to count after each load")
     parser.add_argument("--span", nargs=2, type=float, action="append", default=[], metavar=("START", "END"),
                         help="also give the cost between two Unix times, such as those of the rerun")
@@ -66,15 +93,14 @@ def main():
         for record in lines(file):
             loads[record["load"]].append(record)
     meters = [samples for samples in map(lines, args.folder.glob("*/meter.jsonl")) if samples]
-    heads = ["load", "batches", "retries", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
-             "core-s", "of which", "core-s of whole machines", "least free disk, GiB"]
-    print_row(*heads)
-    print_row(*["---"] * len(heads))
-    for name, records in sorted(loads.items()):
-        if any("seen" in record for record in records):
-            print_row(name, *describe(records, meters, args.after))
+    loads = {name: records for name, records in sorted(loads.items()) if any("seen" in record for record in records)}
+    print_heads("load", "batches", "retries", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
+                "core-s", "of which", "core-s of whole machines", "least free disk, GiB")
+    for name, records in loads.items():
+        print_row(name, *describe(records, meters, args.after))
     for start, end in args.span:
         print_row(f"{end - start:.0f} s", *[""] * 7, *cost(meters, start, end))
+    print_reads(loads, [second for file in args.folder.glob("*/read*.jsonl") for second in lines(file)])
     peaks = Counter()
     for sample in (sample for samples in meters for sample in samples):
         peaks |= Counter(sample["memory"])

@@ -6,6 +6,12 @@ them: the list tells which input version each load ends at, and a load starts --
 
 A tick or a day is a burst of uploads, one for each file. A bigger load is one batch: the workers put its files
 in the store's inbox, and the control machine submits them.
+
+The steps, in order:
+  generate  on the workers: write all loads and the final crawl, so that nothing is measured beside the generator
+  play      on all: play the loads
+  strike    anywhere, meanwhile: return in the middle of the run that publishes load --first, for a fault to follow
+  final     on all: put the crawl, as the loads leave it, in --folder for the rerun
 """
 
 import argparse
@@ -25,6 +31,7 @@ from servers import Servers
 
 UPLOADED = ("tick", "day")
 UPLOAD_TIMEOUT_S = 40
+MIDDLE_STAGES = range(2, 6)
 SERVERS = os.environ.get("DELTAFORGE_SERVERS")
 STORE = os.environ.get("DELTAFORGE_STORE")
 
@@ -71,12 +78,12 @@ def await_published(servers, input_version):
     return status["version"]
 
 
-def generate(args, kinds, *options):
-    listed = ["--loads", ",".join(kinds)]
-    subprocess.run([args.home / "deltaforge", "generate", "--pages", str(args.pages), "--seed", args.seed,
-                    "--shard", f"{args.shard}/{args.shards}", "--files", str(args.files), "--compression", "zst",
-                    "--out", args.work, *listed, *options], check=True, capture_output=True,
-                   env={**os.environ, "DELTAFORGE_JAVA_OPTS": "-Xmx200m -XX:+UseSerialGC"})
+def generate(args, _):
+    for options in (["--from", str(args.first)], ["--final"]):
+        subprocess.run([args.home / "deltaforge", "generate", "--pages", str(args.pages), "--seed", args.seed,
+                        "--shard", f"{args.shard}/{args.shards}", "--files", str(args.files), "--compression", "zst",
+                        "--out", args.work, "--loads", args.loads, *options], check=True, capture_output=True,
+                       env={**os.environ, "DELTAFORGE_JAVA_OPTS": "-Xmx200m -XX:+UseSerialGC"})
 
 
 def upload(args, load, file):
@@ -106,8 +113,7 @@ def await_turn(args, load):
 
 
 def crawl(args, loads):
-    """A worker's part. All is generated first, so that no load is measured beside the generator."""
-    generate(args, [load.kind for load in loads[1:]], "--from", str(args.first))
+    """A worker's part."""
     for load in loads[args.first:]:
         await_turn(args, load)
         if load.is_uploaded:
@@ -142,8 +148,34 @@ def conduct(args, loads):
                 recorded, published = max(recorded, version["version"]), version["input_version"]
 
 
+def play(args, loads):
+    (conduct if args.shard is None else crawl)(args, loads)
+
+
+def strike(args, loads):
+    """Returns once the whole load is accepted, and a run is in its middle stages."""
+    servers, load = connect(), loads[args.first]
+    await_published(servers, load.first_input - 1)
+    while (status := servers.ask("GET", "/v1/status"))["input_version"] < load.last_input:
+        if status["accepted"] >= load.last_input:
+            running = servers.ask("GET", "/v1/activity").get("running")
+            if running and running["stage"] in MIDDLE_STAGES:
+                return emit(load=load.name, struck=time.time(), running=running)
+        time.sleep(0.1)
+    raise SystemExit(f"{load.name} was published before it could be struck")
+
+
+def final(args, _):
+    if args.shard is None:
+        Hdfs(args.home).await_files(args.folder, args.shards * args.files)
+    else:
+        put(args, "final", args.folder)
+
+
 def main():
+    steps = {step.__name__: step for step in (generate, play, strike, final)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("step", choices=steps)
     parser.add_argument("--pages", type=int, required=True)
     parser.add_argument("--seed", default="7")
     parser.add_argument("--loads", required=True, help="as for `deltaforge generate`; the build is load 0")
@@ -153,21 +185,12 @@ def main():
     parser.add_argument("--files", type=int, default=5, help="of each load, on each worker")
     parser.add_argument("--start", type=float, default=0, help="Unix time before which no load begins")
     parser.add_argument("--pause", type=float, default=12, help="seconds of quiet between loads")
-    parser.add_argument("--final", metavar="FOLDER", help="play nothing, but put the crawl as the loads leave it there")
+    parser.add_argument("--folder", default="hdfs://deltaforge/final", help="for the final crawl")
     parser.add_argument("--home", type=Path, default=Path(__file__).resolve().parent.parent,
                         help="the installed DeltaForge. Default: the folder above this script's")
     parser.add_argument("--work", type=Path, default=Path("crawl"), help="for generated files")
     args = parser.parse_args()
-    loads = plan(args)
-    if args.final and args.shard is None:
-        Hdfs(args.home).await_files(args.final, args.shards * args.files)
-    elif args.final:
-        generate(args, [load.kind for load in loads[1:]], "--final")
-        put(args, "final", args.final)
-    elif args.shard is None:
-        conduct(args, loads)
-    else:
-        crawl(args, loads)
+    steps[args.step](args, plan(args))
 
 
 if __name__ == "__main__":
