@@ -27,7 +27,7 @@ public final class Findings implements Serializable {
   /** What it received or had saved, and left to another operator to keep. */
   public Digest passedOn = Digest.EMPTY;
 
-  /** The change to its results, if these are what it saves. */
+  /** The change to its results or to the kept input, if that is what it saves. */
   public Digest results = Digest.EMPTY;
 
   /** By key, how many more values are now saved away from home. */

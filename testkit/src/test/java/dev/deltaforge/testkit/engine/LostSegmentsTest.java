@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.store.Store;
@@ -26,14 +27,23 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Tasks do all their work, but the segments that they add to one table never reach the state. */
+/** Tasks do all their work, but the segments that they add to one set never reach the state. */
 class LostSegmentsTest {
   private volatile String victim = "";
 
-  /** "most" has an operator that writes it, and "tags" is the set of its totals. */
+  /**
+   * "most" has an operator that writes it, "tags" is the set of its totals, and "left" is input.
+   */
   @ParameterizedTest
-  @CsvSource({"most, FULL", "most, INCREMENTAL", "tags, FULL", "tags, INCREMENTAL"})
-  void theAuditRefusesTheRun(String table, Mode mode, @TempDir Path folder) {
+  @CsvSource({
+    "most, FULL",
+    "most, INCREMENTAL",
+    "tags, FULL",
+    "tags, INCREMENTAL",
+    "left, FULL",
+    "left, INCREMENTAL"
+  })
+  void theAuditRefusesTheRun(String name, Mode mode, @TempDir Path folder) {
     Random random = new Random(1);
     Store store = Drivers.newStore(folder, 16);
     var runner = new MeddlingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
@@ -42,7 +52,7 @@ class LostSegmentsTest {
       driver.run(Mode.FULL);
       driver.submit("left", RandomJob.allChanged(random));
 
-      victim = Table.setOf(table);
+      victim = name.equals("left") ? Sets.records(name) : Table.setOf(name);
       assertThatThrownBy(() -> driver.run(mode))
           .hasMessageContaining(victim)
           .isInstanceOfSatisfying(
@@ -68,7 +78,7 @@ class LostSegmentsTest {
     }
   }
 
-  /** Leaves out the map in which a step lists the victim's new segments. */
+  /** Leaves the victim out of the map in which a step lists its new segments. */
   private final class Forgetful extends ObjectOutputStream {
     Forgetful(ByteArrayOutputStream bytes) throws IOException {
       super(bytes);
@@ -77,7 +87,12 @@ class LostSegmentsTest {
 
     @Override
     protected Object replaceObject(Object part) {
-      return part instanceof Map<?, ?> bySet && bySet.containsKey(victim) ? new HashMap<>() : part;
+      if (part instanceof Map<?, ?> bySet && bySet.containsKey(victim)) {
+        Map<?, ?> others = new HashMap<>(bySet);
+        others.remove(victim);
+        return others;
+      }
+      return part;
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Outlet;
@@ -16,6 +17,7 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
@@ -45,9 +47,23 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   }
 
   @Override
+  public List<String> mirror() {
+    return List.of(Sets.records(input));
+  }
+
+  @Override
+  public Digest mirrored(Digest received, Findings findings) {
+    return findings.results;
+  }
+
+  @Override
   public void run(Cursor delta, Step step) {
-    Group changes = new Group(delta, key);
     Pass pass = new Pass(step);
+    walk(new Group(delta, key), pass, step);
+    step.findings().results = pass.keptChange.digest();
+  }
+
+  private void walk(Group changes, Pass pass, Step step) {
     if (step.assignment().full()) {
       KeptAndPending all = new KeptAndPending(step, Sets.records(input), changes, key);
       while (all.next()) {
@@ -71,6 +87,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final SetCursor fingerprints;
     private final SetWriter recordChanges;
     private final SetWriter fingerprintChanges;
+    private final Digest.Sum keptChange = new Digest.Sum();
     private final RowWriter oldRecord = new RowWriter();
     private final RowWriter newRecord = new RowWriter();
     private final RowWriter savedPrint = new RowWriter();
@@ -132,6 +149,14 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       copy(kept, oldRecord);
       copy(change.next() && change.length() > change.key().length() ? change : null, newRecord);
       recordChanges.replace(oldRecord, newRecord);
+      note(oldRecord, -1);
+      note(newRecord, 1);
+    }
+
+    private void note(RowWriter record, int weight) {
+      if (record.length() > 0) {
+        keptChange.add(record.bytes(), record.length(), weight);
+      }
     }
 
     /** Maps the record, if there is one, and leaves its row of the fingerprints in the print. */
