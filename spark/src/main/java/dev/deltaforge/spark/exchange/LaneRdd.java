@@ -70,10 +70,10 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
       // Spark would blame the peer, and remake all that it holds. First let another executor try.
       if (e instanceof FetchFailedException fetch
           && context.attemptNumber() == 0
-          && ((FetchFailed) fetch.toTaskFailedReason()).bmAddress() != null) {
+          && fetch.toTaskFailedReason() instanceof FetchFailed reason
+          && reason.bmAddress() != null) {
         context.setFetchFailed(null);
-        throw new Unreachable(
-            ((FetchFailed) fetch.toTaskFailedReason()).bmAddress().executorId(), fetch);
+        throw new Unreachable(reason.bmAddress().executorId(), fetch);
       }
       throw e;
     }

@@ -5,19 +5,13 @@ import dev.deltaforge.store.io.OpenFile;
 import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,11 +26,9 @@ import org.apache.hadoop.util.Daemon;
 
 /** A directory on HDFS. A file or a rename is in the journal when its call returns. */
 final class HdfsStorage implements Storage {
-  /** Deletes that are under way together share a journal write. */
-  private static final int CALLS_AT_ONCE = 16;
-
   private final Hdfs hdfs;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
+  private final Callers callers = new Callers(threads);
   private final HedgedWrites hedged;
 
   HdfsStorage(String location, Configuration settings) {
@@ -126,7 +118,7 @@ final class HdfsStorage implements Storage {
 
   @Override
   public List<Set<String>> holders(List<Spot> spots) {
-    return together(spots, this::holders);
+    return callers.each(spots, this::holders);
   }
 
   @Override
@@ -145,7 +137,7 @@ final class HdfsStorage implements Storage {
   public void delete(Collection<String> paths) {
     // A deposed NameNode would say that there is nothing to delete.
     if (!paths.isEmpty()) {
-      confirm(() -> together(List.copyOf(paths), this::delete));
+      confirm(() -> callers.each(List.copyOf(paths), this::delete));
     }
   }
 
@@ -192,27 +184,5 @@ final class HdfsStorage implements Storage {
 
   private boolean delete(String path) {
     return hdfs.call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
-  }
-
-  /** Makes a call for each item, several at a time, and returns their results in order. */
-  private <T, R> List<R> together(List<T> items, Function<T, R> call) {
-    List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
-    AtomicInteger next = new AtomicInteger();
-    Runnable caller =
-        () -> {
-          for (int i; (i = next.getAndIncrement()) < items.size(); ) {
-            results.set(i, call.apply(items.get(i)));
-          }
-        };
-    try {
-      CompletableFuture.allOf(
-              Stream.generate(() -> CompletableFuture.runAsync(caller, threads))
-                  .limit(Math.min(CALLS_AT_ONCE, items.size()))
-                  .toArray(CompletableFuture[]::new))
-          .join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
-    return results;
   }
 }

@@ -15,7 +15,6 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Properties;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
@@ -44,8 +43,8 @@ final class Settings {
 
   /** Returns {@code settings}, completed for an application that works on {@code store}. */
   static SparkConf forApplication(SparkConf settings, String masterUrl, Store store) {
-    SparkConf conf = settings.clone().setAppName("deltaforge-" + storeId(store));
-    WorkerPlugin.install(conf, store.storage().location(), storeId(store), store.partitions());
+    SparkConf conf = settings.clone().setAppName("deltaforge-" + store.id());
+    WorkerPlugin.install(conf, store.storage().location(), store.id(), store.partitions());
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.
       String threads = masterUrl.equals("local") ? "1" : masterUrl.replaceAll("local\\[|]", "");
@@ -56,11 +55,6 @@ final class Settings {
       conf.set("spark.jars", ownJars() + "," + conf.get("spark.jars", ""));
     }
     return conf.setMaster(masterUrl);
-  }
-
-  /** Returns a name that no other store has, and that gives nothing of its secret away. */
-  static String storeId(Store store) {
-    return UUID.nameUUIDFromBytes(store.secret()).toString();
   }
 
   static Routing routing(SparkConf conf) {

@@ -15,6 +15,6 @@ public final class SparkProvider implements RunnerProvider {
 
   @Override
   public FileSystem cached(Store store) {
-    return CacheSettings.of(Settings.load()).wrap(store.storage(), Settings.storeId(store));
+    return CacheSettings.of(Settings.load()).wrap(store.storage(), store.id());
   }
 }

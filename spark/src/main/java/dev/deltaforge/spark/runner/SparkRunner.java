@@ -56,25 +56,7 @@ final class SparkRunner implements Runner {
 
   @Override
   public Runner uncached() {
-    return new Runner() {
-      @Override
-      public int lanes(long inputBytes, int partitions) {
-        return SparkRunner.this.lanes(inputBytes, partitions);
-      }
-
-      @Override
-      public int roamingLanes(long inputBytes, int partitions) {
-        return SparkRunner.this.roamingLanes(inputBytes, partitions);
-      }
-
-      @Override
-      public Workflow open(JobCode job, int lanes) {
-        return new SparkWorkflow(application(), job, lanes, Reads.ORIGINALS);
-      }
-
-      @Override
-      public void close() {}
-    };
+    return new Uncached();
   }
 
   @Override
@@ -105,5 +87,26 @@ final class SparkRunner implements Runner {
       application = Application.start(conf);
     }
     return application;
+  }
+
+  /** Shares the application, and leaves it running when it is closed. */
+  private final class Uncached implements Runner {
+    @Override
+    public int lanes(long inputBytes, int partitions) {
+      return SparkRunner.this.lanes(inputBytes, partitions);
+    }
+
+    @Override
+    public int roamingLanes(long inputBytes, int partitions) {
+      return SparkRunner.this.roamingLanes(inputBytes, partitions);
+    }
+
+    @Override
+    public Workflow open(JobCode job, int lanes) {
+      return new SparkWorkflow(application(), job, lanes, Reads.ORIGINALS);
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -169,8 +169,7 @@ class HomesIT {
   private long copies(HomeFile file) {
     return IntStream.range(0, WORKERS)
         .mapToObj(worker -> new CacheFolder(cluster.cacheOf(worker), Long.MAX_VALUE))
-        .map(
-            cache -> new CachedFiles(store.storage(), Settings.storeId(store), cache, path -> true))
+        .map(cache -> new CachedFiles(store.storage(), store.id(), cache, path -> true))
         .filter(cache -> cache.holds(file.path(), file.length()))
         .count();
   }
