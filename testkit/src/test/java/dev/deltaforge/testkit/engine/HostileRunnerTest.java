@@ -157,7 +157,7 @@ class HostileRunnerTest {
     private int target = -1;
     private boolean twice;
 
-    /** The last stage that ran since the fault was planted. */
+    /** The latest stage that ran since the fault was planted. */
     private volatile int lastStage;
 
     synchronized void plant(int stage, boolean doubled) {
@@ -176,7 +176,7 @@ class HostileRunnerTest {
     @Override
     public synchronized <R extends Serializable> R attempt(
         int stage, Task<R> task, TaskContext context) {
-      lastStage = stage;
+      lastStage = Math.max(lastStage, stage);
       List<Block> inbox = new ArrayList<>(context.inbox());
       if (target >= 0 && stage >= target && !inbox.isEmpty()) {
         target = -1;
