@@ -47,20 +47,11 @@ final class Homes {
   Homes(int partitions, List<Worker> workers) {
     this.workers = workers;
     int cores = workers.stream().mapToInt(Worker::cores).sum();
-    lanes = new Lanes(lanes(Math.max(1, cores), partitions), partitions);
+    lanes = new Lanes(Capacity.fewestLanes(cores, partitions), partitions);
     pairs = pairsByLiking(partitions);
     owners = matchAmong(worker -> true);
     int coresHere = workers.stream().filter(Worker::isHere).mapToInt(Worker::cores).sum();
     heirs = lanes.count() <= coresHere && coresHere < cores ? matchAmong(Worker::isHere) : owners;
-  }
-
-  /**
-   * Returns the fewest lanes whose longest is as short as these cores allow. It changes only now
-   * and then with the cores, and those left over are there to stand in for others.
-   */
-  static int lanes(int cores, int partitions) {
-    int longest = (partitions + cores - 1) / cores;
-    return (partitions + longest - 1) / longest;
   }
 
   Lanes lanes() {

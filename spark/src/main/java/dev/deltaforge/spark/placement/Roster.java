@@ -1,13 +1,8 @@
 package dev.deltaforge.spark.placement;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.FetchFailed;
@@ -15,65 +10,39 @@ import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
-import org.apache.spark.scheduler.cluster.ExecutorInfo;
 
 /**
- * The workers of one application, as the driver hears of them. Thread-safe.
- *
- * <p>A worker that has just left still counts. It may be restarting, and to cut the lanes anew
- * would cost every worker part of its cache, which is dearer than a few small runs with a stand-in.
+ * What the driver hears of one application's workers, and where that puts each lane. Thread-safe.
  */
 public final class Roster extends SparkListener {
-  static final Duration GRACE = Duration.ofMinutes(5);
-
-  /** Above this much input for each core, a stand-in's double share costs more than cold caches. */
-  static final long BIG_RUN_BYTES = 64L << 20;
-
-  /**
-   * More lanes would even the work out little further, and the exchange grows with their square.
-   */
-  private static final int MOST_LANES_PER_HOME = 8;
-
-  private static final int MOST_ROAMING_LANES = 1024;
-
-  private record Absence(int cores, Instant until) {}
-
-  private final InstantSource clock;
   private final int partitions;
   private final Silences silences = new Silences();
   private final Stakes stakes = new Stakes();
   private final Stock stock = new Stock();
   private final Shuffles shuffles = new Shuffles();
+  private final Attendance attendance;
   private final Bench bench;
-
-  // By executor. It takes part once Spark has added it and it has said where its cache is.
-  private final Map<String, ExecutorInfo> executors = new TreeMap<>();
-  private final Map<String, String> caches = new HashMap<>();
-
-  private final Map<String, Absence> absent = new HashMap<>();
   private long losses;
 
   // Derived from the above, and asked for once for each task.
-  private boolean changed;
   private List<Worker> workers = List.of();
   private Set<String> benched = Set.of();
   private Homes homes;
 
   public Roster(InstantSource clock, int partitions) {
-    this.clock = clock;
     this.partitions = partitions;
+    attendance = new Attendance(clock);
     bench = new Bench(clock);
   }
 
   /** Notes that an executor is ready, and has its cache in that folder of its host. */
   public synchronized void introduce(String executor, String cache) {
-    caches.put(executor, cache);
-    changed = true;
+    attendance.introduce(executor, cache);
   }
 
   /** Notes a sign of life, unless it comes from an executor that was given up. */
   public synchronized void heard(String executor, long freeBytes) {
-    if (caches.containsKey(executor)) {
+    if (attendance.isIntroduced(executor)) {
       silences.heard(executor);
       shuffles.hasFree(executor, freeBytes);
     }
@@ -81,24 +50,15 @@ public final class Roster extends SparkListener {
 
   @Override
   public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
-    executors.put(event.executorId(), event.executorInfo());
-    changed = true;
+    attendance.add(event.executorId(), event.executorInfo());
   }
 
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
-    ExecutorInfo executor = executors.remove(event.executorId());
-    String cache = caches.remove(event.executorId());
+    losses += attendance.remove(event.executorId()) ? 1 : 0;
     silences.forget(event.executorId());
     shuffles.forget(event.executorId());
     bench.forget(event.executorId());
-    changed = true;
-    if (executor != null && cache != null) {
-      losses++;
-      absent.put(
-          executor.executorHost() + cache,
-          new Absence(executor.totalCores(), clock.instant().plus(GRACE)));
-    }
   }
 
   @Override
@@ -106,8 +66,8 @@ public final class Roster extends SparkListener {
     if (event.reason() instanceof FetchFailed) {
       losses++;
     }
-    if (executors.containsKey(event.taskInfo().executorId())) {
-      bench.judge(event.taskInfo(), event.reason(), executors.keySet());
+    if (attendance.executors().contains(event.taskInfo().executorId())) {
+      bench.judge(event.taskInfo(), event.reason(), attendance.executors());
     }
   }
 
@@ -146,10 +106,7 @@ public final class Roster extends SparkListener {
 
   /** Returns the cores of the executors that are here. */
   public synchronized int cores() {
-    return executors.entrySet().stream()
-        .filter(executor -> caches.containsKey(executor.getKey()))
-        .mapToInt(executor -> executor.getValue().totalCores())
-        .sum();
+    return attendance.cores();
   }
 
   /** Returns the names of the workers that are here. */
@@ -159,25 +116,11 @@ public final class Roster extends SparkListener {
 
   /** Returns the most tasks that share one executor's heap. */
   public synchronized int tasksPerHeap() {
-    return executors.values().stream().mapToInt(ExecutorInfo::totalCores).max().orElse(1);
+    return attendance.mostCoresOfOne();
   }
 
-  /** Returns into how many lanes to cut the partitions for so much input. */
-  public synchronized int lanes(long inputBytes, int partitions) {
-    int cores = cores();
-    if (cores == 0 || inputBytes <= BIG_RUN_BYTES * cores) {
-      cores = workers().stream().mapToInt(Worker::cores).sum();
-    }
-    return Homes.lanes(Math.max(1, cores), partitions);
-  }
-
-  /** Returns as {@link #lanes}, but cuts the lanes finer for big work, within the same homes. */
-  public synchronized int roamingLanes(long inputBytes, int partitions) {
-    int homes =
-        Homes.lanes(Math.max(1, workers().stream().mapToInt(Worker::cores).sum()), partitions);
-    long worthwhile = Math.min(MOST_LANES_PER_HOME, inputBytes / homes / BIG_RUN_BYTES);
-    long each = Math.min(worthwhile, Math.min(MOST_ROAMING_LANES, partitions) / homes);
-    return each > 1 ? homes * (int) each : lanes(inputBytes, partitions);
+  public synchronized Capacity capacity() {
+    return new Capacity(cores(), workers().stream().mapToInt(Worker::cores).sum());
   }
 
   /** Returns how many of so many lanes share a home. */
@@ -191,8 +134,9 @@ public final class Roster extends SparkListener {
    */
   public synchronized List<String> home(int lane, int lanes) {
     return Stream.concat(
-            homes().executors(lane, lanes).stream().map(id -> "executor_" + hostOf(id) + "_" + id),
-            homes().understudy(lane, lanes).stream().map(this::hostOf))
+            homes().executors(lane, lanes).stream()
+                .map(id -> "executor_" + attendance.hostOf(id) + "_" + id),
+            homes().understudy(lane, lanes).stream().map(attendance::hostOf))
         .toList();
   }
 
@@ -200,12 +144,8 @@ public final class Roster extends SparkListener {
   public synchronized List<List<String>> hosts(int lanes) {
     return IntStream.range(0, lanes)
         .mapToObj(lane -> homes().executors(lane, lanes))
-        .map(ids -> ids.stream().map(this::hostOf).toList())
+        .map(ids -> ids.stream().map(attendance::hostOf).toList())
         .toList();
-  }
-
-  private String hostOf(String executor) {
-    return executors.get(executor).executorHost();
   }
 
   private Homes homes() {
@@ -222,31 +162,13 @@ public final class Roster extends SparkListener {
   }
 
   private void refresh() {
-    Instant now = clock.instant();
-    boolean forgotten = absent.values().removeIf(absence -> absence.until().isBefore(now));
     Set<String> seated = bench.executors();
     // If there are no others, a poor executor is better than none.
-    Set<String> benchedNow = seated.size() < executors.size() ? seated : Set.of();
-    if (changed || forgotten || !benchedNow.equals(benched)) {
+    Set<String> benchedNow = seated.size() < attendance.executors().size() ? seated : Set.of();
+    if (attendance.update() || !benchedNow.equals(benched)) {
       benched = benchedNow;
-      workers = listWorkers();
+      workers = attendance.list(benched);
       homes = null;
-      changed = false;
     }
-  }
-
-  private List<Worker> listWorkers() {
-    Map<String, Worker> byName = new TreeMap<>();
-    executors.forEach(
-        (id, executor) -> {
-          if (caches.containsKey(id)) {
-            String name = executor.executorHost() + caches.get(id);
-            List<String> ids = benched.contains(id) ? List.of() : List.of(id);
-            byName.merge(name, new Worker(name, executor.totalCores(), ids), Worker::plus);
-          }
-        });
-    absent.keySet().removeAll(byName.keySet());
-    absent.forEach((name, gone) -> byName.put(name, new Worker(name, gone.cores(), List.of())));
-    return List.copyOf(byName.values());
   }
 }

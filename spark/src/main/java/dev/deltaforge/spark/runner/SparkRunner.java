@@ -36,12 +36,12 @@ final class SparkRunner implements Runner {
    */
   @Override
   public int lanes(long inputBytes, int partitions) {
-    return application().roster().lanes(inputBytes, partitions);
+    return application().roster().capacity().lanes(inputBytes, partitions);
   }
 
   @Override
   public int roamingLanes(long inputBytes, int partitions) {
-    return application().roster().roamingLanes(inputBytes, partitions);
+    return application().roster().capacity().roamingLanes(inputBytes, partitions);
   }
 
   @Override

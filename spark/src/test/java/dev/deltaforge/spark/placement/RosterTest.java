@@ -38,7 +38,7 @@ class RosterTest {
   void eachCoreGetsAtMostOneLaneAndLanesAreNoMoreThanHelp() {
     join(995);
 
-    assertThat(roster.lanes(TICK, PARTITIONS)).isEqualTo(667);
+    assertThat(roster.capacity().lanes(TICK, PARTITIONS)).isEqualTo(667);
     assertThat(homes(667)).doesNotHaveDuplicates();
   }
 
@@ -47,7 +47,7 @@ class RosterTest {
     join("0", "small", 1);
     join("1", "big", 3);
 
-    assertThat(homes(roster.lanes(TICK, PARTITIONS)))
+    assertThat(homes(roster.capacity().lanes(TICK, PARTITIONS)))
         .containsExactlyInAnyOrder("small", "big", "big", "big");
   }
 
@@ -68,7 +68,7 @@ class RosterTest {
     List<String> before = homes(250);
 
     leave("17");
-    assertThat(roster.lanes(TICK, PARTITIONS)).isEqualTo(250);
+    assertThat(roster.capacity().lanes(TICK, PARTITIONS)).isEqualTo(250);
     assertThat(moved(before, homes(250))).isOne();
     assertThat(homes(250)).doesNotContain("host17");
 
@@ -81,9 +81,13 @@ class RosterTest {
     join(250);
     leave("17");
 
-    assertThat(homes(roster.lanes(BUILD, PARTITIONS))).hasSize(223).doesNotHaveDuplicates();
-    now = now.plus(Roster.GRACE).plusSeconds(1);
-    assertThat(homes(roster.lanes(TICK, PARTITIONS))).hasSize(223).doesNotHaveDuplicates();
+    assertThat(homes(roster.capacity().lanes(BUILD, PARTITIONS)))
+        .hasSize(223)
+        .doesNotHaveDuplicates();
+    now = now.plus(Attendance.GRACE).plusSeconds(1);
+    assertThat(homes(roster.capacity().lanes(TICK, PARTITIONS)))
+        .hasSize(223)
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -106,7 +110,7 @@ class RosterTest {
 
     join("250", "host250", 1);
 
-    assertThat(roster.lanes(TICK, PARTITIONS)).isEqualTo(250);
+    assertThat(roster.capacity().lanes(TICK, PARTITIONS)).isEqualTo(250);
     assertThat(moved(before, homes(250))).isLessThan(15);
   }
 
@@ -115,8 +119,8 @@ class RosterTest {
     join(255);
     List<String> coarse = homes(250);
 
-    assertThat(roster.roamingLanes(TICK, PARTITIONS)).isEqualTo(250);
-    assertThat(roster.roamingLanes(BUILD, PARTITIONS)).isEqualTo(1000);
+    assertThat(roster.capacity().roamingLanes(TICK, PARTITIONS)).isEqualTo(250);
+    assertThat(roster.capacity().roamingLanes(BUILD, PARTITIONS)).isEqualTo(1000);
     assertThat(homes(1000))
         .isEqualTo(IntStream.range(0, 1000).mapToObj(lane -> coarse.get(lane / 4)).toList());
   }
@@ -200,7 +204,7 @@ class RosterTest {
     roster = new Roster(() -> now, PARTITIONS);
     join(253);
     leave(before.get(10).replace("host", ""));
-    now = now.plus(Roster.GRACE).plusSeconds(1);
+    now = now.plus(Attendance.GRACE).plusSeconds(1);
     List<String> after = homes(250);
 
     assertThat(IntStream.range(0, 250).filter(lane -> !after.get(lane).equals(before.get(lane))))

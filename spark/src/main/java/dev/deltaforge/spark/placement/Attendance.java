@@ -1,0 +1,110 @@
+package dev.deltaforge.spark.placement;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.spark.scheduler.cluster.ExecutorInfo;
+
+/**
+ * Which executors are here, and which workers have left. An executor takes part once Spark has
+ * added it and it has said where its cache is. Confined to its roster's lock.
+ *
+ * <p>A worker that has just left still counts. It may be restarting, and to cut the lanes anew
+ * would cost every worker part of its cache, which is dearer than a few small runs with a stand-in.
+ */
+final class Attendance {
+  static final Duration GRACE = Duration.ofMinutes(5);
+
+  private record Absence(int cores, Instant until) {}
+
+  private final InstantSource clock;
+  private final Map<String, ExecutorInfo> executors = new TreeMap<>();
+  private final Map<String, String> caches = new HashMap<>();
+  private final Map<String, Absence> absent = new HashMap<>();
+  private boolean changed;
+
+  Attendance(InstantSource clock) {
+    this.clock = clock;
+  }
+
+  void add(String executor, ExecutorInfo info) {
+    executors.put(executor, info);
+    changed = true;
+  }
+
+  void introduce(String executor, String cache) {
+    caches.put(executor, cache);
+    changed = true;
+  }
+
+  /** Returns whether the executor had taken part. */
+  boolean remove(String executor) {
+    ExecutorInfo info = executors.remove(executor);
+    String cache = caches.remove(executor);
+    changed = true;
+    if (info == null || cache == null) {
+      return false;
+    }
+    absent.put(nameOf(info, cache), new Absence(info.totalCores(), clock.instant().plus(GRACE)));
+    return true;
+  }
+
+  boolean isIntroduced(String executor) {
+    return caches.containsKey(executor);
+  }
+
+  /** Returns all that Spark has added, introduced or not. */
+  Set<String> executors() {
+    return executors.keySet();
+  }
+
+  String hostOf(String executor) {
+    return executors.get(executor).executorHost();
+  }
+
+  int cores() {
+    return executors.entrySet().stream()
+        .filter(executor -> isIntroduced(executor.getKey()))
+        .mapToInt(executor -> executor.getValue().totalCores())
+        .sum();
+  }
+
+  int mostCoresOfOne() {
+    return executors.values().stream().mapToInt(ExecutorInfo::totalCores).max().orElse(1);
+  }
+
+  /**
+   * Forgets those who have been away too long, and returns whether the last list is out of date.
+   */
+  boolean update() {
+    Instant now = clock.instant();
+    changed |= absent.values().removeIf(absence -> absence.until().isBefore(now));
+    return changed;
+  }
+
+  /** Lists the workers by name. Those that are away or {@code benched} have no executors. */
+  List<Worker> list(Set<String> benched) {
+    Map<String, Worker> byName = new TreeMap<>();
+    executors.forEach(
+        (id, executor) -> {
+          if (isIntroduced(id)) {
+            String name = nameOf(executor, caches.get(id));
+            List<String> ids = benched.contains(id) ? List.of() : List.of(id);
+            byName.merge(name, new Worker(name, executor.totalCores(), ids), Worker::plus);
+          }
+        });
+    absent.keySet().removeAll(byName.keySet());
+    absent.forEach((name, gone) -> byName.put(name, new Worker(name, gone.cores(), List.of())));
+    changed = false;
+    return List.copyOf(byName.values());
+  }
+
+  private static String nameOf(ExecutorInfo executor, String cache) {
+    return executor.executorHost() + cache;
+  }
+}
