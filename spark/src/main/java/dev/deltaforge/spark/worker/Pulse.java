@@ -15,7 +15,10 @@ import org.slf4j.LoggerFactory;
 final class Pulse implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  /** What the driver hears: how much of the disk is free, and which shuffles are on it. */
+  /** What the driver hears first: in which folder of its host the executor has its cache. */
+  record Introduction(String executor, String cache) implements Serializable {}
+
+  /** What it hears from then on: how much of the disk is free, and which shuffles are on it. */
   record Beat(String executor, long freeBytes, List<Integer> shuffles) implements Serializable {}
 
   /**

@@ -1,0 +1,64 @@
+package dev.deltaforge.spark.worker;
+
+import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.store.sorted.NativeCode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.spark.SparkConf;
+import org.apache.spark.TaskFailedReason;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+
+/** Sets up an executor's {@link Site} and upkeep as it starts, and ends them with it. */
+final class ExecutorSide implements ExecutorPlugin {
+  private Site site;
+  private Warmer warmer;
+  private Pulse pulse;
+
+  @Override
+  public void init(PluginContext context, Map<String, String> fromDriver) {
+    NativeCode.load();
+    WorkerPlugin.loadLogContext();
+    SparkConf conf = context.conf();
+    Links links = new Links();
+    if (!context.executorID().equals("driver")) {
+      links.install();
+      OptimizingCompiler.skip(conf.get("spark.deltaforge.unoptimized"));
+    }
+    CacheSettings cache = CacheSettings.of(conf);
+    site = Site.open(conf.get(WorkerPlugin.STORE), conf.get(WorkerPlugin.STORE_ID), cache);
+    // A storage's client takes seconds to load. If this fails, the first task says why.
+    CompletableFuture.runAsync(site::files);
+    try {
+      context.send(new Pulse.Introduction(context.executorID(), cache.folder().toString()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    warmer = new Warmer(site);
+    pulse = new Pulse(context, site, warmer, links);
+  }
+
+  @Override
+  public void onTaskStart() {
+    warmer.taskStarted();
+  }
+
+  @Override
+  public void onTaskSucceeded() {
+    warmer.taskEnded();
+  }
+
+  @Override
+  public void onTaskFailed(TaskFailedReason reason) {
+    warmer.taskEnded();
+  }
+
+  @Override
+  public void shutdown() {
+    pulse.close();
+    warmer.close();
+    site.close();
+  }
+}
