@@ -2,8 +2,10 @@ package dev.deltaforge.engine.plan;
 
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.operator.shortlist.Shortlist;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -13,6 +15,15 @@ final class Flow<T> implements Sink.Factory<T> {
   private final List<Sink.Factory<T>> consumers = new ArrayList<>();
   private final List<Flow<?>> onward = new ArrayList<>();
   private final Set<Integer> direct = new TreeSet<>();
+  private final List<Shortlist<T>> shortlists = new ArrayList<>();
+  private boolean inFamilies;
+
+  /** Returns a flow whose maker gives its rows family by family, and serves its shortlists. */
+  static <T> Flow<T> inFamilies() {
+    Flow<T> flow = new Flow<>();
+    flow.inFamilies = true;
+    return flow;
+  }
 
   static Flow<?> straightTo(int... channels) {
     Flow<?> flow = new Flow<>();
@@ -36,6 +47,21 @@ final class Flow<T> implements Sink.Factory<T> {
   /** Adds a consumer that sends rows to channels. */
   void into(Sink.Factory<T> consumer, int... channels) {
     into(consumer, straightTo(channels));
+  }
+
+  /** Adds a consumer that needs only the shortlisted rows. It gets all, unless in families. */
+  void intoShortlist(Shortlist<T> shortlist, int... channels) {
+    if (inFamilies) {
+      shortlists.add(shortlist);
+      onward.add(straightTo(channels));
+    } else {
+      into(shortlist.output(), channels);
+    }
+  }
+
+  /** Returns a view of its shortlists, which are all there once the plan is. */
+  List<Shortlist<T>> shortlists() {
+    return Collections.unmodifiableList(shortlists);
   }
 
   /** Returns every channel that the rows can reach. */

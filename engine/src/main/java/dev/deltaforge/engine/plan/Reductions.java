@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.plan;
 
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.graph.Graph;
@@ -7,6 +8,7 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.reduce.Contract;
 import dev.deltaforge.engine.operator.reduce.Contraction;
 import dev.deltaforge.engine.operator.reduce.Count;
@@ -18,8 +20,10 @@ import dev.deltaforge.engine.operator.reduce.Subtotal;
 import dev.deltaforge.engine.operator.reduce.Sum;
 import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.operator.reduce.WholeGroup;
+import dev.deltaforge.engine.operator.shortlist.Shortlist;
 import dev.deltaforge.store.model.Table;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /** Gives each reduction the cheapest operators that its reducer's laws allow. */
 record Reductions(Stations stations, Upstream upstream) {
@@ -71,19 +75,31 @@ record Reductions(Stations stations, Upstream upstream) {
     String spreadName = stations.uniqueName(name + " (hot keys)");
     int spread = stations.add(new Spread<>(spreadName, groups.keys().shape(), how, home), home);
     Feeds.Detour detour = new Feeds.Detour(spread, spreadName, how.mostSurvivors());
-    upstream.flowOf(groups.from()).into(Feeds.spreading(groups, value, home, detour), home, spread);
+    Sink.Factory<S> feed = Feeds.spreading(groups, value, home, detour);
+    Flow<S> rows = upstream.flowOf(groups.from());
+    if (how.kind() == Operator.Kind.ORDERED) {
+      String set = Operator.setOf(name) + "/cutoffs";
+      BiConsumer<RowWriter, S> key =
+          (out, row) -> groups.keys().write(out, groups.key().apply(row));
+      rows.intoShortlist(
+          new Shortlist<>(set, how.mostSurvivors(), key, value::write, feed), home, spread);
+    } else {
+      rows.into(feed, home, spread);
+    }
     return results;
   }
 
   /** Plans totals, which keep their rows in the set of {@code table} if they have one. */
   <K, S, T> Flow<T> totals(Node.Totals<K, S, T> totals, Optional<Graph.Table<?>> table) {
-    Flow<T> rows = new Flow<>();
     String name = stations.uniqueName(totals.name());
     String set = table.map(Graph.Table::name).map(Table::setOf).orElse(Operator.setOf(name));
     Shape key = totals.groups().keys().shape();
     Shape first = table.isEmpty() || totals.keyFields() == 1 ? key : table.get().firstField();
     Subtotal.Format format = new Subtotal.Format(key, totals.values().size());
-    int home = stations.add(new Totals<>(name, set, format, first, totals.rows(), rows), rows);
+    Flow<T> rows = first.equals(key) ? new Flow<>() : Flow.inFamilies();
+    int home =
+        stations.add(
+            new Totals<>(name, set, format, first, totals.rows(), rows, rows.shortlists()), rows);
     Feeds.Value<S> value = Feeds.subtotal(totals.values());
     if (first.equals(key)) {
       upstream.feed(totals.groups(), value, home);

@@ -4,23 +4,30 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.operator.shortlist.Shortlist;
+import dev.deltaforge.engine.operator.shortlist.ShortlistWalk;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Counts and sums whose saved rows are their results. So if the results are published, its set is
  * the table's, and they are neither sent, sorted, looked up nor saved a second time.
  *
  * @param home the leading fields of the key that say where it lives
+ * @param shortlists take the same rows as {@code output}
  */
 public record Totals<T>(
     String name,
@@ -28,11 +35,17 @@ public record Totals<T>(
     Subtotal.Format format,
     Shape home,
     Codec<T> results,
-    Sink.Factory<T> output)
+    Sink.Factory<T> output,
+    List<Shortlist<T>> shortlists)
     implements Operator {
   @Override
   public Kind kind() {
     return Kind.INVERTIBLE;
+  }
+
+  @Override
+  public List<String> sets() {
+    return Stream.concat(Stream.of(set), shortlists.stream().map(Shortlist::set)).toList();
   }
 
   @Override
@@ -49,7 +62,7 @@ public record Totals<T>(
   public void run(Cursor delta, Step step) {
     SetCursor saved = step.saved(set);
     SetWriter changes = step.changes(set);
-    Output changed = new Output(output.open(step));
+    Output changed = new Output(step);
     Group group = new Group(delta, format.key());
     Subtotal subtotal = new Subtotal(group, format);
     RowWriter oldRow = new RowWriter();
@@ -69,10 +82,13 @@ public record Totals<T>(
       if (delta.shared() < homeEnd) {
         home.skip(in.reset(delta.row(), Partitions.PREFIX));
         homeEnd = in.position();
+        changed.endFamily();
         step.nextSource();
+        changed.beginFamily(delta.row(), homeEnd);
       }
       group.withKey(name, update);
     }
+    changed.endFamily();
     step.findings().results = changed.digest.digest();
   }
 
@@ -86,15 +102,41 @@ public record Totals<T>(
     private final Sink<T> sink;
     private final RowReader in = new RowReader();
     private final Digest.Sum digest = new Digest.Sum();
+    private final List<ShortlistWalk<T>> walks = new ArrayList<>();
+    private final RowWriter family = new RowWriter();
 
-    Output(Sink<T> sink) {
-      this.sink = sink;
+    Output(Step step) {
+      sink = output.open(step);
+      shortlists.forEach(list -> walks.add(new ShortlistWalk<>(list, step, set, results, digest)));
+    }
+
+    void beginFamily(byte[] prefix, int length) {
+      family.truncate(0).writeBytes(prefix, 0, length);
+      for (ShortlistWalk<T> walk : walks) {
+        walk.begin(prefix, length);
+      }
+    }
+
+    void endFamily() {
+      if (family.length() == 0) {
+        return;
+      }
+      try {
+        walks.forEach(ShortlistWalk::end);
+      } catch (RuntimeException e) {
+        throw Failures.explain(
+            e, name, KeyText.of(home, in.reset(family.bytes(), Partitions.PREFIX)));
+      }
     }
 
     void add(RowWriter row, int weight) {
       if (row.length() > 0) {
         digest.add(row.bytes(), row.length(), weight);
-        sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
+        T result = results.read(in.reset(row.bytes(), Partitions.PREFIX));
+        sink.accept(result, weight);
+        for (ShortlistWalk<T> walk : walks) {
+          walk.accept(result, row.length(), weight);
+        }
       }
     }
   }
