@@ -5,8 +5,20 @@ import java.io.Serializable;
 import java.util.BitSet;
 import java.util.List;
 
-/** Segments of one set that are to be written again as their sum. */
-record MergeJob(String set, List<Segment> segments) implements Serializable {
+/**
+ * Segments of one set that are to be written again as their sum.
+ *
+ * @param moves whether its one segment only goes to another file, with its blocks as they are
+ */
+record MergeJob(String set, List<Segment> segments, boolean moves) implements Serializable {
+  MergeJob(String set, List<Segment> segments) {
+    this(set, segments, false);
+  }
+
+  static MergeJob move(String set, Segment segment) {
+    return new MergeJob(set, List.of(segment), true);
+  }
+
   long bytes() {
     return Segment.bytesOf(segments);
   }

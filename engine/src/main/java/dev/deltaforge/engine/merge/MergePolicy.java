@@ -63,7 +63,7 @@ enum MergePolicy {
     for (String set : state.sets().keySet()) {
       for (Segment segment : state.segments(set)) {
         if (files.contains(segment.file())) {
-          copies.add(new MergeJob(set, List.of(segment)));
+          copies.add(MergeJob.move(set, segment));
         }
       }
     }

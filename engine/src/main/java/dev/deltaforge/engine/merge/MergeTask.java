@@ -30,8 +30,13 @@ record MergeTask(int lane, Lanes lanes, Destination destination, List<MergeJob> 
       ArrayList<List<Segment>> made = new ArrayList<>();
       for (MergeJob job : jobs) {
         try (SegmentReader reader = new SegmentReader(context.files())) {
+          if (job.moves()) {
+            context.checkWanted();
+            made.add(List.of(files.copy(job.set(), job.segments().get(0), reader)));
+          } else {
           Cursor rows = Merge.of(job.segments().stream().map(reader::cursor).toList());
           made.add(copy(rows, job.steps(), files.writer(job.set()), context));
+}
         }
       }
       files.finish();

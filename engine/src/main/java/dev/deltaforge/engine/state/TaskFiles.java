@@ -44,7 +44,7 @@ public final class TaskFiles implements AutoCloseable {
   }
 
   /** Adds a segment that belongs to {@code set}, and returns the copy. */
-  Segment copy(String set, Segment segment, SegmentReader reader) {
+  public Segment copy(String set, Segment segment, SegmentReader reader) {
     return fileOf(set).copy(segment, reader);
   }
 

@@ -39,15 +39,18 @@ final class BlockReader {
     return readIndex(Math.max(start, previousEnd), offset, root.bytes(n));
   }
 
-  /** Appends the root's n-th chunk as it is, its index last. Only the index is checked. */
+  /** Appends the root's n-th chunk as it is, its index last, having checked each block. */
   void copyChunk(Index root, int n, RowWriter out) {
-    int blocksSize = (int) readChunk(root, n).offset(0);
-    long start = root.offset(n) - blocksSize;
-    int size = blocksSize + root.bytes(n);
-    if (!holds(start, size)) {
-      fill(start, size);
+    Index chunk = readChunk(root, n);
+    for (int block = 0; block < chunk.size(); block++) {
+      long toIndex = chunk.offset(block);
+      copy(root.offset(n) - toIndex, chunk.bytes(block), (int) toIndex + root.bytes(n), out);
     }
-    int at = (int) (start - windowOffset);
+    copy(root.offset(n), root.bytes(n), root.bytes(n), out);
+  }
+
+  private void copy(long offset, int size, int ahead, RowWriter out) {
+    int at = load(offset, size, ahead);
     out.writeBytes(window, at, at + size);
   }
 
