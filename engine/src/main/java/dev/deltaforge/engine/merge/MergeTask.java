@@ -34,9 +34,9 @@ record MergeTask(int lane, Lanes lanes, Destination destination, List<MergeJob> 
             context.checkWanted();
             made.add(List.of(files.copy(job.set(), job.segments().get(0), reader)));
           } else {
-          Cursor rows = Merge.of(job.segments().stream().map(reader::cursor).toList());
-          made.add(copy(rows, job.steps(), files.writer(job.set()), context));
-}
+            Cursor rows = Merge.of(job.segments().stream().map(reader::cursor).toList());
+            made.add(copy(rows, job.steps(), files.writer(job.set()), context));
+          }
         }
       }
       files.finish();

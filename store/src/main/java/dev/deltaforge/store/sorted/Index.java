@@ -68,21 +68,28 @@ final class Index {
     return sizes[entry];
   }
 
+  /** Returns whether there is a next entry, and its separator is above the target. */
+  boolean endsAfter(int entry, byte[] target, int length) {
+    return entry + 1 < size() && compare(entry + 1, target, length) > 0;
+  }
+
   /** Returns the last entry, {@code from} or later, whose separator is at most the target. */
   int find(byte[] target, int length, int from) {
     int low = from;
     int high = size() - 1;
     // Ascending lookups mostly stay where they are, so that is tried first.
     for (int probe = low + 1; low < high; probe = (low + high + 1) >>> 1) {
-      int order =
-          Arrays.compareUnsigned(
-              raw, separatorStarts[probe], separatorEnds[probe], target, 0, length);
-      if (order <= 0) {
+      if (compare(probe, target, length) <= 0) {
         low = probe;
       } else {
         high = probe - 1;
       }
     }
     return low;
+  }
+
+  private int compare(int entry, byte[] target, int length) {
+    return Arrays.compareUnsigned(
+        raw, separatorStarts[entry], separatorEnds[entry], target, 0, length);
   }
 }

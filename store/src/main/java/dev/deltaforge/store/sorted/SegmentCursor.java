@@ -62,8 +62,7 @@ public final class SegmentCursor extends Cursor {
       matched = 0;
     }
     // Invariant: the last row passed is below the target, and agrees with it in `matched` bytes.
-    // A row that shares more with that one is below too, and is skipped unread.
-    while (in.position < blockEnd) {
+    while (skipRowsBelow(matched, target, targetLength)) {
       int kept = in.readInt();
       int sizeAt = in.position;
       int size = in.readInt();
@@ -82,6 +81,29 @@ public final class SegmentCursor extends Cursor {
       in.skip();
     }
     return next() ? common(row, 0, length, target, 0, targetLength) : -1;
+  }
+
+  /**
+   * Skips short rows that are below the target by their first bytes alone, and returns whether the
+   * block has more. Most rows are such, so this loop does without the varints' methods.
+   */
+  private boolean skipRowsBelow(int matched, byte[] target, int targetLength) {
+    byte[] bytes = in.bytes;
+    int wanted = matched < targetLength ? target[matched] & 0xFF : -1;
+    int at = in.position;
+    while (at < blockEnd) {
+      int kept = bytes[at];
+      int size = bytes[at + 1];
+      if ((kept | size) < 0
+          || bytes[at + 2 + size] < 0
+          || kept < matched
+          || (kept == matched && (bytes[at + 2] & 0xFF) >= wanted)) {
+        break;
+      }
+      at += size + 3;
+    }
+    in.position = at;
+    return at < blockEnd;
   }
 
   /** Moves back before the first row. */
@@ -106,6 +128,9 @@ public final class SegmentCursor extends Cursor {
   /** Goes to the start of the block where the target belongs, unless it is inside that already. */
   private boolean loadBlockOf(byte[] target, int targetLength) {
     boolean fresh = state == State.BEFORE;
+    if (!fresh && chunk.endsAfter(blockNumber, target, targetLength)) {
+      return false;
+    }
     int oldChunk = chunkNumber;
     loadChunk(root().find(target, targetLength, fresh ? 0 : chunkNumber));
     boolean sameChunk = !fresh && chunkNumber == oldChunk;

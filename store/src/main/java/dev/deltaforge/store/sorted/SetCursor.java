@@ -9,11 +9,17 @@ import java.util.List;
  * over the set, and much less when they are few; a lookup may also go back.
  */
 public final class SetCursor extends Merge {
+  private static final int BACK = -1;
+
   private final SegmentReader reader;
   private final List<Segment> segments;
   private final SegmentCursor[] opened;
   private final Cursor[] matching;
   private final List<SegmentCursor> inPartition = new ArrayList<>();
+
+  /** For each in the partition, what its last seek returned. */
+  private final int[] agreed;
+
   private int partition = -1;
   private byte[] lastPrefix = new byte[64];
   private int lastPrefixLength;
@@ -22,6 +28,7 @@ public final class SetCursor extends Merge {
     this.reader = reader;
     this.segments = segments;
     this.opened = new SegmentCursor[segments.size()];
+    this.agreed = new int[segments.size()];
     this.matching = new Cursor[segments.size()];
   }
 
@@ -32,7 +39,8 @@ public final class SetCursor extends Merge {
 
   /** Moves before the rows that are at least {@code from}, and start with its first bytes. */
   public SetCursor select(byte[] from, int prefixLength, int fromLength) {
-    if (!movesOn(from, prefixLength)) {
+    int kept = advance(from, prefixLength);
+    if (kept == BACK) {
       for (SegmentCursor cursor : opened) {
         if (cursor != null) {
           cursor.rewind();
@@ -41,11 +49,13 @@ public final class SetCursor extends Merge {
     }
     if (Partitions.of(from) != partition) {
       enter(Partitions.of(from));
+      kept = BACK;
     }
     int count = 0;
     for (int i = 0; i < inPartition.size(); i++) {
       SegmentCursor cursor = inPartition.get(i);
-      if (cursor.seek(from, fromLength) >= prefixLength) {
+      // A row that left the last prefix upwards before this one does is beyond this one too.
+      if (agreed[i] >= kept && (agreed[i] = cursor.seek(from, fromLength)) >= prefixLength) {
         matching[count++] = cursor;
       }
     }
@@ -65,8 +75,11 @@ public final class SetCursor extends Merge {
     return select(wanted, wantedLength).next() && length == wantedLength ? weight : 0;
   }
 
-  /** Returns whether the prefix lies beyond every row that the last lookup could have passed. */
-  private boolean movesOn(byte[] prefix, int prefixLength) {
+  /**
+   * Returns how many bytes the prefix shares with the last one, if it lies beyond every row that
+   * the last lookup could have passed; or else {@link #BACK}.
+   */
+  private int advance(byte[] prefix, int prefixLength) {
     int at = common(lastPrefix, 0, lastPrefixLength, prefix, 0, prefixLength);
     boolean beyond =
         at < lastPrefixLength && at < prefixLength && (lastPrefix[at] & 0xFF) < (prefix[at] & 0xFF);
@@ -75,7 +88,7 @@ public final class SetCursor extends Merge {
     }
     System.arraycopy(prefix, at, lastPrefix, at, prefixLength - at);
     lastPrefixLength = prefixLength;
-    return beyond;
+    return beyond ? at : BACK;
   }
 
   private void enter(int next) {
