@@ -22,6 +22,7 @@ public final class SegmentWriter {
   private final List<Index.Entry> blocksOfChunk = new ArrayList<>();
   private final List<Index.Entry> chunks = new ArrayList<>();
   private byte[] separator;
+  private boolean blockRetracts;
   private int firstPartition;
   private long entries;
   private long bytes;
@@ -54,6 +55,7 @@ public final class SegmentWriter {
     }
     Varints.writeRow(block, row, 0, length, startsBlock ? 0 : shared, weight);
     last.truncate(shared).writeBytes(row, shared, length);
+    blockRetracts |= weight < 0;
     digest.add(row, length, weight);
     if (block.length() >= layout.blockBytes) {
       endBlock();
@@ -96,7 +98,11 @@ public final class SegmentWriter {
   private void endBlock() {
     int offset = chunk.length();
     blocksOfChunk.add(
-        new Index.Entry(separator, offset, blocks.pack(block, layout.compression, chunk)));
+        new Index.Entry(
+            separator,
+            offset,
+            blocks.pack(block, blockRetracts ? layout.interim : layout.compression, chunk)));
+    blockRetracts = false;
     block.truncate(0);
   }
 
