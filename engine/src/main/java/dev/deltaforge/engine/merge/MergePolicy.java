@@ -24,11 +24,6 @@ enum MergePolicy {
   /** A whole stack is merged once it has this {@link Stack#waste}. */
   private static final double MOST_WASTE = 0.4;
 
-  /** But waste that came in fewer segments would soon be back, so more of it is borne. */
-  private static final int SETTLED_DEPTH = 4;
-
-  private static final double MOST_FRESH_WASTE = 1.5;
-
   /** Towards being overdue, a stack's waste counts as so many segments. */
   private static final int DEPTH_OF_WASTE = 4;
 
@@ -59,8 +54,7 @@ enum MergePolicy {
 
   private boolean isWasteful(Stack stack) {
     double waste = stack.waste();
-    return waste >= (stack.depth() < SETTLED_DEPTH ? MOST_FRESH_WASTE : MOST_WASTE)
-        && stack.depth() + DEPTH_OF_WASTE * waste >= leastDepth;
+    return waste >= MOST_WASTE && stack.depth() + DEPTH_OF_WASTE * waste >= leastDepth;
   }
 
   /** File by file, so that a budget that runs out leaves only one of them half done. */
