@@ -53,10 +53,12 @@ public final class SetCursor extends Merge {
     }
     int count = 0;
     for (int i = 0; i < inPartition.size(); i++) {
-      SegmentCursor cursor = inPartition.get(i);
-      // A row that left the last prefix upwards before this one does is beyond this one too.
-      if (agreed[i] >= kept && (agreed[i] = cursor.seek(from, fromLength)) >= prefixLength) {
-        matching[count++] = cursor;
+      // A row that rose above the last prefix where this one is the same is above this one too.
+      if (agreed[i] >= kept) {
+        agreed[i] = inPartition.get(i).seek(from, fromLength);
+      }
+      if (agreed[i] >= prefixLength) {
+        matching[count++] = inPartition.get(i);
       }
     }
     start(matching, count, prefixLength);

@@ -139,6 +139,18 @@ class SortedTest {
         .isInstanceOf(DamagedFileException.class);
   }
 
+  @Property
+  void flippedBitIsNotCopied(@ForAll long seed) {
+    RandomRows rows = new RandomRows(seed);
+    Segment segment = rows.write(List.of(rows.set())).get(0);
+    int magic = 8;
+    rows.disk.flipBit(segment.file(), magic + rows.random.nextInt((int) segment.bytes()));
+    SegmentFile file = new SegmentFile(rows.files, "copies");
+
+    assertThatThrownBy(() -> file.copy(segment, new SegmentReader(rows.files)))
+        .isInstanceOf(DamagedFileException.class);
+  }
+
   @Example
   void twinFileCannotPassForTheOneThatIsNamed() {
     RandomRows rows = new RandomRows(1);
