@@ -8,6 +8,8 @@ import dev.deltaforge.engine.operator.HotKeys;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.join.Entrance;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The ends of flows, where an object becomes a row of bytes and is routed to its partition. */
 final class Feeds {
@@ -26,6 +28,16 @@ final class Feeds {
     return (out, row) -> {
       out.writeLong(tag);
       value.write(out, row);
+    };
+  }
+
+  /** Writes what one row adds to a {@code Subtotal}. */
+  static <S> Value<S> subtotal(List<ToLongFunction<? super S>> values) {
+    return (out, row) -> {
+      out.writeLong(1);
+      for (int i = 0; i < values.size(); i++) {
+        out.writeLong(values.get(i).applyAsLong(row));
+      }
     };
   }
 

@@ -14,7 +14,6 @@ import dev.deltaforge.engine.operator.reduce.Contraction;
 import dev.deltaforge.engine.operator.reduce.Count;
 import dev.deltaforge.engine.operator.reduce.Gather;
 import dev.deltaforge.engine.operator.reduce.HeadAndTail;
-import dev.deltaforge.engine.operator.reduce.LongSums;
 import dev.deltaforge.engine.operator.reduce.MergeTree;
 import dev.deltaforge.engine.operator.reduce.Spread;
 import dev.deltaforge.engine.operator.reduce.Subtotal;
@@ -50,7 +49,9 @@ record Reductions(Stations stations, Upstream upstream) {
     } else {
       Sum<K, V, R> sum = new Sum<>(name, groups.keys(), reducer, results);
       upstream.feed(
-          groups, (out, row) -> Subtotal.writeOne(out, reducer, row), stations.add(sum, results));
+          groups,
+          (out, row) -> sum.writeValue(out, reducer.valueOf(row)),
+          stations.add(sum, results));
     }
     return results;
   }
@@ -94,13 +95,12 @@ record Reductions(Stations stations, Upstream upstream) {
     String set = table.map(Graph.Table::name).map(Table::setOf).orElse(Operator.setOf(name));
     Shape key = totals.groups().keys().shape();
     Shape first = table.isEmpty() || totals.keyFields() == 1 ? key : table.get().firstField();
-    LongSums<S> sums = new LongSums<>(totals.values());
-    Subtotal.Format format = new Subtotal.Format(key, sums);
+    Subtotal.Format format = new Subtotal.Format(key, totals.values().size());
     Flow<T> rows = first.equals(key) ? new Flow<>() : Flow.inFamilies();
     int home =
         stations.add(
             new Totals<>(name, set, format, first, totals.rows(), rows, rows.shortlists()), rows);
-    Feeds.Value<S> value = (out, row) -> Subtotal.writeOne(out, sums, row);
+    Feeds.Value<S> value = Feeds.subtotal(totals.values());
     if (first.equals(key)) {
       upstream.feed(totals.groups(), value, home);
     } else {

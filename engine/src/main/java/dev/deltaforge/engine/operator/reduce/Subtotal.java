@@ -3,57 +3,50 @@ package dev.deltaforge.engine.operator.reduce;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.exchange.Weights;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.store.sorted.Cursor;
+import java.util.Arrays;
 
-/** The running count and sum of a group's current key. */
-public final class Subtotal<V> {
+/** The running count and sums of a group's current key. */
+public final class Subtotal {
   private final Group group;
-  private final Reducer.Invertible<?, V, ?> reducer;
   private final RowReader in = new RowReader();
+  private final long[] sums;
   private long count;
-  private V sum;
 
-  /** A row of {@link Totals}, sent or saved: a key, a count of rows, and the sums. */
-  public record Format(Shape key, LongSums<?> sums) {
+  /** A row of {@link Totals}, sent or saved: a key, a count of rows, and so many sums. */
+  public record Format(Shape key, int sums) {
     /** Folds each key's rows into one. Those without sums are equal, and so are one already. */
     Cursor combine(Cursor rows) {
-      if (sums.terms().isEmpty()) {
+      if (sums == 0) {
         return rows;
       }
       Group group = new Group(rows, key);
-      Subtotal<?> subtotal = new Subtotal<>(group, sums);
+      Subtotal subtotal = new Subtotal(group, this);
       return new Folded(group, row -> subtotal.reset().add(group).write(row));
     }
   }
 
-  Subtotal(Group group, Reducer.Invertible<?, V, ?> reducer) {
+  Subtotal(Group group, Format format) {
     this.group = group;
-    this.reducer = reducer;
+    this.sums = new long[format.sums()];
   }
 
-  /** Appends to a key what one row adds. */
-  public static <S, V> void writeOne(RowWriter out, Reducer.Invertible<S, V, ?> reducer, S row) {
-    out.writeLong(1);
-    reducer.values().write(out, reducer.valueOf(row));
-  }
-
-  Subtotal<V> reset() {
+  Subtotal reset() {
     count = 0;
-    sum = reducer.zero();
+    Arrays.fill(sums, 0);
     return this;
   }
 
-  Subtotal<V> add(Cursor rows) {
+  Subtotal add(Cursor rows) {
     while (rows.next()) {
       in.reset(rows.row(), group.key().length());
       count = Weights.plus(count, Weights.times(rows.weight(), in.readLong()));
-      V value = reducer.values().read(in);
-      V signed = rows.weight() < 0 ? reducer.negate(value) : value;
-      sum = reducer.add(sum, Repeat.times(Math.abs(rows.weight()), signed, reducer::add));
+      for (int i = 0; i < sums.length; i++) {
+        sums[i] += rows.weight() * in.readLong();
+      }
     }
     return this;
   }
@@ -69,9 +62,11 @@ public final class Subtotal<V> {
     }
   }
 
-  void write(RowWriter row) {
+  private void write(RowWriter row) {
     row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
     row.writeLong(count);
-    reducer.values().write(row, sum);
+    for (long sum : sums) {
+      row.writeLong(sum);
+    }
   }
 }

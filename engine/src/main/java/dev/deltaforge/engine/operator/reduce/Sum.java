@@ -5,6 +5,8 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.engine.exchange.Weights;
+import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Sink;
@@ -25,6 +27,12 @@ public record Sum<K, V, R>(
     Sink.Factory<Pair<K, R>> output)
     implements Operator {
 
+  /** Appends to a key what one row with this value adds. */
+  public void writeValue(RowWriter row, V value) {
+    row.writeLong(1);
+    reducer.values().write(row, value);
+  }
+
   @Override
   public Kind kind() {
     return Kind.INVERTIBLE;
@@ -36,36 +44,75 @@ public record Sum<K, V, R>(
     SetWriter changes = step.changes(set());
     Results<K, R> results = new Results<>(keys, output.open(step));
     Group group = new Group(delta, keys.shape());
-    Subtotal<V> total = new Subtotal<>(group, reducer);
+    Total total = new Total(group);
     RowWriter oldRow = new RowWriter();
     RowWriter newRow = new RowWriter();
-    RowReader in = new RowReader();
     step.forEachKey(
         group,
         () -> {
-          total.reset().add(group.in(saved)).settle(oldRow);
-          total.add(group).settle(newRow);
+          R before = total.reset().add(group.in(saved)).settle(oldRow);
+          R after = total.add(group).settle(newRow);
           changes.replace(oldRow, newRow);
-          results.replace(group, resultOf(oldRow, group, in), resultOf(newRow, group, in));
+          results.replace(group, before, after);
         });
   }
 
   @Override
   public Cursor combine(Cursor rows) {
     Group group = new Group(rows, keys.shape());
-    Subtotal<V> total = new Subtotal<>(group, reducer);
+    Total total = new Total(group);
     return new Folded(group, row -> group.withKey(name, () -> total.reset().add(group).write(row)));
   }
 
-  /**
-   * Returns the result of a saved row, or null if it is empty. It comes from the sum as it is read
-   * back, as the next run's will: 1.50 is saved as 1.5.
-   */
-  private R resultOf(RowWriter row, Group group, RowReader in) {
-    if (row.length() == 0) {
-      return null;
+  /** The running total of the group's current key. */
+  private final class Total {
+    private final Group group;
+    private final RowReader in = new RowReader();
+    private long rows;
+    private V sum;
+
+    Total(Group group) {
+      this.group = group;
     }
-    long rows = in.reset(row.bytes(), group.key().length()).readLong();
-    return Results.given(reducer.result(reducer.values().read(in), rows));
+
+    Total reset() {
+      rows = 0;
+      sum = reducer.zero();
+      return this;
+    }
+
+    Total add(Cursor more) {
+      while (more.next()) {
+        long count = in.reset(more.row(), group.key().length()).readLong();
+        rows = Weights.plus(rows, Weights.times(more.weight(), count));
+        V value = reducer.values().read(in);
+        V signed = more.weight() < 0 ? reducer.negate(value) : value;
+        sum = reducer.add(sum, Repeat.times(Math.abs(more.weight()), signed, reducer::add));
+      }
+      return this;
+    }
+
+    /**
+     * Writes the row to save, or none, and returns the result, or null. The result comes from the
+     * sum as it is read back, as the next run's will: 1.50 is saved as 1.5.
+     */
+    R settle(RowWriter row) {
+      row.truncate(0);
+      if (rows < 0) {
+        throw Failures.belowZero();
+      }
+      if (rows == 0) {
+        return null;
+      }
+      write(row);
+      in.reset(row.bytes(), group.key().length()).readLong();
+      return Results.given(reducer.result(reducer.values().read(in), rows));
+    }
+
+    void write(RowWriter row) {
+      row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
+      row.writeLong(rows);
+      reducer.values().write(row, sum);
+    }
   }
 }

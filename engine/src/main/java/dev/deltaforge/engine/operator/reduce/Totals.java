@@ -64,7 +64,7 @@ public record Totals<T>(
     SetWriter changes = step.changes(set);
     Output changed = new Output(step);
     Group group = new Group(delta, format.key());
-    Subtotal<?> subtotal = new Subtotal<>(group, format.sums());
+    Subtotal subtotal = new Subtotal(group, format);
     RowWriter oldRow = new RowWriter();
     RowWriter newRow = new RowWriter();
     RowReader in = new RowReader();
