@@ -5,11 +5,13 @@ import dev.deltaforge.cluster.description.Daemon;
 import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.ClassArchive;
 import dev.deltaforge.cluster.process.JavaCommand;
 import dev.deltaforge.cluster.process.Probe;
 import dev.deltaforge.cluster.process.Processes;
 import dev.deltaforge.cluster.settings.HadoopSettings;
 import dev.deltaforge.cluster.settings.SparkSettings;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +23,7 @@ final class SparkWorker extends Program {
   }
 
   @Override
-  public JavaCommand prepare(Disks disks) throws IOException {
+  public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
     // A worker that finds no master waits 5 to 15 s before it asks again.
     awaitAny(Role.MASTER, SparkMaster.ACTIVE::equals, "a Spark master");
     Processes.of(site).executorsOf(daemon).forEach(ProcessHandle::destroyForcibly);
@@ -30,16 +32,23 @@ final class SparkWorker extends Program {
     Path conf = site.conf(daemon);
     HadoopSettings.writeForExecutor(site, conf);
     // These two make Spark take the folder for an installation.
-    Files.createDirectories(conf.resolve("jars"));
+    Path empty = Files.createDirectories(conf.resolve("jars"));
     DiskFiles.write(conf.resolve("RELEASE"), "");
+    if (SparkSettings.archivesClasses(site)) {
+      // As Spark will put it together.
+      String classPath =
+          String.join(File.pathSeparator, empty + "/", empty + "/*", JavaCommand.sparkLibraries());
+      new ClassArchive(scratch.resolve(SparkSettings.CLASS_ARCHIVE), classPath).ensure();
+    }
     return SparkMaster.command(site, daemon, "org.apache.spark.deploy.worker.Worker")
         .tuned("-Xmx128m")
         .environment("JAVA_HOME", System.getProperty("java.home"))
         .environment("SPARK_HOME", conf)
-        .environment("SPARK_CONF_DIR", conf)
-        .environment("HADOOP_CONF_DIR", conf)
+        // An archive of classes is refused if any file precedes its jars on the class path.
+        .environment("SPARK_CONF_DIR", empty)
         .environment("SPARK_SCALA_VERSION", "2.13")
-        .environment("SPARK_DIST_CLASSPATH", JavaCommand.sparkLibraries())
+        .environment(
+            "SPARK_DIST_CLASSPATH", JavaCommand.sparkLibraries() + File.pathSeparator + conf)
         .environment("SPARK_LOCAL_DIRS", scratch.resolve("shuffle"))
         .environment("DELTAFORGE_CACHE_DIR", scratch.resolve("cache"))
         .environment(SparkSettings.EXECUTOR_PORT, daemon.port("executor"))

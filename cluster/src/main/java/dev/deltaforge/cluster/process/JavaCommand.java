@@ -21,6 +21,8 @@ public final class JavaCommand {
   /** For a daemon that mostly waits: it starts fast, stays small, and compiles little. */
   public static final String QUIET = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms32m";
 
+  static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
   private static final long LOG_BYTES = 16 << 20;
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
@@ -103,7 +105,7 @@ public final class JavaCommand {
 
   private Process spawn(List<String> prefix) throws IOException {
     List<String> words = new ArrayList<>(prefix);
-    words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    words.add(JAVA);
     words.addAll(options);
     words.addAll(List.of("-cp", classPath));
     words.addAll(arguments);

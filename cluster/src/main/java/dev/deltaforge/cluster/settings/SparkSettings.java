@@ -1,6 +1,7 @@
 package dev.deltaforge.cluster.settings;
 
 import dev.deltaforge.cluster.description.Description;
+import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,9 +13,21 @@ public final class SparkSettings {
   /** The variable through which each worker gives its executor a port of its own. */
   public static final String EXECUTOR_PORT = "DELTAFORGE_EXECUTOR_PORT";
 
+  /** In a worker's scratch folder, three levels above its executor's. */
+  public static final String CLASS_ARCHIVE = "executor.jsa";
+
   private static final int EXECUTOR_GIB_A_CORE = 2;
+  private static final int MOST_MACHINES_OF_A_TRIAL = 5;
 
   private SparkSettings() {}
+
+  /** A small or local cluster is for trying things, and would rather be up half a minute sooner. */
+  public static boolean archivesClasses(Site site) {
+    return site.topology().of(Role.WORKER).stream()
+            .filter(worker -> !worker.host().startsWith("127."))
+            .count()
+        > MOST_MACHINES_OF_A_TRIAL;
+  }
 
   public static void writeForDaemon(Site site, Path conf) throws IOException {
     SettingsFile.defaults("spark-daemon")
@@ -35,6 +48,7 @@ public final class SparkSettings {
             cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
             "-XX:ActiveProcessorCount=" + cores,
             "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.io.tmpdir=.",
+            archivesClasses(site) ? "-XX:SharedArchiveFile=../../../" + CLASS_ARCHIVE : "",
             description.jvm().getOrDefault("executor", ""));
     SettingsFile.defaults("spark-driver")
         .set("spark.authenticate.secret", site.secret().password("spark"))
