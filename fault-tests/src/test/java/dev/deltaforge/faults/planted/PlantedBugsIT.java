@@ -1,7 +1,7 @@
 package dev.deltaforge.faults.planted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.deltaforge.faults.campaign.Campaign;
 import dev.deltaforge.faults.check.Promise;
@@ -68,9 +68,10 @@ class PlantedBugsIT {
 
   @Test
   void anAcknowledgementBeforeTheSync() throws IOException {
-    assumeTrue(
-        Shell.attempt(Map.of(), "./isolated", "losetup", "--find").exitCode() == 0,
-        "A loss of power needs root and a loop device.");
+    if (Shell.attempt(Map.of(), "./isolated", "losetup", "--find").exitCode() != 0) {
+      System.err.println("A loss of power is NOT tested: it needs root and a loop device.");
+      abort();
+    }
     Cli hasty =
         Bug.plant(
             folder.resolve("product"),
