@@ -46,3 +46,19 @@ receipts were equal. A receipt now has a random part.
 
 At `11e0e87`, on 6 cores of a shared virtual machine, `./deltaforge demo` took 54 s with an empty Maven cache, and `mvn test`
 5 min 21 s. With the machine's load at 150 to 220, `mvn test` had taken 16 minutes.
+
+## Once more, before the release
+
+At `517ca37` the whole of `mvn verify` passed in one run, as a user who is not root, with an empty Maven cache, and only Java 17, Maven,
+git and a shell's base tools on the path. It took 43 minutes on 4 cores of a virtual machine, which also ran the rest of this check.
+
+The runbook was followed on seven hosts in network namespaces: a worker added, replaced and retired, each control machine replaced by an
+empty one, and a backup restored. `verify` passed after each step. A replaced control machine was healthy in 21 to 29 s.
+
+| what did not work as written | now |
+| --- | --- |
+| `cluster status` gave paths on this machine as the folders and logs of other machines' daemons | it gives none |
+| the first example of the HTTP API read a table before the first run had made it | it waits for the run |
+| a PKCS #12 trust store from `keytool` trusts nobody without its password | the page names both settings |
+| in a copy without `state/`, a plain `run` had nothing to do, and reads failed | the runbook says `--mode full` |
+| the baseline's command timed out on our own cluster, whose secret it lacks | the page points to the script that passes it |
