@@ -140,3 +140,6 @@ Each change was held against the old form by someone who had not made it.
 | `PowerLossTest`, `HdfsFaultsIT`, `StandaloneIT` | gained cases | as strict |
 | `MiniHdfs` | one setting of the DataNodes' client | as strict |
 | `fault-tests` | gained a writer of many files, and the errands; needs no `ps`; records a hang | as strict |
+| `HdfsFaultsIT` | gained a large file, as the fix for bug 17 stops two older cases at an earlier barrier | as strict |
+| `PlantedBugsIT` | a commit without its fence once stopped the product, and so ended the test before its check. That bug can delete kept input, as a replay showed. This one case now checks the record after a stop too | as strict |
+| `fault-tests` | fails if a promise was never tested; reads shards, and at a given rate | as strict |
