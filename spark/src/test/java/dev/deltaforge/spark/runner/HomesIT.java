@@ -13,8 +13,6 @@ import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
-import dev.deltaforge.spark.cache.CacheFolder;
-import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.runner.StandaloneIT.Words;
 import dev.deltaforge.store.Store;
@@ -111,7 +109,7 @@ class HomesIT {
     cluster.emptyCaches();
     runner.expect(store.state(1));
 
-    while (files.stream().anyMatch(file -> copies(file) == 0)) {
+    while (files.stream().anyMatch(file -> cluster.copies(store, file) == 0)) {
       Thread.sleep(100);
     }
     assertThat(runner.workers()).hasSize(WORKERS - 1);
@@ -125,12 +123,12 @@ class HomesIT {
 
     List<HomeFile> derived = files.stream().filter(file -> Folders.isDerived(file.path())).toList();
     assertThat(derived).hasSizeGreaterThanOrEqualTo(WORKERS);
-    while (derived.stream().anyMatch(file -> copies(file) < 2)) {
+    while (derived.stream().anyMatch(file -> cluster.copies(store, file) < 2)) {
       Thread.sleep(100);
     }
     assertThat(files)
         .filteredOn(file -> !derived.contains(file))
-        .allMatch(file -> copies(file) == 1);
+        .allMatch(file -> cluster.copies(store, file) == 1);
   }
 
   @Test
@@ -163,15 +161,6 @@ class HomesIT {
     }
     new Engine(store, runner).run(job, Mode.AUTO);
     return HomeFile.of(store.state(1).sets().values());
-  }
-
-  /** Returns how many workers' caches hold the file. */
-  private long copies(HomeFile file) {
-    return IntStream.range(0, WORKERS)
-        .mapToObj(worker -> new CacheFolder(cluster.cacheOf(worker), Long.MAX_VALUE))
-        .map(cache -> new CachedFiles(store.storage(), store.id(), cache, path -> true))
-        .filter(cache -> cache.holds(file.path(), file.length()))
-        .count();
   }
 
   /** So that no task leaves home merely because this machine is slow. */

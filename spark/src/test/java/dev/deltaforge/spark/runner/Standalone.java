@@ -2,6 +2,10 @@ package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.spark.cache.CacheFolder;
+import dev.deltaforge.spark.cache.CachedFiles;
+import dev.deltaforge.spark.placement.HomeFile;
+import dev.deltaforge.store.Store;
 import java.io.File;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -14,7 +18,6 @@ import java.util.Map;
 import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkConf;
 import org.apache.spark.util.Utils;
 
@@ -91,8 +94,13 @@ final class Standalone implements AutoCloseable {
     caches().forEach(Utils::deleteRecursively);
   }
 
-  long cachedBytes() {
-    return caches().filter(File::exists).mapToLong(FileUtils::sizeOfDirectory).sum();
+  /** Returns how many workers' caches hold the file. */
+  long copies(Store store, HomeFile file) {
+    return IntStream.range(0, workers)
+        .mapToObj(worker -> new CacheFolder(cacheOf(worker), Long.MAX_VALUE))
+        .map(cache -> new CachedFiles(store.storage(), store.id(), cache, path -> true))
+        .filter(cache -> cache.holds(file.path(), file.length()))
+        .count();
   }
 
   /** Starts a class of the tests in a process that ends with the cluster. */

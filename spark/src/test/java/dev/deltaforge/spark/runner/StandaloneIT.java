@@ -250,10 +250,9 @@ class StandaloneIT {
     cluster.emptyCaches();
 
     engine.prepare(job);
-    long wanted =
-        HomeFile.of(store.state(1).sets().values()).stream().mapToLong(HomeFile::length).sum();
-    assertThat(wanted).isPositive();
-    while (cluster.cachedBytes() < wanted) {
+    List<HomeFile> wanted = HomeFile.of(store.state(1).sets().values());
+    assertThat(wanted).isNotEmpty();
+    while (wanted.stream().anyMatch(file -> cluster.copies(store, file) == 0)) {
       Thread.sleep(100);
     }
 
