@@ -15,7 +15,7 @@ its cache. A tick reads about 110 MB a lane, and the second run still missed nea
 
 With the new leader, cold JVMs explain the medians, but half of the run was spent waiting for a few lanes. A worker had been destroyed earlier. The new leader had never heard
 of it, so its matching moved some lanes; and 1% of attempts were failing, whose retries [left home](after-253.md) then. We cannot tell those two apart.
-The executors took some 20 s to start, but the crawl's generator was using half of each core.
+The executors took some 20 s to start, but something else, we think the crawl's generator, was using half of each core.
 
 ## Understudies
 
