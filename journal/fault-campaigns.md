@@ -143,3 +143,6 @@ Each change was held against the old form by someone who had not made it.
 | `HdfsFaultsIT` | gained a large file, as the fix for bug 17 stops two older cases at an earlier barrier | as strict |
 | `PlantedBugsIT` | a commit without its fence once stopped the product, and so ended the test before its check. That bug can delete kept input, as a replay showed. This one case now checks the record after a stop too | as strict |
 | `fault-tests` | fails if a promise was never tested; reads shards, and at a given rate | as strict |
+| `SilencesTest` | between runs a silence is borne for 10 s, where the test had asked for 20 | the rule changed on purpose. The first replacement held it only between 7 and 11 s; now between 10 and 11 |
+| `HostileRunnerTest` | miscounts a block in every stage that has one, and not in the first four | as strict. Its guard now counts every stage that ran, and not the last alone |
+| `HomesIT`, `StandaloneIT` | look for each file in the caches, and not for a sum of bytes | stricter |
