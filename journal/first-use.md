@@ -62,3 +62,4 @@ empty one, and a backup restored. `verify` passed after each step. A replaced co
 | a PKCS #12 trust store from `keytool` trusts nobody without its password | the page names both settings |
 | in a copy without `state/`, a plain `run` had nothing to do, and reads failed | the runbook says `--mode full` |
 | the baseline's command timed out on our own cluster, whose secret it lacks | the page points to the script that passes it |
+| `init store`, in the checkout, made its store inside the module of that name, as `init` takes a folder that has other files | the example says `index` |
