@@ -107,7 +107,7 @@ public final class Meter {
         writtenBytes += field(io, "write_bytes:");
         processes++;
       } catch (IOException e) {
-        // A helper that has just ended is counted in its parent's times.
+        // A child that has just ended is counted in its parent's times.
         if (process.isAlive()) {
           throw new IllegalStateException("Cannot measure process " + process.pid() + ".", e);
         }
