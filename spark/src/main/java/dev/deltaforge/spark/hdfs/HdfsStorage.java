@@ -109,6 +109,16 @@ final class HdfsStorage implements Storage {
         });
   }
 
+  /** A deposed NameNode may not know that the file was closed, so its word is not enough. */
+  @Override
+  public boolean isUnfinished(String path) {
+    Supplier<Boolean> isOpen =
+        () ->
+            hdfs.call(
+                "look at", path, false, () -> !hdfs.client().isFileClosed(hdfs.resolve(path)));
+    return isOpen.get() && confirm(isOpen);
+  }
+
   /** No client can sync a closed file, so the DataNodes must be set to sync every file. */
   @Override
   public boolean secure(String path) {

@@ -26,6 +26,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.SafeModeAction;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.DFSTestUtil;
 import org.apache.hadoop.hdfs.MiniDFSCluster.DataNodeProperties;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
@@ -135,6 +137,28 @@ class HdfsFaultsIT {
         caller.close();
       }
       assertThat(asked).isBetween(1, 60);
+    }
+  }
+
+  /** DataNodes that restart cannot tell the length of a block that was being written. */
+  @Test
+  void backupIsNotStoppedByTheFileOfAWriterThatDied(@TempDir Path copy) throws IOException {
+    submit(store, "accepted");
+    var torn =
+        hdfs.cluster
+            .getFileSystem(0)
+            .create(new org.apache.hadoop.fs.Path("/store/uploads/u/torn"));
+    torn.write(BYTES);
+    torn.hsync();
+    DFSTestUtil.abortStream((DFSOutputStream) torn.getWrappedStream());
+    hdfs.cluster.restartDataNodes(true);
+    hdfs.cluster.waitActive();
+    assertFails(ErrorCode.UNAVAILABLE, () -> read("uploads/u/torn"));
+
+    store.copyTo(Storage.at(copy.toString()));
+
+    try (Store restored = Store.open(Storage.at(copy.toString()))) {
+      assertThat(wordsOf(restored, run(restored).number())).containsExactly("accepted");
     }
   }
 

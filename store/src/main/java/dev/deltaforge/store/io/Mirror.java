@@ -6,7 +6,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Copies folders whose files only ever grow or go, so that a file of the same size is the same. */
+/**
+ * Copies folders whose files only ever grow or go, so that a file of the same size is the same. It
+ * may leave out a file that is not finished.
+ */
 public record Mirror(Storage source, Storage target) {
   private static final int CHUNK_BYTES = 4 << 20;
 
@@ -48,6 +51,9 @@ public record Mirror(Storage source, Storage target) {
 
   private boolean copy(String from, String to, long size) {
     target.delete(List.of(to));
+    if (source.isUnfinished(from)) {
+      return true;
+    }
     byte[] chunk = new byte[(int) Math.min(size, CHUNK_BYTES)];
     try (OpenFile in = source.open(from);
         NewFile out = target.create(to)) {
