@@ -7,6 +7,7 @@ import dev.deltaforge.faults.history.Event.Began;
 import dev.deltaforge.faults.history.Event.Ended;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
+import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.Recorder;
 import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.product.StoreAccess;
@@ -44,6 +45,7 @@ public final class Load implements AutoCloseable {
   private final Random seeds;
   private final List<Writer> writers = new ArrayList<>();
   private final List<Stager> stagers = new ArrayList<>();
+  private final List<Operator> operators = new ArrayList<>();
   private final Crew errands = new Crew();
   private final Crew writing = new Crew();
   private final Crew reading = new Crew();
@@ -96,6 +98,7 @@ public final class Load implements AutoCloseable {
   /** Adds backups and deployments, on a store that has no other load. */
   public void addOperator(StoreAccess store, Path scratch) {
     Operator operator = new Operator(calls, store, scratch, firstCrawl);
+    operators.add(operator);
     errands.hire(ERRAND_PAUSE_MILLIS, operator::backUp);
     errands.hire(2 * ERRAND_PAUSE_MILLIS, operator::deploy);
   }
@@ -140,6 +143,9 @@ public final class Load implements AutoCloseable {
   /** Stops writing, and lets the system finish. If it does not, the history shows that. */
   public void finish(Duration patience) {
     errands.stop();
+    if (!eventually(patience, () -> operators.forEach(Operator::backUp))) {
+      calls.record(new Stuck("No backup could be made, even after the faults."));
+    }
     long stoppedUs = Clock.nowUs();
     writing.stop();
     if (eventually(patience, () -> writers.forEach(Writer::finish))
