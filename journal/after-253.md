@@ -1,7 +1,7 @@
 # Three misses on 253 workers
 
 [That run](scale.md#253-workers-what-we-feared-and-what-we-found) left three causes that were only inferred. Each was brought about on
-one machine, and mended there. **None of the cures has been measured on many machines,** so [the misses](../docs/scale.md) stand.
+one machine, and mended there. [The last section](#on-253-workers-again) has what the cures then did on 253 workers: two worked, and reads are still slow in bursts.
 
 ## A retry left its home
 
@@ -34,7 +34,7 @@ The first burst after each start of the servers is left out.
 | no limit | after | 4 | 237 to 422 | 0.12 to 0.21 s | up to 0.1 s | 4.7 to 6.3 s |
 | no limit; 1,250 tiny uploads | before | 2 | 132 and 179 | 0.22 and 0.33 s | 0.14 s | 16 and 22 s |
 
-So 1,250 uploads' calls, with no cores to spare, slow reads down but do not silence them. A full link does. The link's speed and its queue are our choice, as we never measured
+So 1,250 uploads' calls, with no cores to spare, slow reads down but do not silence them. A full link does. The link's speed and its queue are our choice, as we had not yet measured
 those of the virtual machines. No call passed its 2 s here, so the needless failovers were not reproduced.
 
 | option | |
@@ -63,3 +63,37 @@ an executor that is given up by mistake comes back cold. If most executors are s
 
 `SilencesTest` failed on the old rule. `HomesIT` freezes a worker and sees the others fetch its state with no run under way. How much of the 49 s
 this saves depends on the quiet that is left. A spare that stands in still has a cold JVM, and segments under 256 KiB are not fetched ahead.
+
+## On 253 workers again
+
+The same sizes, on other machines. Each column is one cluster, and [understudies](cold-workers.md), [grouped merges](wide-builds.md), [shortlists](shortlists.md)
+and cheaper uploads came between them too, so no row shows one cure alone. [The scale page](../docs/scale.md) has the second in full.
+
+| | `b148b51` | `e81cd2b` |
+| --- | --- | --- |
+| the build, and its rate against 16 workers | 602 s, 67% | 494 s, [in doubt](../docs/scale.md#the-build-against-16-workers) |
+| a calm tick: acknowledged, its run, seen | 10.6, 7.7 and 20 s | 6, 4.7 and 12 s |
+| its core-seconds | 777 | 463 |
+| runs with 1% of attempts failing, once warm | 13.7 to 25 s | 3.3 to 5.8 s |
+| reads in bursts: a second, and p99 | 1,570; 340 to 680 ms | 1,815; 360 ms |
+| the longest silence | 5.9 s, in a burst | 0.43 s in a burst; 1.2 s with the NameNode killed |
+| extra wait for a worker destroyed mid-run | 69 s | 11 s |
+| a new leader's first run | 93 s | 30 s |
+| a day's run | 35 s | 70 s with a worker away; 48 s with failing tasks on new JVMs |
+| a recrawl's run, on new JVMs | 128 s | 83 s |
+
+**Retries are mended.** Some 20 tasks a run were repeated, and in the ten warm runs the slowest task took a second. Most of what had looked like their cost on 16 workers
+was the compiler: nine ticks after a restart, executors there still took 18 core-seconds against 13. So on 253 we played a day first.
+
+**Reads no longer fall silent, but are still slow in bursts,** with a median of 160 ms against 19 at rest. The links are much faster than the 200 Mbit/s of our trial:
+16 senders put 3.3 Gbit/s into one control machine. A third of a tick's uploads fills that for about 2 s of the 6, and those machines had five or six of their eight cores busy.
+We do not know which of the two a read waits for. Servers on machines without a JournalNode remain untried.
+
+**A worker lost between runs** was not struck again, so the 10 s are unmeasured there.
+
+**A day got slower while a worker was away.** Its two long stages took 26 and 27 s, although their slowest tasks took 10 and 9. That fits the known price of an understudy, who does its own lane and
+then the lost one, while two spares idle. We did not confirm it. A large run should rather use a spare.
+
+On 16 workers, with these three cures but before understudies, a destroyed worker cost 34 s, and then a frozen executor 36 and then 30 more in the next tick, and a killed leader 75.
+We first took the build to run at 79% of the rate on 16, against a base that was some commits older. Repeating the base showed that one cluster's machines can be 1.4 times as fast as another's.
+That also limits what the table above can show. The storm was first tried on 12 workers at the same density, to see that it fits the disks: 8.4 GiB stayed free there, and 4.0 on the fullest of 252.

@@ -1,6 +1,6 @@
 # A lost worker and a new leader: both were one cold lane
 
-On [253 workers](../docs/scale.md) a worker lost mid-run cost 69 s, and a new leader's first run took 93 s. The limit is 60.
+On [253 workers](after-253.md#on-253-workers-again) a worker lost mid-run cost 69 s, and a new leader's first run took 93 s. The limit is 60.
 We had blamed the dead DataNode for the first, and cold JVMs for the second. That run's own meters and stage times say otherwise.
 
 | run, on 253 workers | wall | the stages' median tasks, summed | the stage of the sums: median | slowest |
@@ -64,4 +64,4 @@ The archive takes 80 MB, and 25 s to make. It is made before a worker first star
 To renew the list, give executors `-XX:DumpLoadedClassList=FILE` and run a few ticks. Java refuses an archive if a folder with files precedes the jars, so Hadoop's settings moved to the end of the class path.
 
 **Not done.** A new leader still forgets who is away. If too few cores are left for the old lanes, it cuts new ones at once, and half of every cache is cold: 16 workers less one paid 75 s for that.
-And none of this had been measured on many machines when it was written.
+What all this did on 253 workers is [in another note](after-253.md#on-253-workers-again).

@@ -1,6 +1,6 @@
 # From 5 workers to 253
 
-[The figures](../docs/scale.md) are on their own page. These are the changes that they led to, and what is still open. None was compared side by side with
+[The figures](../docs/scale.md) are on their own page, and this one ends with the first run on 253 workers, at `b148b51`. These are the changes that they led to, and what is still open. None was compared side by side with
 what it replaced: each is one cluster before and another after.
 
 ## One run for a burst
@@ -71,7 +71,7 @@ which input version each ends at, and the API tells when that was published.
 We feared the disks, the giant domain and the driver. No disk had less than 10 GiB of 23 free in the build; in a rehearsal at `42d992d` one had 5.4,
 and [totals](fewer-copies.md) came between the two. The stage that takes the giant domain's links was the most even of the build. The
 leading server used less than a core between upload bursts. Nothing in the product was changed for this run, and nothing gave a wrong answer.
-These four are open. The causes are our reading of the logs, and none was confirmed by a fix.
+These four were left open, and [came next](after-253.md). The causes are our reading of the logs, and none was confirmed by a fix.
 [Later work](after-253.md) took up the reads, the retries and a loss between runs, and found our guess about the reads wrong.
 
 **Uploads are half of a tick.** All 24 cores of the control machines are busy for 9 s, three quarters of the servers' share in the threads that
