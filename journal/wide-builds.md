@@ -36,3 +36,17 @@ Figures are core-seconds in the steps of the sums and tops.
 The last needs no second mechanism, so it was chosen, for steps with over 2,048 blocks of under 64 KiB. Twice more, on a busier machine, the sums
 took 36 and 28 core-seconds without it, and 18.5 and 18.7 with it. With 1,700 blocks we could not tell a gain from the noise.
 The tops got up to a second dearer, probably as the merged groups use up the memory of the task's spool. Ticks have one block for each sender, and are not touched.
+
+## What is left
+
+On 253 workers again (`e81cd2b`), the sums took 160 s in place of 214, and the maps 242 in place of 250. [Shortlists](shortlists.md) came between the two as well,
+and the machines were others, so that is not this change alone. Whether the 70% now holds is [not shown](../docs/scale.md#the-build-against-16-workers).
+
+The slowest task still takes over three times the median in four short stages, which are 34 of the build's 494 s. We have not confirmed why.
+The giant domain cannot be the cause in the scan or the sieve, which know only pages. A worker's first task of a stage meets cold code, some machines are twice
+as slow as others, and in the scan a quarter of the lanes read two files where the rest read one. Next to try, in this order:
+
+1. Report each task's machine and processor time, to tell those causes apart.
+2. Cut a big batch into as many equal parts as there are lanes.
+3. Give a lost worker's lane to an idle spare in a large run, and to its understudy only in a small one.
+4. Build on 16 of a large cluster's own machines, to settle the 70%.
