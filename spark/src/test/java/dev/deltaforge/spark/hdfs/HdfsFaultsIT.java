@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
@@ -138,6 +139,20 @@ class HdfsFaultsIT {
       }
       assertThat(asked).isBetween(1, 60);
     }
+  }
+
+  @Test
+  void backupKeepsATakenFileThatItsProducerHasOpenedAgain(@TempDir Path copy) throws IOException {
+    storage.makeFolder("uploads/u");
+    String taken = TakenFiles.pathIn("uploads/u", "crawl");
+    write(taken);
+
+    try (var unused =
+        hdfs.cluster.getFileSystem(0).append(new org.apache.hadoop.fs.Path("/store/" + taken))) {
+      store.copyTo(Storage.at(copy.toString()));
+    }
+
+    assertThat(copy.resolve(taken)).hasBinaryContent(BYTES);
   }
 
   /** DataNodes that restart cannot tell the length of a block that was being written. */

@@ -13,13 +13,11 @@ import java.util.stream.Stream;
  * upload they go back to the inbox.
  */
 public final class TakenFiles {
-  private static final String PREFIX = "taken-";
-
   private TakenFiles() {}
 
   /** Returns where an upload puts what it takes under this name. */
   public static String pathIn(String upload, String name) {
-    return upload + "/" + PREFIX + name;
+    return upload + "/" + Folders.TAKEN + name;
   }
 
   /** Returns where the last thing that was taken under this name lies now. */
@@ -33,7 +31,7 @@ public final class TakenFiles {
         .or(
             () ->
                 storage.list(Folders.INBOX).stream()
-                    .filter(entry -> entry.endsWith(PREFIX + name))
+                    .filter(entry -> entry.endsWith(Folders.TAKEN + name))
                     .max(Comparator.naturalOrder())
                     .map(entry -> Folders.INBOX + "/" + entry));
   }
@@ -50,7 +48,7 @@ public final class TakenFiles {
     }
     for (String entry : storage.confirm(() -> storage.list(sealed))) {
       String returned = "%s/unaccepted-%s-%s".formatted(Folders.INBOX, name, entry);
-      if (entry.startsWith(PREFIX)
+      if (entry.startsWith(Folders.TAKEN)
           && !(storage.makeFolder(Folders.INBOX) && storage.move(sealed + "/" + entry, returned))) {
         return Optional.empty();
       }

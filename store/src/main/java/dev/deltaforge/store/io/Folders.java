@@ -33,6 +33,9 @@ public final class Folders {
   /** All folders that hold data, which is all but the logs. */
   public static final List<String> DATA = List.of(INBOX, UPLOADS, INPUT, STATE, IDS, JOBS);
 
+  /** Begins the name of what an upload has taken from the inbox. */
+  public static final String TAKEN = "taken-";
+
   private static final Pattern UNIQUE_NAME = Pattern.compile("([0-9]{1,18})-[0-9a-z]+");
 
   private Folders() {}

@@ -8,7 +8,7 @@ import java.util.TreeSet;
 
 /**
  * Copies folders whose files only ever grow or go, so that a file of the same size is the same. It
- * may leave out a file that is not finished.
+ * may leave out a file that the store itself has not finished.
  */
 public record Mirror(Storage source, Storage target) {
   private static final int CHUNK_BYTES = 4 << 20;
@@ -51,7 +51,8 @@ public record Mirror(Storage source, Storage target) {
 
   private boolean copy(String from, String to, long size) {
     target.delete(List.of(to));
-    if (source.isUnfinished(from)) {
+    // A producer can open its file again after a batch has named it.
+    if (!from.contains("/" + Folders.TAKEN) && source.isUnfinished(from)) {
       return true;
     }
     byte[] chunk = new byte[(int) Math.min(size, CHUNK_BYTES)];

@@ -78,8 +78,8 @@ public interface Storage extends FileSystem, AutoCloseable {
   OptionalLong size(String path);
 
   /**
-   * Returns whether a file is known for certain not to be finished yet. Nothing names such a file,
-   * and if its writer has died it may not even be readable.
+   * Returns whether a file is known for certain not to be finished yet. If its writer has died it
+   * may not even be readable.
    */
   default boolean isUnfinished(String path) {
     return false;
