@@ -54,7 +54,14 @@ public record Report(History history, Findings findings, Set<Promise> due) {
 
   public boolean passed() {
     return findings.breaches().isEmpty()
-        && due.stream().allMatch(promise -> findings.checks(promise) > 0);
+        && due.stream().allMatch(promise -> findings.checks(promise) > 0)
+        && (!due.contains(Promise.BACKED_UP) || hasBackupAmidFaults());
+  }
+
+  /** The backup that follows the faults does not show that one can be made among them. */
+  private boolean hasBackupAmidFaults() {
+    long calmUs = history.all(Struck.class).mapToLong(Struck::endUs).max().orElse(Long.MAX_VALUE);
+    return history.all(Restored.class).anyMatch(backup -> backup.call().endUs() < calmUs);
   }
 
   /** Returns the versions that the load saw being made, oldest first. */

@@ -23,6 +23,7 @@ import dev.deltaforge.faults.history.Event.Restored;
 import dev.deltaforge.faults.history.Event.Run;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
+import dev.deltaforge.faults.history.Event.Struck;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.history.Tally;
 import dev.deltaforge.faults.oracle.Crawl;
@@ -152,6 +153,8 @@ class CheckerTest {
     assertThat(Report.of(SOUND).passed()).isTrue();
     assertThat(Report.of(SOUND).alsoDue(Promise.BACKED_UP).passed()).isFalse();
     assertThat(Report.of(restored).alsoDue(Promise.BACKED_UP).passed()).isTrue();
+    History calmByThen = restored.with(List.of(new Struck("kill", "server", 1, 2)));
+    assertThat(Report.of(calmByThen).alsoDue(Promise.BACKED_UP).passed()).isFalse();
   }
 
   @Test
