@@ -1,7 +1,7 @@
 # The campaigns before the last
 
-[Reliability](../docs/reliability.md) has the last campaigns, and lists the bugs under the numbers used here. These came before: 843 faults on
-one machine and 104 on sixteen, and then a rehearsal. None gave a wrong answer or doubled a batch, but five times something failed to recover.
+[Reliability](../docs/reliability.md) has the last campaigns, and lists the bugs under the numbers used here. These came before. The first had 843 faults on
+one machine and 104 on sixteen. None gave a wrong answer or doubled a batch, but several times something failed to recover.
 
 ## The first long run
 
@@ -119,14 +119,27 @@ a hang and goes on. With the fix, the same seeds passed 106 faults on that clust
 
 ## A hole in ZooKeeper's log
 
-The last long run failed in one deployment (bug 16). ZooKeeper's leader met a full disk, failed to write an entry, and carried on as a follower. A minute later
+At `955163e`, 58 faults on sixteen machines held every promise. `long-run DIR 1 22` made 539, and **failed** `SERVED` and `PUBLISHED` in one of its six deployments (bug 16). ZooKeeper's leader met a full disk, failed to write an entry, and carried on as a follower. A minute later
 power went to all. That peer replayed its log with "Last transaction was partial" and a digest mismatch, but was as far along as the others, so it got only the
 newest changes. It then missed a node of the Spark masters' election, and neither master ever led. The disks were gone by the time of the inquest, so
 the chain from the hole to the election is inferred from the logs. Another cluster logged mismatches after the same fault, and came to no harm.
 
 The tree is small, so `forceSnapshotSync` now sends all of it to each peer that joins. If the leader's own tree is the wrong one, all at least agree; that case
 was not planted. `ClusterIT` in `dist` takes the older logs from one peer. Without the setting no server was elected, and with it the test passes. The same
-seed then met the full disk and the loss of power again, and recovered.
+seed then met the full disk and the loss of power again, and recovered. At `265b637` all six held through 420 faults in 14 minutes.
+
+## Backups that failed unnoticed
+
+`long-run DIR 1 22` at `72eb4af` passed every check. But the cluster with errands had restored only 6 backups, and its record showed why: after nine minutes
+44 in a row had failed, each on the same file (bug 18). A backup may fail under a fault, so the checker had let them pass. The file was an upload
+that had never been closed, and HDFS could not tell its length. Clean-up leaves such a file for a day.
+
+Nothing names an unfinished file, so a backup now leaves it out, once a barrier has confirmed that it is open. Recovering its lease was not built: that would
+take the file from a writer who is only slow. The first fix was **wrong in one case**, which a second review found: a producer can open a file again that a batch has
+taken from the inbox, and the backup would have lacked it. Such files are never left out (`d52f85d`).
+
+The checker now asks for a backup after the faults. That change was **weaker in one way** too, as the calm backup alone then satisfied the rule that one be restored.
+Since `199cdd8` one must also be made amid the faults.
 
 ## Fault tests that changed
 
@@ -146,3 +159,6 @@ Each change was held against the old form by someone who had not made it.
 | `SilencesTest` | between runs a silence is borne for 10 s, where the test had asked for 20 | the rule changed on purpose. The first replacement held it only between 7 and 11 s; now between 10 and 11 |
 | `HostileRunnerTest` | miscounts a block in every stage that has one, and not in the first four | as strict. Its guard now counts every stage that ran, and not the last alone |
 | `HomesIT`, `StandaloneIT` | look for each file in the caches, and not for a sum of bytes | stricter |
+| `SilencesTest`, `HostileRunnerTest` | those two tightenings | as strict, by reading |
+| `HdfsFaultsIT` | gained a dead writer's file | fails when the fix for bug 18 is taken out |
+| `fault-tests` | asks for a backup after the faults | weaker in one way, [and mended](#backups-that-failed-unnoticed) |
