@@ -141,6 +141,14 @@ taken from the inbox, and the backup would have lacked it. Such files are never 
 The checker now asks for a backup after the faults. That change was **weaker in one way** too, as the calm backup alone then satisfied the rule that one be restored.
 Since `199cdd8` one must also be made amid the faults.
 
+## A batch that nobody had sent
+
+On sixteen machines at `d3b20c7`, the first round's check **failed** `ONCE`: no batch owned up to place 3,060. The mistake was ours. That load took a minute to send its abandoned batches again, and we
+started the next one a second before it ended. The second record shows its own first batch acknowledged at 3,060, and the first has 3,059 batches in 3,059 places. Without the 13 status
+answers that counted the stray batch, the first record passes. The round was not repeated.
+
+One planned freeze of an executor found none, and does not count. In that cluster's first round two JournalNodes were frozen for 25 s, which stopped reads for as long.
+
 ## Fault tests that changed
 
 Each change was held against the old form by someone who had not made it.
