@@ -104,6 +104,19 @@ class HotJoinTest {
   }
 
   @Test
+  void rowsThatGoAreNeverPairedWithRowsThatCome() {
+    try (JobDriver driver = JobDriver.of(new Joins())) {
+      driver.submit("left", rows(0, 1000));
+      publish(driver, Mode.FULL);
+
+      driver.submitSnapshot("left", List.of());
+      driver.submit("right", rows(0, 1000));
+
+      assertThat(step(publish(driver, Mode.INCREMENTAL), "inner").dearestKeyRows()).isZero();
+    }
+  }
+
+  @Test
   void aKeyThatGrewUnnoticedIsSpreadAfterOneDearPass() {
     try (JobDriver driver = start(16, 1)) {
       for (int id = 0; id < 42; id += 3) {

@@ -11,9 +11,19 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
- * Pairs the two sides of one key after another. A pair's weight is the product of its rows', so it
- * changes by the new product less the old. Only pairs with a changed row are visited, and both
- * sides are streamed.
+ * Pairs the two sides of one key after another. Both sides are streamed, and a pair's weight is the
+ * product of its rows' weights.
+ *
+ * <p>Split the left side into the rows that it gains, those that it loses, and those that it keeps.
+ * The change to the pairs is then
+ *
+ * <pre>
+ * gained × right after  −  lost × right before  +  kept × change to the right
+ * </pre>
+ *
+ * <p>Unlike the textbook rule, this one never pairs a row that goes with a row that comes. Every
+ * pair that the job's function sees exists before or after the run, so the cost follows the change
+ * to the result.
  */
 final class Pairing<L, R, T> {
   private final Node.Join<?, L, R, T> join;
@@ -55,22 +65,20 @@ final class Pairing<L, R, T> {
   }
 
   private void pairUp() {
-    left.forEachChanged(l -> right.forEach(r -> emitPair(l, r)));
+    left.forEachChanged(
+        l ->
+            right.forEach(
+                l.change() > 0 ? right.after() : right.before(),
+                (r, weight) -> emitPair(l.value(), r, Weights.times(l.change(), weight))));
     right.forEachChanged(
         r ->
             left.forEach(
-                l -> {
-                  if (l.before() == l.after()) {
-                    emitPair(l, r);
-                  }
-                }));
+                left.kept(),
+                (l, weight) -> emitPair(l, r.value(), Weights.times(weight, r.change()))));
   }
 
-  private void emitPair(Side.Row<L> left, Side.Row<R> right) {
-    long weight = Weights.times(left.after(), right.after()) - left.before() * right.before();
-    if (weight != 0) {
-      sink.accept(join.pair().apply(Optional.of(left.value()), Optional.of(right.value())), weight);
-    }
+  private void emitPair(L left, R right, long weight) {
+    sink.accept(join.pair().apply(Optional.of(left), Optional.of(right)), weight);
   }
 
   /** Passes on the change to the rows of one side that have no partner on the other. */

@@ -13,6 +13,7 @@ import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Negated;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 
 /** One side of a join, at the current key: its saved rows and the change to them. */
 final class Side<V> {
@@ -23,13 +24,20 @@ final class Side<V> {
   private final SetCursor saved;
   private final RowWriter prefix = new RowWriter();
   private final RowReader in = new RowReader();
+  private final Partners rowsBefore;
+  private final Partners rowsAfter;
+  private final Partners rowsKept;
   private SpooledRows change;
   private boolean groupHasRow;
   private long rowsRead;
   private Presence elsewhere = new Presence(false, false);
 
   /** A row, with its weight before and after the run. */
-  record Row<V>(V value, long before, long after) {}
+  record Row<V>(V value, long before, long after) {
+    long change() {
+      return after - before;
+    }
+  }
 
   /** Whether the side has any row, before and after the run. */
   record Presence(boolean before, boolean after) {}
@@ -40,6 +48,9 @@ final class Side<V> {
     this.group = group;
     this.step = step;
     this.saved = step.saved(set);
+    rowsBefore = new Partners(this::all, BeforeAfter::before, step.spool());
+    rowsAfter = new Partners(this::all, BeforeAfter::after, step.spool());
+    rowsKept = new Partners(this::all, row -> Math.min(row.before(), row.after()), step.spool());
   }
 
   /** Takes this side's rows from the group. Is told, and returns, whether that stands on a row. */
@@ -48,6 +59,9 @@ final class Side<V> {
     groupHasRow = standing;
     change = SpooledRows.of(new OwnRows(), step.spool());
     rowsRead = 0;
+    rowsBefore.reset();
+    rowsAfter.reset();
+    rowsKept.reset();
     return groupHasRow;
   }
 
@@ -78,6 +92,28 @@ final class Side<V> {
   void saveTo(SetWriter writer) {
     for (Cursor rows = change.cursor(); rows.next(); ) {
       writer.add(rows);
+    }
+  }
+
+  /** Returns its rows as they were before the run. */
+  Partners before() {
+    return rowsBefore;
+  }
+
+  /** Returns its rows as they are after the run. */
+  Partners after() {
+    return rowsAfter;
+  }
+
+  /** Returns the rows that it has both before and after the run. */
+  Partners kept() {
+    return rowsKept;
+  }
+
+  /** Gives each of some of its rows, with its weight, to {@code action}. */
+  void forEach(Partners some, ObjLongConsumer<V> action) {
+    for (Cursor rows = some.cursor(); rows.next(); rowsRead++) {
+      action.accept(decode(rows), rows.weight());
     }
   }
 
