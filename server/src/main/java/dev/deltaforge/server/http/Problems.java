@@ -71,7 +71,7 @@ final class Problems {
     if (problem.isWorthRetrying()) {
       request.header(Header.RETRY_AFTER, "1");
     }
-    request.status(problem.status()).contentType(TYPE).result(WIRE.write(problem));
+    DeferredBody.send(request.status(problem.status()), TYPE, WIRE.write(problem));
   }
 
   /** Answers a request that Jetty refused before any route saw it. */

@@ -2,6 +2,7 @@ package dev.deltaforge.server.routes;
 
 import static io.javalin.http.HandlerType.GET;
 
+import dev.deltaforge.server.http.DeferredBody;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
 import io.javalin.http.Context;
@@ -43,7 +44,7 @@ public final class PageRoutes {
       if (page == null) {
         throw new NotFoundResponse("The console has no such file.");
       }
-      Answers.bytes(request, type, page.readAllBytes());
+      DeferredBody.send(request, type, page.readAllBytes());
     }
   }
 }

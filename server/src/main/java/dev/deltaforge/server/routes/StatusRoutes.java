@@ -1,5 +1,6 @@
 package dev.deltaforge.server.routes;
 
+import static dev.deltaforge.store.json.Json.WIRE;
 import static io.javalin.http.HandlerType.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -7,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
+import dev.deltaforge.server.http.DeferredBody;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
@@ -14,6 +16,7 @@ import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.model.Version;
+import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,8 +79,8 @@ public final class StatusRoutes {
         new Route(GET, "/v1/activity", Role.READ, gates.waits(), this::activity));
   }
 
-  private void health(Context request) throws IOException {
-    Answers.json(request, new Health("ok", council.leads()));
+  private void health(Context request) {
+    DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", council.leads())));
   }
 
   private void status(Context request) throws IOException, InterruptedException {
