@@ -28,6 +28,9 @@ final class Problems {
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
   private static final String TYPE = "application/problem+json";
 
+  /** A refusal may quote a stranger's path of 8 MiB, and its answer is buffered off the heap. */
+  private static final int LONGEST_REFUSAL = 1000;
+
   /** Bounded, or strangers who send slowly could hold every thread. */
   private static final Semaphore DISCARDING = new Semaphore(64);
 
@@ -90,13 +93,19 @@ final class Problems {
     if (failure instanceof DeltaForgeException known) {
       return new Problem(statusOf(known.code()), known.getMessage(), known.code());
     } else if (failure instanceof HttpResponseException refused) {
-      return Problem.of(refused.getStatus(), refused.getMessage());
+      return Problem.of(refused.getStatus(), shortened(refused.getMessage()));
     } else if (failure instanceof HttpException malformed) {
       return Problem.of(malformed.getCode(), malformed.getReason());
     } else if (failure instanceof IOException) {
       return Problem.of(503, "The connection failed: %s. Ask again.".formatted(failure));
     }
     return new Problem(500, "The server failed unexpectedly. Its log says where.", null);
+  }
+
+  private static String shortened(String text) {
+    return text.length() <= LONGEST_REFUSAL
+        ? text
+        : text.substring(0, text.offsetByCodePoints(LONGEST_REFUSAL - 1, 1)) + "…";
   }
 
   private static int statusOf(ErrorCode code) {
