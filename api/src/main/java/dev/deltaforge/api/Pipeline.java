@@ -1,5 +1,6 @@
 package dev.deltaforge.api;
 
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.input.Input;
@@ -19,11 +20,14 @@ public final class Pipeline {
   /** Returns the graph that {@code job} declares. */
   public static Graph graphOf(Job job) {
     Pipeline pipeline = new Pipeline();
-    job.define(pipeline);
+    ClassLoader loader = job.getClass().getClassLoader();
+    try (var unused = ContextLoader.set(loader)) {
+      job.define(pipeline);
+    }
     if (pipeline.tables.isEmpty()) {
       throw new IllegalArgumentException("The job declares no output table.");
     }
-    return new Graph(List.copyOf(pipeline.inputs), List.copyOf(pipeline.tables));
+    return new Graph(List.copyOf(pipeline.inputs), List.copyOf(pipeline.tables), loader);
   }
 
   /** Returns the current records of an input: one for each key. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit;
 
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.input.Input;
@@ -62,6 +63,9 @@ public final class JobCheck {
   public void run() {
     List<RandomInput> sources =
         inputs.stream().map(input -> new RandomInput(input, generators.get(input.type()))).toList();
-    new Histories(job, sources).run(seed, trials);
+    // Drawing and shrinking records runs their constructors and the inputs' checks.
+    try (var unused = ContextLoader.set(job.getClass().getClassLoader())) {
+      new Histories(job, sources).run(seed, trials);
+    }
   }
 }

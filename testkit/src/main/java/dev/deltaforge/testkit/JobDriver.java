@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit;
 
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.input.Input;
@@ -82,7 +83,9 @@ public final class JobDriver implements AutoCloseable {
 
   /** Returns the latest version's rows of a table, in order. */
   public <T> List<T> rows(String table, Class<T> type) {
-    return new Published(store).rows(table, Codec.of(type));
+    try (var unused = ContextLoader.set(job.graph().loader())) {
+      return new Published(store).rows(table, Codec.of(type));
+    }
   }
 
   /** Throws an {@link AssertionError} unless each table equals a rerun over all that was sent. */
@@ -91,7 +94,9 @@ public final class JobDriver implements AutoCloseable {
     inputs.forEach((input, byKey) -> records.put(input, byKey.values()));
     Rerun rerun = new Rerun(records);
     Published published = new Published(store);
-    job.graph().tables().forEach(table -> published.check(table, rerun));
+    try (var unused = ContextLoader.set(job.graph().loader())) {
+      job.graph().tables().forEach(table -> published.check(table, rerun));
+    }
   }
 
   /** Returns the engine, for what this class does not offer, such as {@code explain}. */
@@ -134,15 +139,21 @@ public final class JobDriver implements AutoCloseable {
             .filter(declared -> declared.name().equals(name))
             .findAny()
             .orElseThrow(() -> new IllegalArgumentException("The job has no input " + name + "."));
+    byte[] lines;
+    try (var unused = ContextLoader.set(job.graph().loader())) {
+      lines = Change.toJsonLines(changes, input);
+    }
     ingest.submit(
         Submission.fresh().withInput(name).withKind(kind),
         "batch.jsonl",
         Packing.UNSTATED,
-        new ByteArrayInputStream(Change.toJsonLines(changes, input)));
+        new ByteArrayInputStream(lines));
     Map<ByteBuffer, Record> records = inputs.get(name);
     if (kind != Submission.Kind.CHANGES) {
       records.clear();
     }
-    changes.forEach(change -> change.applyTo(records, input));
+    try (var unused = ContextLoader.set(job.graph().loader())) {
+      changes.forEach(change -> change.applyTo(records, input));
+    }
   }
 }

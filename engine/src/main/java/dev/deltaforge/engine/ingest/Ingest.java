@@ -148,6 +148,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Parser parser(Intake intake, Recipe recipe) {
-    return new Parser(intake.input(), recipe, store.storage(), buffers, workers);
+    ClassLoader loader = intake.job().graph().loader();
+    return new Parser(intake.input(), loader, recipe, store.storage(), buffers, workers);
   }
 }

@@ -58,10 +58,11 @@ record ParseTask(int lane, String input, Recipe recipe, List<FileSource> files)
   public Result run(TaskContext context) {
     Input<?> declared =
         context.graph().inputs().stream().filter(it -> it.name().equals(input)).findAny().get();
+    ClassLoader loader = context.graph().loader();
     Buffers buffers = new Buffers(context.memoryBytes(), Duration.ZERO);
     try (Workers alone = new Workers(1)) {
       return new Result(
-          new Parser(declared, recipe, context.files(), buffers, alone).parse(files), null);
+          new Parser(declared, loader, recipe, context.files(), buffers, alone).parse(files), null);
     } catch (DeltaForgeException e) {
       if (e.code() != ErrorCode.BAD_INPUT) {
         throw e;

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.graph.Graph;
@@ -59,9 +60,7 @@ final class JobLoader extends ClassLoader {
 
   /** Runs a job's {@code define}. */
   Graph graphOf(String className) {
-    ClassLoader before = Thread.currentThread().getContextClassLoader();
-    Thread.currentThread().setContextClassLoader(this);
-    try {
+    try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
         return Pipeline.graphOf(job);
       }
@@ -76,8 +75,6 @@ final class JobLoader extends ClassLoader {
       throw unfit(className, String.valueOf(e.getCause()), e);
     } catch (RuntimeException | LinkageError e) {
       throw unfit(className, e.toString(), e);
-    } finally {
-      Thread.currentThread().setContextClassLoader(before);
     }
   }
 

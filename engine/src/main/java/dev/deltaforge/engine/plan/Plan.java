@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.plan;
 
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Channel;
 import dev.deltaforge.engine.operator.Operator;
@@ -41,7 +42,10 @@ public record Plan(List<Station> stations) {
   }
 
   public static Plan of(Graph graph) {
-    return new Planner().plan(graph);
+    // The planner asks a job's own reducers for their codecs, limits and zeros.
+    try (var unused = ContextLoader.set(graph.loader())) {
+      return new Planner().plan(graph);
+    }
   }
 
   public int lastStage() {

@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Inbox;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.exchange.Received;
@@ -42,11 +44,14 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
   public TaskResult run(TaskContext context) {
     long wallStart = System.nanoTime();
     long cpuStart = cpuNanos();
-    Plan plan = Plan.of(context.graph());
-    Handovers handovers = new Handovers(context);
-    FileSystem target = handsOver ? handovers.holdingFiles() : context.files();
+    Graph graph = context.graph();
+    Plan plan = Plan.of(graph);
+    FileSystem store = EngineFiles.of(context.files());
+    Handovers handovers = new Handovers(context, store);
+    FileSystem target = handsOver ? handovers.holdingFiles() : store;
     long memory = context.memoryBytes();
-    try (SegmentReader reader = new SegmentReader(context.files());
+    try (var unused = ContextLoader.set(graph.loader());
+ SegmentReader reader = new SegmentReader(store);
         TaskFiles files = new TaskFiles(target, destination, lane());
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       List<Addition> copies = handovers.saveReceived(files);

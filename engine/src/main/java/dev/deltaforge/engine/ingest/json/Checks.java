@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest.json;
 
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
@@ -14,12 +15,15 @@ public final class Checks<T extends Record> {
   private static final int LONGEST_PROBLEM = 500;
 
   private final Input<T> input;
+  private final ClassLoader loader;
   private final Codec<T> records;
   private final List<Codec<?>> keyFields;
   private final RowWriter row = new RowWriter();
   private final RowReader in = new RowReader();
 
-  public Checks(Input<T> input) {
+  /** The checks, and the constructors of the records that they see, run under {@code loader}. */
+  public Checks(Input<T> input, ClassLoader loader) {
+    this.loader = loader;
     this.input = input;
     records = Codec.of(input.type());
     keyFields =
@@ -37,7 +41,7 @@ public final class Checks<T extends Record> {
       line.writeRest(row);
     }
     Optional<String> problem;
-    try {
+    try (var unused = ContextLoader.set(loader)) {
       problem = input.keyCheck().flatMap(check -> check.apply(key()));
       if (whole && problem.isEmpty()) {
         problem = input.recordCheck().get().apply(records.read(in.reset(row.bytes(), 0)));

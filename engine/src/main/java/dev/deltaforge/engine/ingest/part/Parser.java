@@ -28,6 +28,7 @@ public final class Parser {
   private static final long LARGE_BATCH_BYTES = 256 << 20;
 
   final Input<?> input;
+  final ClassLoader jobLoader;
   final Recipe recipe;
   final Buffers buffers;
   final Workers workers;
@@ -35,8 +36,9 @@ public final class Parser {
   private final AtomicLong bytesRead = new AtomicLong();
   private final AtomicInteger firstFailed = new AtomicInteger(Integer.MAX_VALUE);
 
-  public Parser(Input<?> input, Recipe recipe, FileSystem files, Buffers buffers, Workers workers) {
+  public Parser(Input<?> input, ClassLoader jobLoader, Recipe recipe, FileSystem files, Buffers buffers, Workers workers) {
     this.input = input;
+    this.jobLoader = jobLoader;
     this.recipe = recipe;
     this.files = files;
     this.buffers = buffers;

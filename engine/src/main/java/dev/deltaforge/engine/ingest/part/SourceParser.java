@@ -82,7 +82,7 @@ final class SourceParser {
     boolean good = false;
     LineReader lines = new LineReader(batch.input, chunk.bytes(), chunk.length());
     try (chunk) {
-      Checks<?> checks = new Checks<>(batch.input);
+      Checks<?> checks = new Checks<>(batch.input, batch.jobLoader);
       PartWriter part = onlyPart.orElseGet(this::newPart);
       while (lines.next()) {
         checks.check(lines);
