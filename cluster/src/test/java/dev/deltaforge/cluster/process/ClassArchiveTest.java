@@ -26,5 +26,10 @@ class ClassArchiveTest {
     assertThat(archive.isSound()).isFalse();
     archive.ensure();
     assertThat(archive.isSound()).isTrue();
+
+    byte[] bytes = Files.readAllBytes(jar);
+    bytes[10] ^= 1; // The time of its first entry, so that it is still a jar.
+    Files.setLastModifiedTime(Files.write(jar, bytes), FileTime.fromMillis(0));
+    assertThat(archive.isSound()).isFalse();
   }
 }
