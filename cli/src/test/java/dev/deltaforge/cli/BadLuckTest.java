@@ -24,8 +24,10 @@ class BadLuckTest {
   }
 
   @Test
-  void aJarChangedInPlaceMakesTheNextRunAFullOne() throws IOException {
+  void aJarChangedInPlaceMakesAFullRunOnceItIsDeployed() throws IOException {
     Jars.tally(book.jar, "new-");
+    assertThat(json("run", book.store).get("mode").asText()).isEqualTo("none");
+    json("deploy", book.store, "--pipeline", "com.example.Tally", "--jar", book.jar);
 
     JsonNode report = book.publish(book.batch("b", null));
 

@@ -12,6 +12,8 @@ import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Copies a store that is being written to: the logs first, and then the files that they name.
@@ -24,8 +26,23 @@ import java.util.List;
 record Backup(Store store, Ledger ledger, Storage target) {
   private static final int ATTEMPTS = 1000;
   private static final String ASIDE = ".new-" + Folders.LOGS;
+  private static final List<String> FILES_OF_VERSIONS =
+      List.of(Folders.JOBS, Folders.INPUT, Folders.STATE);
 
+  /** How far the store's logs have come. */
+  private record Position(long accepted, long version, Upkeep upkeep) {}
+
+  /**
+   * First copies without a pin, so that a store which nobody writes to, such as a backup, is only
+   * read. If the store moves on meanwhile, it is pinned, and the copy is brought up to date.
+   */
   Version make() {
+    Mirror mirror = begin();
+    return copyAtRest(mirror).orElseGet(() -> copyPinned(mirror));
+  }
+
+  /** Prepares the empty target. */
+  Mirror begin() {
     target.makeRoot();
     if (!target.list("").isEmpty()) {
       throw new DeltaForgeException(
@@ -34,23 +51,58 @@ record Backup(Store store, Ledger ledger, Storage target) {
               .formatted(target.location()));
     }
     Folders.DATA.forEach(target::makeFolder);
-    Mirror mirror = new Mirror(store.storage(), target);
+    return new Mirror(store.storage(), target);
+  }
+
+  Version copyPinned(Mirror mirror) {
     Pin pin = pinOldest();
     try (RenewingPin unused = new RenewingPin(pin)) {
       Pin halt = pin.halting();
       Version head = copyLogsAndBatches(mirror, halt);
-      List.of(Folders.JOBS, Folders.INPUT, Folders.STATE).forEach(it -> mirror.update(it, it));
+      FILES_OF_VERSIONS.forEach(it -> mirror.update(it, it));
       store.kept().require(pin.version());
-      for (String file : store.state(head.number()).files()) {
-        if (!Folders.isDerived(file) && target.stamp(file).isEmpty()) {
-          throw new DamagedFileException(file, "it is missing, so no backup was made");
-        }
-      }
-      target.move(ASIDE, Folders.LOGS);
+      publish(head);
       Register<Upkeep> copied = Ledger.open(target).upkeep();
       List.of(pin, halt).forEach(held -> held.endIn(copied));
       return head;
     }
+  }
+
+  /**
+   * Clean-up can delete a file that the copied logs name only after a new batch, a new version or a
+   * commit to the upkeep log. So if none of these happened, the copy is whole.
+   */
+  private Optional<Version> copyAtRest(Mirror mirror) {
+    Position start = position();
+    try {
+      Optional<Version> head = copyLogsOnce(mirror, () -> position().equals(start));
+      for (String folder : FILES_OF_VERSIONS) {
+        if (head.isPresent()) {
+          mirror.update(folder, folder);
+          head = head.filter(copied -> position().equals(start));
+        }
+      }
+      head.ifPresent(this::publish);
+      return head;
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.EXPIRED) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
+  private Position position() {
+    return new Position(store.accepted(), store.head().number(), ledger.upkeep().get());
+  }
+
+  private void publish(Version head) {
+    for (String file : store.state(head.number()).files()) {
+      if (!Folders.isDerived(file) && target.stamp(file).isEmpty()) {
+        throw new DamagedFileException(file, "it is missing, so no backup was made");
+      }
+    }
+    target.move(ASIDE, Folders.LOGS);
   }
 
   private Pin pinOldest() {
@@ -71,14 +123,10 @@ record Backup(Store store, Ledger ledger, Storage target) {
       for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
         halt.renew(RenewingPin.LEASE);
         FoldedIds ids = ledger.upkeep().get().ids();
-        boolean whole = Ledger.copy(mirror, ASIDE);
-        List.of(Folders.IDS, Folders.UPLOADS).forEach(it -> mirror.update(it, it));
-        if (whole && halt.hasHeld() && ledger.upkeep().get().ids().equals(ids)) {
-          Version head = Ledger.headOfCopy(target, ASIDE);
-          // An entry can be seen, and so copied, before it is durable.
-          if (head.number() <= store.head().number() && head.equals(store.version(head.number()))) {
-            return head;
-          }
+        Optional<Version> head =
+            copyLogsOnce(mirror, () -> halt.hasHeld() && ledger.upkeep().get().ids().equals(ids));
+        if (head.isPresent()) {
+          return head.get();
         }
       }
     }
@@ -88,5 +136,19 @@ record Backup(Store store, Ledger ledger, Storage target) {
         Clean-up would not wait for the batches to be copied, so %s holds no backup. Empty it, \
         see that the machines' clocks agree, and try again."""
             .formatted(target.location()));
+  }
+
+  /** Copies the logs and the batches, and returns the copy's head if that can be relied on. */
+  private Optional<Version> copyLogsOnce(Mirror mirror, BooleanSupplier nothingWasDeleted) {
+    boolean whole = Ledger.copy(mirror, ASIDE);
+    List.of(Folders.IDS, Folders.UPLOADS).forEach(it -> mirror.update(it, it));
+    if (whole && nothingWasDeleted.getAsBoolean()) {
+      Version head = Ledger.headOfCopy(target, ASIDE);
+      // An entry can be seen, and so copied, before it is durable.
+      if (head.number() <= store.head().number() && head.equals(store.version(head.number()))) {
+        return Optional.of(head);
+      }
+    }
+    return Optional.empty();
   }
 }

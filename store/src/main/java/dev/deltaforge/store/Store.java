@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * The accepted batches and the published versions in one directory. Thread-safe, and any number of
@@ -80,6 +81,15 @@ public final class Store implements AutoCloseable {
   public void deploy(byte[] job) {
     Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
     ledger.deployment().update(before -> next);
+  }
+
+  /** Replaces the description of the job if the current one passes, and says whether it did. */
+  public boolean deployIf(Predicate<byte[]> current, byte[] job) {
+    Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
+    return ledger
+        .deployment()
+        .update(before -> current.test(Base64.getDecoder().decode(before.job())) ? next : before)
+        .equals(next);
   }
 
   /** Starts a batch. */
@@ -165,7 +175,11 @@ public final class Store implements AutoCloseable {
 
   /** Copies the store to an empty directory while it is in use, and returns the copy's head. */
   public Version copyTo(Storage target) {
-    return new Backup(this, ledger, target).make();
+    return backupTo(target).make();
+  }
+
+  Backup backupTo(Storage target) {
+    return new Backup(this, ledger, target);
   }
 
   @Override

@@ -17,13 +17,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   /** Three more versions take the older of these stores over the end of an epoch, and a fold. */
   @ParameterizedTest
-  @ValueSource(ints = {3, 30})
-  void copyIsWholeWheneverOthersPublishAndCleanUp(int age) {
+  @CsvSource({"3, true", "30, true", "3, false", "30, false"})
+  void copyIsWholeWheneverOthersPublishAndCleanUp(int age, boolean pinned) {
     Disk original = new Disk(0);
     Store first = Store.create(original.connect(), 1);
     List<String> accepted = new ArrayList<>(advance(first, "old", age));
@@ -48,7 +49,7 @@ class BackupTest {
                 submit(writer, "newest");
               });
 
-      source.copyTo(spare.connect());
+      copy(source, spare, pinned);
 
       struck = writer.head().number() > age;
       spare.losePower();
@@ -84,8 +85,9 @@ class BackupTest {
     assertUsable(Store.open(spare.connect()), accepted);
   }
 
-  @Test
-  void copyIsWholeWheneverAFastClockEndsItsPins() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void copyIsWholeWheneverAFastClockEndsItsPins(boolean pinned) {
     Disk original = new Disk(0);
     Store first = Store.create(original.connect(), 1);
     advance(first, "old", 3);
@@ -107,7 +109,7 @@ class BackupTest {
               });
       Disk spare = new Disk(step);
 
-      source.copyTo(spare.connect());
+      copy(source, spare, pinned);
 
       struck = writer.head().number() > 3;
       assertUsable(Store.open(spare.connect()), List.of("pending"));
@@ -123,11 +125,23 @@ class BackupTest {
     Store source = Store.open(copier);
     copier.faults().crashAt(60);
 
-    assertThatThrownBy(() -> source.copyTo(new Disk(2).connect())).isInstanceOf(Crash.class);
+    assertThatThrownBy(() -> copy(source, new Disk(2), true)).isInstanceOf(Crash.class);
 
     assertThat(writer.clean(1).oldestKept()).isZero();
     Clock later = Clock.offset(Clock.systemUTC(), Duration.ofHours(1));
     assertThat(Store.open(disk.connect(), later).clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  /**
+   * One disturbance would only end the unpinned attempt, so tests also start with the pinned one.
+   */
+  private static void copy(Store source, Disk target, boolean pinned) {
+    if (pinned) {
+      Backup backup = source.backupTo(target.connect());
+      backup.copyPinned(backup.begin());
+    } else {
+      source.copyTo(target.connect());
+    }
   }
 
   private static void assertUsable(Store copy, List<String> accepted) {

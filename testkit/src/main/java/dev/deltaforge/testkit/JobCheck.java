@@ -1,8 +1,8 @@
 package dev.deltaforge.testkit;
 
-import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.testkit.sample.RandomValues;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.deltaforge.testkit;
 
-import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.Ingest;

@@ -43,10 +43,15 @@ public final class Reducers {
 
   /** Averages finite doubles, from their exact sum. */
   public static <T> Reducer.Invertible<T, ?, Double> mean(ToDoubleFunction<? super T> value) {
-    return ofDecimals(
-        row -> new BigDecimal(value.applyAsDouble(row)),
-        DOUBLES,
-        (sum, rows) -> sum.divide(BigDecimal.valueOf(rows), MathContext.DECIMAL128).doubleValue());
+    return ofDecimals(row -> new BigDecimal(value.applyAsDouble(row)), DOUBLES, new Mean());
+  }
+
+  /** Not a lambda, since only its name tells a mean from an exact sum in a plan's fingerprint. */
+  private record Mean() implements BiFunction<BigDecimal, Long, Double> {
+    @Override
+    public Double apply(BigDecimal sum, Long rows) {
+      return sum.divide(BigDecimal.valueOf(rows), MathContext.DECIMAL128).doubleValue();
+    }
   }
 
   /** Sums 64-bit integers and counts them, with one saved row for both. */

@@ -68,6 +68,7 @@ final class StoreTarget implements Target {
 
   @Override
   public RunReport run(Mode mode, Progress progress) {
+    Jobs.followUpgrade(store);
     try (Runner runner = runner()) {
       return new Engine(store, runner).run(() -> Jobs.current(store), mode, progress);
     } catch (DeltaForgeException failure) {

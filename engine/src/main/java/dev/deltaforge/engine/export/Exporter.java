@@ -33,7 +33,10 @@ public final class Exporter {
     this.job = job;
   }
 
-  /** Writes the named tables, or all if none is named, each to a folder within {@code out}. */
+  /**
+   * Writes the named tables, or all if none is named, each to a folder within {@code out}. It only
+   * reads the store, so a version that the caller has not pinned may expire meanwhile.
+   */
   public Export export(long number, List<String> names, Format format, String out) {
     Version version = store.version(number);
     List<String> all = version.tables().stream().map(Table::name).toList();
@@ -41,7 +44,7 @@ public final class Exporter {
     List<Table> tables = chosen.stream().map(version::table).toList();
     try (ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
       Staging staging = folder.begin();
-      List<ShardFile> files = store.kept().holding(number, () -> write(chosen, staging));
+      List<ShardFile> files = store.kept().reading(number, () -> write(chosen, staging));
       List<Export.Written> audited = tables.stream().map(table -> audit(table, files)).toList();
       folder.publish(files.stream().map(ShardFile::path).collect(Collectors.toSet()));
       return new Export(number, version.inputVersion(), format, staging.location(), audited);

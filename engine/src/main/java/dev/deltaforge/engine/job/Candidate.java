@@ -6,16 +6,14 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.Names;
 import dev.deltaforge.store.io.FileSystem;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
-import java.nio.file.Files;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** A job as this machine has it. Its jars are read once, so what is checked is what is copied. */
@@ -23,28 +21,22 @@ final class Candidate {
   private static final String NAMES = "META-INF/deltaforge/jobs.properties";
 
   private final Origin origin;
-  private final List<String> stamps;
-  private final Map<StoredJar, byte[]> jars = new LinkedHashMap<>();
+  private final Map<StoredJar, byte[]> jars;
   private final String className;
   private final Graph graph;
 
   Candidate(Origin origin) {
-    List<File> files = origin.jarsHere();
-    if (files.isEmpty()) {
+    this.origin = origin;
+    jars = origin.read();
+    if (jars.isEmpty()) {
       throw origin.notHere();
     }
-    this.origin = origin;
-    stamps = Origin.stamps(files);
     JobLoader loader = new JobLoader();
+    jars.forEach((jar, bytes) -> loader.add(jar.name(), bytes));
     try {
-      for (File file : files) {
-        byte[] bytes = Files.readAllBytes(file.toPath());
-        jars.put(StoredJar.of(file.getName(), bytes), bytes);
-        loader.add(file.toString(), bytes);
-      }
       className = classOf(origin.pipeline(), loader);
     } catch (IOException e) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "Cannot read the job: " + e + ".", e);
+      throw Origin.unreadable(e);
     }
     graph = loader.graphOf(className);
   }
@@ -53,8 +45,8 @@ final class Candidate {
     return origin;
   }
 
-  List<String> stamps() {
-    return stamps;
+  Set<StoredJar> jars() {
+    return jars.keySet();
   }
 
   String className() {

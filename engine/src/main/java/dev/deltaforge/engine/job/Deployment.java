@@ -1,37 +1,43 @@
 package dev.deltaforge.engine.job;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * The job that a store runs, as the store records it.
  *
- * @param stamps of the jars at the origin, when they were copied
- * @param jars their copies
+ * @param jars the copies of the jars at its origin
  * @param inputs the format of each input that this job or an earlier one declared
  * @param codes this job's code and that of the latest ones before it, newest first
  */
+@JsonIgnoreProperties("stamps") // Version 0.1 recorded the sizes and times of the jars.
 record Deployment(
     Origin origin,
-    List<String> stamps,
     long deployedAtMillis,
     String className,
     List<String> jars,
     Map<String, String> inputs,
     List<String> codes) {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Pattern OUR_JAR =
+      Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
   private static final int REMEMBERED_CODES = 100;
 
   static Optional<Deployment> of(Store store) {
@@ -40,7 +46,59 @@ record Deployment(
 
   /** Makes {@code job} the store's job, unless it could not read the records that are kept. */
   static Deployment make(Store store, Candidate job) {
-    Optional<Deployment> last = of(store);
+    Deployment next = after(of(store), store, job);
+    store.deploy(next.json());
+    return next;
+  }
+
+  /** As {@link #make}, but returns false and yields if another job was deployed meanwhile. */
+  boolean replaceWith(Store store, Candidate job) {
+    byte[] next = after(Optional.of(this), store, job).json();
+    return store.deployIf(current -> parse(current).equals(this), next);
+  }
+
+  /** Returns whether the jars at the origin have other bytes now. Sizes and times prove nothing. */
+  boolean differsFromOrigin() {
+    List<String> here = origin.read().keySet().stream().map(StoredJar::hash).toList();
+    return !here.isEmpty()
+        && !here.equals(jars.stream().map(StoredJar::at).map(StoredJar::hash).toList());
+  }
+
+  /**
+   * Returns whether this installation's built-in job should take this one's place. An older release
+   * never does, and nor does code that was here before, so that machines settle during a rolling
+   * upgrade.
+   */
+  boolean isUpgradedBy(Candidate job) {
+    Optional<Version> deployed = releaseOf(jars.stream().map(StoredJar::at).toList());
+    boolean older =
+        deployed
+            .flatMap(old -> releaseOf(job.jars()).filter(now -> now.compareTo(old) < 0))
+            .isPresent();
+    return !older && !codes.contains(job.code());
+  }
+
+  /** Throws if {@code graph} would read or write an input's records in another format. */
+  void checkInputsOf(Graph graph) {
+    for (Input<?> input : graph.inputs()) {
+      String format = InputFormat.of(input);
+      if (!format.equals(inputs.get(input.name()))) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            In this process %s declares its input '%s' as %s, but it was deployed with %s. \
+            Nothing was accepted or published. Give this process the settings that define() read \
+            when the job was deployed, or deploy it again."""
+                .formatted(
+                    className,
+                    input.name(),
+                    format,
+                    inputs.getOrDefault(input.name(), "no such input")));
+      }
+    }
+  }
+
+  private static Deployment after(Optional<Deployment> last, Store store, Candidate job) {
     Map<String, String> inputs = new TreeMap<>();
     if (last.isPresent() && store.accepted() > 0) {
       inputs.putAll(last.get().inputs);
@@ -52,31 +110,28 @@ record Deployment(
         throw otherFormat(input.name(), format, kept);
       }
     }
-    Deployment next =
-        new Deployment(
-            job.origin(),
-            job.stamps(),
-            System.currentTimeMillis(),
-            job.className(),
-            job.copyTo(store.storage(), last.map(Deployment::jars).orElse(List.of())),
-            inputs,
-            Stream.concat(Stream.of(job.code()), last.stream().flatMap(old -> old.codes.stream()))
-                .distinct()
-                .limit(REMEMBERED_CODES)
-                .toList());
-    store.deploy(JSON.valueToTree(next).toString().getBytes(StandardCharsets.UTF_8));
-    return next;
+    return new Deployment(
+        job.origin(),
+        System.currentTimeMillis(),
+        job.className(),
+        job.copyTo(store.storage(), last.map(Deployment::jars).orElse(List.of())),
+        inputs,
+        Stream.concat(Stream.of(job.code()), last.stream().flatMap(old -> old.codes.stream()))
+            .distinct()
+            .limit(REMEMBERED_CODES)
+            .toList());
   }
 
-  /**
-   * Returns whether a job found at the origin should take this one's place. Code that was here
-   * before comes back only if it was put there since, so machines with different copies settle.
-   */
-  boolean yieldsTo(Candidate job) {
-    long modified = origin.jarsHere().stream().mapToLong(File::lastModified).max().orElse(0);
-    boolean putBack = deployedAtMillis < modified && modified <= System.currentTimeMillis();
-    int age = codes.indexOf(job.code());
-    return age < 0 || (age > 0 && putBack);
+  private static Optional<Version> releaseOf(Collection<StoredJar> jars) {
+    return jars.stream()
+        .map(jar -> OUR_JAR.matcher(jar.name()))
+        .filter(Matcher::matches)
+        .map(name -> Version.parse(name.group(1)))
+        .findFirst();
+  }
+
+  private byte[] json() {
+    return JSON.valueToTree(this).toString().getBytes(StandardCharsets.UTF_8);
   }
 
   private static Deployment parse(byte[] json) {

@@ -7,8 +7,8 @@ import java.util.stream.Collectors;
 
 /**
  * What makes a job the job it is, as one line: its class, Java's feature version, the format of
- * saved state, and its jars' hashes in order, as in {@code com.example.Count java17 state1
- * count.jar=5f0c…}.
+ * saved state, its jars' hashes in order, and the hash of its plan, as in {@code com.example.Count
+ * java17 state1 count.jar=5f0c… plan:93be…}.
  */
 public final class Identity {
   /**
@@ -17,23 +17,36 @@ public final class Identity {
    */
   private static final String STATE_FORMAT = "state3";
 
+  private static final String PLAN = " plan:";
   private static final int FIRST_JAR = 3;
   private static final int HASH_DIGITS = 16;
 
   private Identity() {}
 
-  static String of(String className, List<StoredJar> jars) {
+  static String of(String className, List<StoredJar> jars, PlanFingerprint plan) {
     return jars.stream()
         .map(jar -> " " + jar.name() + "=" + jar.hash().substring(0, HASH_DIGITS))
         .collect(
             Collectors.joining(
-                "", className + " java" + Runtime.version().feature() + " " + STATE_FORMAT, ""));
+                "",
+                className + " java" + Runtime.version().feature() + " " + STATE_FORMAT,
+                PLAN + plan.hex()));
+  }
+
+  static String withoutPlan(String identity) {
+    int plan = identity.indexOf(PLAN);
+    return plan < 0 ? identity : identity.substring(0, plan);
   }
 
   /** Says how two identities differ, as in "jsoup.jar changed, and java17 became java21". */
   public static String difference(String before, String after) {
-    List<String> old = Arrays.asList(before.split(" "));
-    List<String> now = Arrays.asList(after.split(" "));
+    if (withoutPlan(before).equals(withoutPlan(after))) {
+      return before.contains(PLAN)
+          ? "the same jars declared another plan, so define() depends on something outside them"
+          : "DeltaForge was upgraded";
+    }
+    List<String> old = Arrays.asList(withoutPlan(before).split(" "));
+    List<String> now = Arrays.asList(withoutPlan(after).split(" "));
     List<String> changes = new ArrayList<>();
     for (int i = 0; i < Math.min(FIRST_JAR, Math.min(old.size(), now.size())); i++) {
       if (!old.get(i).equals(now.get(i))) {

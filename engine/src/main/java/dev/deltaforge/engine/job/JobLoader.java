@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.job;
 
-import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -14,6 +14,7 @@ import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.nio.BufferUnderflowException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,16 +84,20 @@ final class JobLoader extends ClassLoader {
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     if (name.startsWith(API)) {
       return Job.class.getClassLoader().loadClass(name);
+    } else if (name.equals(Lambdas.class.getName())) {
+      return Lambdas.class;
     }
     URL resource = findResource(classFile(name));
     if (resource == null) {
       throw new ClassNotFoundException(name);
     }
     try (InputStream in = resource.openStream()) {
-      byte[] bytes = in.readAllBytes();
+      byte[] bytes = LambdaLinking.redirect(in.readAllBytes());
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
+      throw new ClassFormatError("The class file of %s is cut short.".formatted(name));
     }
   }
 

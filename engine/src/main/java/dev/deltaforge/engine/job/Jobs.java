@@ -1,15 +1,15 @@
 package dev.deltaforge.engine.job;
 
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,10 +18,6 @@ public final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
   private static final int CACHED_JOBS = 8;
   private static final Map<String, JobCode> LOADED = new ConcurrentHashMap<>();
-
-  /** For each store, the stamps of the jars at its job's origin when they were last read. */
-  private static final Map<Store, List<String>> EXAMINED =
-      Collections.synchronizedMap(new WeakHashMap<>());
 
   private Jobs() {}
 
@@ -40,57 +36,64 @@ public final class Jobs {
     return load(store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars))));
   }
 
-  /** Returns the store's job, after deploying it anew if it has changed where it came from. */
+  /** Returns the job that was last deployed. It only reads the store. */
   public static JobCode current(Store store) {
-    Deployment deployed = deployed(store);
-    List<String> stamps = Origin.stamps(deployed.origin().jarsHere());
-    boolean known =
-        stamps.isEmpty() || stamps.equals(deployed.stamps()) || stamps.equals(EXAMINED.get(store));
-    return load(store, known ? deployed : examine(store, stamps));
+    return load(store, deployed(store));
   }
 
-  /** Returns the job that has this class and these jars in the store. */
-  public static JobCode load(FileSystem files, String className, List<String> jars) {
+  /**
+   * Deploys this installation's version of a built-in job, if DeltaForge has been upgraded. Only a
+   * process that is about to publish versions calls this. A user's own job is left as it is, with a
+   * warning if its jars have been rebuilt. A failure does not stop a store that has a good job.
+   */
+  public static void followUpgrade(Store store) {
+    try {
+      Deployment deployed = deployed(store);
+      if (!deployed.differsFromOrigin()) {
+        return;
+      } else if (!deployed.origin().isBuiltIn()) {
+        LOG.warn(
+            "The jars of {} have changed since they were deployed. The store runs its own copies until you deploy again.",
+            deployed.className());
+        return;
+      }
+      Candidate installed = new Candidate(deployed.origin());
+      if (deployed.isUpgradedBy(installed) && deployed.replaceWith(store, installed)) {
+        LOG.info("DeltaForge was upgraded, and its {} is now deployed.", installed.className());
+      }
+    } catch (DeltaForgeException e) {
+      LOG.warn("Cannot look for an upgrade of the job, which stays as it is. {}", e.getMessage());
+    }
+  }
+
+  /** Loads a job from its jars in the store, and runs its {@code define}. */
+  static JobCode define(FileSystem files, String className, List<String> jars) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
-    String identity = Identity.of(className, stored);
+    JobLoader loader = new JobLoader();
+    stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
+    Graph graph = loader.graphOf(className);
+    PlanFingerprint plan = PlanFingerprint.of(graph, className);
+    return new JobCode(Identity.of(className, stored, plan), graph, className, jars, plan);
+  }
+
+  static JobCode cached(String key, Supplier<JobCode> load) {
     if (LOADED.size() > CACHED_JOBS) {
       LOADED.clear();
     }
-    JobCode code =
-        LOADED.computeIfAbsent(
-            identity,
-            absent -> {
-              JobLoader loader = new JobLoader();
-              stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
-              return new JobCode(identity, loader.graphOf(className), className, jars);
-            });
-    // Another store may have loaded it, whose copies have other paths.
-    return new JobCode(identity, code.graph(), className, jars);
+    return LOADED.computeIfAbsent(key, absent -> load.get());
   }
 
+  /**
+   * Each deployment is defined anew, even of the same jars, since its settings may have changed.
+   */
   private static JobCode load(Store store, Deployment deployed) {
-    return load(store.storage(), deployed.className(), deployed.jars());
-  }
-
-  /** A jar that is half written or unfit must not stop a store that has a good job. */
-  private static synchronized Deployment examine(Store store, List<String> stamps) {
-    Deployment deployed = deployed(store);
-    try {
-      if (!stamps.equals(EXAMINED.get(store))) {
-        Candidate found = new Candidate(deployed.origin());
-        if (deployed.yieldsTo(found)) {
-          deployed = Deployment.make(store, found);
-          LOG.info("The jars of {} have changed, and are now deployed.", found.className());
-        }
-      }
-    } catch (DeltaForgeException e) {
-      if (e.code() != ErrorCode.BAD_USAGE) {
-        throw e;
-      }
-      LOG.warn("The job's jars have changed, but the old ones stay in use. {}", e.getMessage());
-    }
-    EXAMINED.put(store, stamps);
-    return deployed;
+    return cached(
+        deployed.deployedAtMillis() + " " + deployed.className() + " " + deployed.jars(),
+        () -> {
+          JobCode job = define(store.storage(), deployed.className(), deployed.jars());
+          deployed.checkInputsOf(job.graph());
+          return job;
+        });
   }
 
   private static Deployment deployed(Store store) {

@@ -3,9 +3,13 @@ package dev.deltaforge.engine.job;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Where a job came from.
@@ -19,24 +23,34 @@ record Origin(String pipeline, List<String> paths) {
         pipeline, jars.stream().map(jar -> jar.toAbsolutePath().normalize().toString()).toList());
   }
 
-  /** Returns the jars as this machine has them, or none if it lacks any. */
-  List<File> jarsHere() {
-    List<File> jars = paths.isEmpty() ? builtIn() : paths.stream().map(File::new).toList();
-    return jars.stream().allMatch(File::isFile) ? jars : List.of();
+  boolean isBuiltIn() {
+    return paths.isEmpty();
   }
 
-  /** Returns what changes, without reading them, when these jars are replaced. */
-  static List<String> stamps(List<File> jars) {
-    return jars.stream()
-        .map(jar -> jar.getName() + " " + jar.length() + " " + jar.lastModified())
-        .toList();
+  /** Returns the jars as this machine has them, in order, or none if it lacks any. */
+  Map<StoredJar, byte[]> read() {
+    List<File> files = isBuiltIn() ? builtIn() : paths.stream().map(File::new).toList();
+    Map<StoredJar, byte[]> jars = new LinkedHashMap<>();
+    try {
+      for (File file : files.stream().allMatch(File::isFile) ? files : List.<File>of()) {
+        byte[] bytes = Files.readAllBytes(file.toPath());
+        jars.put(StoredJar.of(file.getName(), bytes), bytes);
+      }
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+    return jars;
+  }
+
+  static DeltaForgeException unreadable(IOException e) {
+    return new DeltaForgeException(ErrorCode.BAD_USAGE, "Cannot read the job: " + e + ".", e);
   }
 
   DeltaForgeException notHere() {
     List<String> missing = paths.stream().filter(path -> !new File(path).isFile()).toList();
     return new DeltaForgeException(
         ErrorCode.BAD_USAGE,
-        paths.isEmpty()
+        isBuiltIn()
             ? "This installation has no built-in jobs. Name the jar of '%s' with --jar."
                 .formatted(pipeline)
             : "There is no jar at %s.".formatted(String.join(", or at ", missing)));

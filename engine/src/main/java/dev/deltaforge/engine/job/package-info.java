@@ -2,6 +2,7 @@
  * Puts a job's code into a store, and loads it from there.
  *
  * <p>Every process runs the same bytes: the store's copies of the jars, in a class loader that sees
- * nothing of ours but the API. A version records their identity, and other code means a full run.
+ * nothing of ours but the API. A version records their identity and that of the plan they declare,
+ * and a change to either means a full run.
  */
 package dev.deltaforge.engine.job;

@@ -51,7 +51,7 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     FileSystem target = handsOver ? handovers.holdingFiles() : store;
     long memory = context.memoryBytes();
     try (var unused = ContextLoader.set(graph.loader());
- SegmentReader reader = new SegmentReader(store);
+        SegmentReader reader = new SegmentReader(store);
         TaskFiles files = new TaskFiles(target, destination, lane());
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       List<Addition> copies = handovers.saveReceived(files);

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.job.Identity;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.store.Store;
@@ -20,12 +21,12 @@ public record Verifier(Store store, Run run) {
     if (number > 0 && !version.job().equals(run.job().identity())) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "Version %d was computed by other code than the job's present one. Verify a later one."
-              .formatted(number));
+          "Version %d was computed by other code than the job's present one (%s). Verify a later one."
+              .formatted(number, Identity.difference(version.job(), run.job().identity())));
     }
-    Verification found = store.kept().holding(number, () -> verify(version, store.state(number)));
+    Verification found = store.kept().reading(number, () -> verify(version, store.state(number)));
     if (!found.ok()) {
-      // Where no pin held, files that are missing may only have expired.
+      // Unless the caller holds a pin, files that are missing may only have expired.
       store.kept().require(number);
     }
     return found;

@@ -145,12 +145,24 @@ class ExportTest {
   }
 
   @Test
-  void cleanUpSparesAVersionUntilItsExportEnds() throws Exception {
+  void anExportWhoseVersionExpiresSaysToPinItAndLeavesNoTable() throws Exception {
     publish(10, "1");
     new Engine(store, threads).run(JOB, Mode.FULL);
     betweenAttempts = () -> store.clean(1);
 
-    export(1, Format.JSONL);
+    assertThatThrownBy(() -> export(1, Format.JSONL))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.EXPIRED)
+        .hasMessageContaining("pin it");
+    assertThat(folder.resolve("out/sales")).doesNotExist();
+  }
+
+  @Test
+  void cleanUpSparesAVersionThatIsHeldUntilItsExportEnds() throws Exception {
+    publish(10, "1");
+    new Engine(store, threads).run(JOB, Mode.FULL);
+    betweenAttempts = () -> store.clean(1);
+
+    store.kept().holding(1, () -> export(1, Format.JSONL));
 
     assertThat(store.kept().oldest()).isEqualTo(1);
     assertThat(store.clean(1).oldestKept()).isEqualTo(2);

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,10 +13,8 @@ import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,10 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 class JobsTest {
   private static final String SOURCE =
       """
-      import dev.deltaforge.api.*;
-      import dev.deltaforge.api.input.Input;
-      import dev.deltaforge.api.reduce.*;
-
       public class Mine implements Job {
         public record Row(%s) {}
 
@@ -58,7 +53,8 @@ class JobsTest {
     Files.delete(jar);
 
     assertThat(Jobs.current(store)).isEqualTo(deployed);
-    assertThat(Jobs.load(store.storage(), "Mine", deployed.jars())).isEqualTo(deployed);
+    assertThat(Jobs.define(store.storage(), "Mine", deployed.jars()).identity())
+        .isEqualTo(deployed.identity());
   }
 
   @Test
@@ -76,44 +72,66 @@ class JobsTest {
   }
 
   @Test
-  void overwrittenJarIsDeployed() throws IOException {
-    JobCode before = Jobs.deploy(store, "Mine", List.of(build(jar, "String id", "first")));
-    build(jar, "String id", "second");
+  void aRebuiltJarCountsOnlyOnceItIsDeployedEvenWithTheSameSizeAndTime() throws IOException {
+    JobCode before = Jobs.deploy(store, "Mine", List.of(buildReproducibly(jar, "old")));
+    long size = Files.size(jar);
+    assertThat(buildReproducibly(jar, "new")).hasSize(size);
 
-    JobCode after = Jobs.current(store);
+    Jobs.followUpgrade(store);
+    assertThat(table(Jobs.current(store))).isEqualTo("old");
 
-    assertThat(table(after)).isEqualTo("second");
+    JobCode after = Jobs.deploy(store, "Mine", List.of(jar));
+    assertThat(table(Jobs.current(store))).isEqualTo("new");
     assertThat(Identity.difference(before.identity(), after.identity()))
         .isEqualTo("mine.jar changed");
   }
 
   @Test
   void machinesWithDifferentBuiltInJobsSettleOnTheNewer() throws IOException {
-    Path old = build(folder.resolve("old/lib/jobs/mine.jar"), "String id", "old");
-    Files.setLastModifiedTime(old, FileTime.fromMillis(0));
-    build(folder.resolve("new/lib/jobs/mine.jar"), "String id", "new");
+    buildReproducibly(folder.resolve("old/lib/jobs/mine.jar"), "old");
+    buildReproducibly(folder.resolve("new/lib/jobs/mine.jar"), "new");
     beOn("old");
     Jobs.deploy(store, "mine", List.of());
+    beOn("new");
+    assertThat(table(Jobs.current(store))).as("before any run").isEqualTo("old");
 
     for (String machine : List.of("new", "old", "new", "old")) {
       beOn(machine);
+      Jobs.followUpgrade(store);
       assertThat(table(Jobs.current(store))).isEqualTo("new");
     }
     assertThat(table(Jobs.deploy(store, "mine", List.of()))).isEqualTo("old");
   }
 
   @Test
-  void oldJarThatIsPutBackIsDeployedAgain() throws IOException {
-    Path saved = Files.copy(build(jar, "String id", "first"), folder.resolve("saved"));
-    Jobs.deploy(store, "Mine", List.of(jar));
-    build(jar, "String id", "second");
-    Jobs.current(store);
-    long deployedAt = Deployment.of(store).orElseThrow().deployedAtMillis();
-    Files.copy(saved, jar, StandardCopyOption.REPLACE_EXISTING);
-    Files.setLastModifiedTime(jar, FileTime.fromMillis(deployedAt + 1));
-    while (System.currentTimeMillis() <= deployedAt) {
-      Thread.onSpinWait();
-    }
+  void anOlderReleaseThatTheStoreNeverSawIsNoUpgrade() throws IOException {
+    build(folder.resolve("old/lib/jobs/deltaforge-examples-0.9.0.jar"), "String id", "old");
+    build(folder.resolve("new/lib/jobs/deltaforge-examples-0.10.0.jar"), "String id", "new");
+    beOn("new");
+    Jobs.deploy(store, "mine", List.of());
+
+    beOn("old");
+    Jobs.followUpgrade(store);
+
+    assertThat(table(Jobs.current(store))).isEqualTo("new");
+  }
+
+  @Test
+  void anUpgradeYieldsToADeploymentThatOvertookIt() throws IOException {
+    Jobs.deploy(store, "Mine", List.of(build(jar, "String id", "first")));
+    Deployment seen = Deployment.of(store).orElseThrow();
+    Candidate upgrade = new Candidate(seen.origin());
+    Jobs.deploy(store, "Mine", List.of(build(jar, "String id", "second")));
+
+    assertThat(seen.replaceWith(store, upgrade)).isFalse();
+    assertThat(table(Jobs.current(store))).isEqualTo("second");
+  }
+
+  @Test
+  void aDeploymentOfTheFirstReleaseIsRead() throws IOException {
+    Jobs.deploy(store, "Mine", List.of(build(jar, "String id", "first")));
+    String json = new String(store.deployment().orElseThrow(), UTF_8);
+    store.deploy(("{\"stamps\":[\"mine.jar 1 2\"]," + json.substring(1)).getBytes(UTF_8));
 
     assertThat(table(Jobs.current(store))).isEqualTo("first");
   }
@@ -134,9 +152,13 @@ class JobsTest {
   }
 
   @Test
-  void halfWrittenJarLeavesTheOldJobInUse() throws IOException {
-    Jobs.deploy(store, "Mine", List.of(build(jar, "String id", "first")));
-    Files.writeString(jar, "PK");
+  void halfWrittenUpgradeLeavesTheOldJobInUse() throws IOException {
+    Path builtIn = build(folder.resolve("home/lib/jobs/mine.jar"), "String id", "first");
+    beOn("home");
+    Jobs.deploy(store, "mine", List.of());
+    Files.writeString(builtIn, "PK");
+
+    Jobs.followUpgrade(store);
 
     assertThat(table(Jobs.current(store))).isEqualTo("first");
   }
@@ -184,19 +206,11 @@ class JobsTest {
   }
 
   private Path build(Path target, String fields, String table) throws IOException {
-    Path classes = Files.createTempDirectory(folder, "classes");
-    Path source = Files.writeString(classes.resolve("Mine.java"), SOURCE.formatted(fields, table));
-    Path names = Files.createDirectories(classes.resolve("META-INF/deltaforge"));
-    Files.writeString(names.resolve("jobs.properties"), "mine=Mine");
-    Files.createDirectories(target.getParent());
-    String api = Job.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-    run("javac", "-proc:none", "-cp", api, source.toString());
-    run("jar", "-cf", target.toString(), "-C", classes.toString(), ".");
-    return target;
+    return JobJars.build(folder, target, SOURCE.formatted(fields, table));
   }
 
-  private static void run(String tool, String... arguments) {
-    assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
-        .isZero();
+  /** Gives the jar a fixed time, as reproducible images do. */
+  private Path buildReproducibly(Path target, String table) throws IOException {
+    return Files.setLastModifiedTime(build(target, "String id", table), FileTime.fromMillis(1));
   }
 }

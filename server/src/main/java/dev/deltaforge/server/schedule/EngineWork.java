@@ -110,10 +110,19 @@ public final class EngineWork implements Work {
     } else if (order instanceof Order.ListWorkers) {
       return Map.of("workers", connected().runner().workers());
     } else if (order instanceof Order.Verify verify) {
-      return connected().engine().verify(job.get(), verify.version());
+      return store
+          .kept()
+          .holding(
+              verify.version(), () -> connected().engine().verify(job.get(), verify.version()));
     } else if (order instanceof Order.Export export) {
-      return new Exporter(store, connected().runner(), job.get())
-          .export(export.version(), export.tables(), export.format(), export.folder());
+      Exporter exporter = new Exporter(store, connected().runner(), job.get());
+      return store
+          .kept()
+          .holding(
+              export.version(),
+              () ->
+                  exporter.export(
+                      export.version(), export.tables(), export.format(), export.folder()));
     }
     return connected().engine().explain(job.get());
   }

@@ -1,13 +1,13 @@
 package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.spark.exchange.Exchange;
 import dev.deltaforge.spark.exchange.Output;
 import dev.deltaforge.spark.exchange.Routing;
-import dev.deltaforge.spark.worker.JobName;
 import dev.deltaforge.spark.worker.Outcome;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.spark.worker.StageWork;

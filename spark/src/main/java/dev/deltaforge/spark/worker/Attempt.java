@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.spark.exchange.Outbox;

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;

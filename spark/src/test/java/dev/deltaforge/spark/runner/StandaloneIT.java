@@ -187,6 +187,29 @@ class StandaloneIT {
   }
 
   @Test
+  void executorsRunAJobUnderItsOwnLoaderAndRefuseAnotherPlan() throws IOException {
+    connect();
+    Engine engine = new Engine(store, runner);
+    List<Path> jars = List.of(cluster.testJar());
+    JobCode job = Jobs.deploy(store, Tunable.class.getName(), jars);
+    try (Ingest ingest = new Ingest(store, job, 1)) {
+      ingest.submit(Submission.fresh(), List.of(writeBatch(0, 100)));
+    }
+    engine.run(job, Mode.FULL);
+    assertThat(store.head().table("notes").digest().rows()).isPositive();
+
+    System.setProperty(Tunable.SETTING, "on the driver only");
+    try {
+      JobCode other = Jobs.deploy(store, Tunable.class.getName(), jars);
+      assertThatThrownBy(() -> engine.run(other, Mode.FULL))
+          .hasMessageContainingAll("another plan", "map to Note");
+    } finally {
+      System.clearProperty(Tunable.SETTING);
+    }
+    assertThat(store.head().number()).isEqualTo(1);
+  }
+
+  @Test
   void onFullDisksUsedOutputGoesEarlyAndALossThenFailsOnlyThatWorkflow() throws Exception {
     connect("exchange.driverBytes=0");
     WorkerPlugin.roster(SparkContext.getOrCreate()).shuffles().hasFree("a full disk", 0);
@@ -319,6 +342,25 @@ class StandaloneIT {
       ingest.submit(Submission.fresh(), List.of(batch));
     }
     return job;
+  }
+
+  /** Captures a setting, and keeps a note only if it runs under its own class loader. */
+  public static final class Tunable implements Job {
+    static final String SETTING = "tunable.suffix";
+
+    @Override
+    public void define(Pipeline pipeline) {
+      String suffix = System.getProperty(SETTING, "");
+      Rows<Words.Note> notes =
+          pipeline
+              .input(Input.of("notes", Words.Note.class, "id"))
+              .filter(
+                  note ->
+                      Thread.currentThread().getContextClassLoader()
+                          == Tunable.class.getClassLoader())
+              .map(Words.Note.class, note -> new Words.Note(note.id(), note.text() + suffix));
+      pipeline.output("notes", notes, "id");
+    }
   }
 
   /** Two levels of reducers, with one key that every note has. */

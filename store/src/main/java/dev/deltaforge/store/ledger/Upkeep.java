@@ -33,7 +33,7 @@ public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, Fo
     if (version < oldestKept) {
       throw new DeltaForgeException(
           ErrorCode.EXPIRED,
-          "Version %d has been cleaned up; the oldest kept is %d. Read a newer version."
+          "Version %d has been cleaned up; the oldest kept is %d. Read a newer version, and pin it first if the read is long."
               .formatted(version, oldestKept));
     }
   }

@@ -122,7 +122,9 @@ public final class ServeCommand extends Subcommand {
     return location.startsWith("hdfs://") ? RunnerProvider.find().cached(store) : store.storage();
   }
 
+  /** Is called as the server begins to lead, so a follower never changes the leader's job. */
   private Runner runner(Store store) {
+    Jobs.followUpgrade(store);
     return spark.isPresent()
         ? RunnerProvider.find().connect(spark.get(), store)
         : new ThreadRunner(store.storage(), threads);

@@ -1,9 +1,9 @@
 package dev.deltaforge.engine.ingest.json;
 
-import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -36,7 +36,13 @@ public final class Parser {
   private final AtomicLong bytesRead = new AtomicLong();
   private final AtomicInteger firstFailed = new AtomicInteger(Integer.MAX_VALUE);
 
-  public Parser(Input<?> input, ClassLoader jobLoader, Recipe recipe, FileSystem files, Buffers buffers, Workers workers) {
+  public Parser(
+      Input<?> input,
+      ClassLoader jobLoader,
+      Recipe recipe,
+      FileSystem files,
+      Buffers buffers,
+      Workers workers) {
     this.input = input;
     this.jobLoader = jobLoader;
     this.recipe = recipe;

@@ -1,0 +1,51 @@
+package dev.deltaforge.engine.job;
+
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileSystem;
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * What an executor needs to load the driver's job from the store.
+ *
+ * @param steps the hashes of the driver's steps, by which an executor says where its plan differs
+ */
+public record JobName(String identity, String className, List<String> jars, List<Long> steps)
+    implements Serializable {
+  public static JobName of(JobCode job) {
+    return new JobName(
+        job.identity(), job.className(), List.copyOf(job.jars()), job.plan().hashes());
+  }
+
+  /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
+  public Graph load(FileSystem files) {
+    return Jobs.cached(identity, () -> checked(Jobs.define(files, className, jars))).graph();
+  }
+
+  private JobCode checked(JobCode job) {
+    if (job.identity().equals(identity)) {
+      return job;
+    } else if (!Identity.withoutPlan(job.identity()).equals(Identity.withoutPlan(identity))) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          A worker loads %s as other code than the server does: %s. Nothing was published. \
+          Run the same versions of Java and DeltaForge on both."""
+              .formatted(className, Identity.difference(identity, job.identity())));
+    }
+    throw new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        On a worker, %s declares another plan than on the server%s. Nothing was published. \
+        Give every machine the settings that its define() reads. If a function captures a value \
+        that may differ between processes, keep that value in a static or transient field."""
+            .formatted(
+                className,
+                job.plan()
+                    .firstDifference(steps)
+                    .map(", from step '%s' on"::formatted)
+                    .orElse("")));
+  }
+}

@@ -1,0 +1,43 @@
+package dev.deltaforge.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.Job;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.spi.ToolProvider;
+
+/** Compiles a job from a string, with the JDK's own tools. */
+final class JobJars {
+  private static final String IMPORTS =
+      """
+      import dev.deltaforge.api.*;
+      import dev.deltaforge.api.codec.*;
+      import dev.deltaforge.api.input.Input;
+      import dev.deltaforge.api.reduce.*;
+      import java.util.*;
+      import java.util.function.*;
+      """;
+
+  private JobJars() {}
+
+  /** Writes a jar with the class {@code Mine}, also known as the pipeline {@code mine}. */
+  static Path build(Path scratch, Path jar, String source) throws IOException {
+    Path classes = Files.createTempDirectory(scratch, "classes");
+    Path file = Files.writeString(classes.resolve("Mine.java"), IMPORTS + source);
+    Path names = Files.createDirectories(classes.resolve("META-INF/deltaforge"));
+    Files.writeString(names.resolve("jobs.properties"), "mine=Mine");
+    Files.createDirectories(jar.getParent());
+    String api = Job.class.getProtectionDomain().getCodeSource().getLocation().getPath();
+    run("javac", "-proc:none", "-cp", api, "-d", classes.toString(), file.toString());
+    // Without compression, sources of one length give jars of one size.
+    run("jar", "-cf0", jar.toString(), "-C", classes.toString(), ".");
+    return jar;
+  }
+
+  private static void run(String tool, String... arguments) {
+    assertThat(ToolProvider.findFirst(tool).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+  }
+}
