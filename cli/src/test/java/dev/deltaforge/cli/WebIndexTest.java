@@ -55,6 +55,29 @@ class WebIndexTest {
   }
 
   @Test
+  void aRunFollowsAnUpgradeAndAReaderDoesNot() throws IOException {
+    Path store = folder.resolve("store");
+    json("init", store, "--pipeline", "webindex");
+    json("submit", store, EXAMPLE.resolve("batch-000"));
+    json("run", store);
+    Path upgraded = folder.resolve("upgraded");
+    Jars.copy(
+        upgraded.resolve("lib/jobs"),
+        WebIndex.class,
+        Jsoup.class,
+        InternetDomainName.class,
+        Test.class);
+
+    String home = System.setProperty("deltaforge.home", upgraded.toString());
+    try {
+      json("verify", store);
+      assertThat(json("run", store).get("reason").asText()).contains("Test.jar was added");
+    } finally {
+      System.setProperty("deltaforge.home", home);
+    }
+  }
+
+  @Test
   void theDemoRefreshesIncrementallyAndItsNextStepsWork() {
     Cli.Result demo = run("demo", "--pages", 2_000, "--out", folder, "--json").succeeded();
 
