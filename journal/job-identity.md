@@ -31,6 +31,8 @@ Without it, 2 of the 17 plan changes in `PlanIdentityTest` go unnoticed. The API
 **Which values?** Missing a difference risks a wrong answer. Seeing one that is not there makes every executor refuse the job. Libraries keep
 random seeds and identity hashes in their fields, so their objects count by class alone, and sets and maps that have no order are hashed without one.
 A job that captures a Jackson `ObjectMapper`, a Guava cache and a set of enums ran incrementally from a second process.
+An independent review found a false alarm: objects that refer to each other, held in a set without an order, hashed differently depending on
+which was met first. `ObjectHashes` now hashes each cycle as a whole.
 Static fields are left out, since they hold loggers, counters and start times as often as settings.
 
 **Rebuild or refuse?** We could record the plan at `deploy`, and refuse any other. But then an upgrade of Java or of the API that changes a hash

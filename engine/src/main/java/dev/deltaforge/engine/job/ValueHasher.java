@@ -24,7 +24,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Currency;
 import java.util.Date;
-import java.util.IdentityHashMap;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +51,6 @@ import java.util.regex.Pattern;
  */
 final class ValueHasher {
   private static final String API = Job.class.getPackageName() + ".";
-  private static final int DEEPEST = 200;
 
   /** The JDK's types whose text says all about them. */
   private static final List<Class<?>> PRINTABLE =
@@ -86,8 +85,7 @@ final class ValueHasher {
 
   private final String organization;
   private final ToLongFunction<Node<?>> hashOfStep;
-  private final Map<Object, Long> known = new IdentityHashMap<>();
-  private int depth;
+  private final ObjectHashes objects = new ObjectHashes(this::hashContentsOrClass);
 
   /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
   ValueHasher(String jobClass, ToLongFunction<Node<?>> hashOfStep) {
@@ -116,20 +114,17 @@ final class ValueHasher {
       return start(text.get()).getAsLong();
     } else if (value instanceof Node<?> step) {
       return hashOfStep.applyAsLong(step);
-    } else if (depth == DEEPEST) {
-      return 0;
-    } else if (!known.containsKey(value)) {
-      known.put(value, 0L); // This ends a cycle.
-      depth++;
-      try {
-        known.put(value, hashContents(value));
-      } catch (UnsupportedOperationException | NoClassDefFoundError e) {
-        // A collection that cannot be walked, or a field whose optional library is absent.
-        known.put(value, start(nameOf(value.getClass())).getAsLong());
-      }
-      depth--;
     }
-    return known.get(value);
+    return objects.of(value);
+  }
+
+  private long hashContentsOrClass(Object value) {
+    try {
+      return hashContents(value);
+    } catch (RuntimeException | NoClassDefFoundError e) {
+      // A collection that cannot be walked, or a field whose optional library is absent.
+      return start(nameOf(value.getClass())).getAsLong();
+    }
   }
 
   private long hashContents(Object value) {
@@ -148,7 +143,11 @@ final class ValueHasher {
       return hashEntry(entry);
     } else if (value instanceof Collection<?> all) {
       return hashElements(
-          all, all instanceof List || all instanceof LinkedHashSet || all instanceof SortedSet);
+          all,
+          all instanceof List
+              || all instanceof Deque
+              || all instanceof LinkedHashSet
+              || all instanceof SortedSet);
     } else if (isOpen(type)) {
       return hashFields(value);
     }
@@ -161,6 +160,8 @@ final class ValueHasher {
     for (int i = 0; i < Array.getLength(array); i++) {
       if (array instanceof float[] || array instanceof double[]) {
         out.putDouble(Array.getDouble(array, i));
+      } else if (array instanceof long[] || array instanceof int[]) {
+        out.putLong(Array.getLong(array, i));
       } else {
         out.putLong(hash(Array.get(array, i)));
       }

@@ -36,6 +36,19 @@ class PlanIdentityTest {
         record Mean(String id, double value) {}
         record Limits(long least) {}
         static class Settings { long most = on("object") ? 1 : 2; Settings self = this; }
+        static class Category { String name; Category parent; List<Category> children = new ArrayList<>(); }
+        static class Closed extends AbstractList<String> {
+          public int size() { throw new IllegalStateException("not open yet"); }
+          public String get(int i) { return ""; }
+        }
+
+        static Category category(String name, Category parent) {
+          Category made = new Category();
+          made.name = name;
+          made.parent = parent;
+          if (parent != null) parent.children.add(made);
+          return made;
+        }
 
         static boolean on(String name) { return name.equals(System.getProperty("plan.under.test")); }
 
@@ -59,8 +72,19 @@ class PlanIdentityTest {
           for (int i = 0; i < 20; i++) words.add(new String("w" + i));
           if (on("set")) words.add("more");
           Random unused = new Random();
+          Category root = category("all", null);
+          Category books = category("books", root);
+          Category poems = category(on("cycle") ? "plays" : "poems", books);
+          category("maps", on("cycle's wiring") ? books : root);
+          // A set without an order, as Set.of is, may be walked from any of its members.
+          List<Category> members = on("order") ? List.of(poems, root) : List.of(root, poems);
+          Collection<Category> categories = Collections.unmodifiableCollection(members);
+          Deque<String> stages = new ArrayDeque<>(on("deque") ? List.of("a", "b") : List.of("b", "a"));
+          long[] bits = {1, on("longs") ? 2 : 3};
+          List<String> closed = new Closed();
           Rows<Row> mapped = rows.map(Row.class, row -> {
             Objects.hash(limits, settings, weights, pattern, rates, words, unused, started);
+            Objects.requireNonNull(List.of(categories, stages, bits, closed));
             return new Row(row.id() + suffix, row.a() * factor, row.b());
           });
           Rows<Row> kept = mapped.filter(on("lambda") ? row -> row.a() > 0 : row -> row.b() > 0);
@@ -105,6 +129,11 @@ class PlanIdentityTest {
     assertThat(inAnotherProcess("nothing").identity()).isEqualTo(usual.identity());
   }
 
+  @Test
+  void objectsThatReferToEachOtherHashAlikeWhicheverIsMetFirst() {
+    assertThat(inAnotherProcess("order").identity()).isEqualTo(usual.identity());
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -124,6 +153,10 @@ class PlanIdentityTest {
         "pattern",
         "map",
         "set",
+        "cycle",
+        "cycle's wiring",
+        "deque",
+        "longs",
         "wide input"
       })
   void anotherPlanFromTheSameJarIsAnotherJob(String change) {
