@@ -7,10 +7,12 @@ import static dev.deltaforge.store.Fixtures.submit;
 import static dev.deltaforge.store.Fixtures.wordsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.deltaforge.store.hostile.Crash;
 import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.io.Folders;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,6 +58,60 @@ class BackupTest {
       assertUsable(Store.open(spare.connect()), accepted);
     }
     assertThat(step).isGreaterThan(50);
+  }
+
+  /** A batch ends the unpinned attempt late, so the pinned one starts from a stale copy. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void copyIsWholeWheneverOthersPublishAfterItHasTurnedToAPin(int age) {
+    Disk original = new Disk(0);
+    Store first = Store.create(original.connect(), 1);
+    List<String> accepted = new ArrayList<>(advance(first, "old", age));
+    first.clean(2);
+    submit(first, "pending");
+    accepted.add("pending");
+    int late = lastStepThatLeadsToAPin(original);
+
+    int step = late + 1;
+    for (boolean struck = true; struck; step++) {
+      Disk disk = original.fork(step);
+      Store writer = Store.open(disk.connect());
+      HostileStorage copier = disk.connect();
+      Store source = Store.open(copier);
+      Disk spare = new Disk(step);
+      copier.faults().pauseAt(late, () -> submit(writer, "late"));
+      copier
+          .faults()
+          .pauseAt(
+              step,
+              () -> {
+                advance(writer, "new", 3);
+                writer.clean(1);
+              });
+
+      source.copyTo(spare.connect());
+
+      struck = writer.head().number() > age;
+      spare.losePower();
+      assertUsable(Store.open(spare.connect()), accepted);
+    }
+    assertThat(step).isGreaterThan(late + 50);
+  }
+
+  /** Only the pinned attempt brings a batch that came so late into the copy. */
+  private static int lastStepThatLeadsToAPin(Disk original) {
+    for (int step = 1; ; step++) {
+      Disk disk = original.fork(step);
+      Store writer = Store.open(disk.connect());
+      HostileStorage copier = disk.connect();
+      Store source = Store.open(copier);
+      Disk spare = new Disk(step);
+      copier.faults().pauseAt(step, () -> submit(writer, "late"));
+      source.copyTo(spare.connect());
+      if (Store.open(spare.connect()).accepted() == Store.open(original.connect()).accepted()) {
+        return step - 1;
+      }
+    }
   }
 
   @Test
@@ -130,6 +186,35 @@ class BackupTest {
     assertThat(writer.clean(1).oldestKept()).isZero();
     Clock later = Clock.offset(Clock.systemUTC(), Duration.ofHours(1));
     assertThat(Store.open(disk.connect(), later).clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  @Test
+  void aBackupThatDiesAtAnyStepLeavesNoHalfStoreAndNoLastingPin() {
+    Disk original = new Disk(1);
+    advance(Store.create(original.connect(), 1), "old", 3);
+
+    int step = 11;
+    for (boolean died = true; died; step++) {
+      Disk disk = original.fork(step);
+      Store writer = Store.open(disk.connect());
+      HostileStorage copier = disk.connect();
+      Store source = Store.open(copier);
+      Disk spare = new Disk(step);
+      copier.faults().pauseAt(10, () -> submit(writer, "late"));
+      copier.faults().crashAt(step);
+
+      Throwable death = catchThrowable(() -> source.copyTo(spare.connect()));
+
+      died = death != null;
+      if (died) {
+        assertThat(death).isInstanceOf(Crash.class);
+      }
+      if (spare.connect().stamp(Folders.LOGS).isPresent()) {
+        assertUsable(Store.open(spare.connect()), List.of("late"));
+      }
+      assertThat(openLater(disk).clean(1).oldestKept()).isEqualTo(3);
+    }
+    assertThat(step).isGreaterThan(60);
   }
 
   /**
