@@ -1,9 +1,10 @@
 package dev.deltaforge.cluster.catchup;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-
-import dev.deltaforge.cluster.description.DiskFiles;
 import dev.deltaforge.cluster.description.Role;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Reads the data folder of one kind of daemon, which may be running. */
 abstract class DiskFormat {
+  /** The layout that Hadoop 3.5 writes. Check the formats here before raising it. */
+  static final int HDFS_LAYOUT_VERSION = -67;
+
   static DiskFormat of(Role role) {
     return switch (role) {
       case ZOOKEEPER -> new ZooKeeperFormat();
@@ -30,13 +34,35 @@ abstract class DiskFormat {
 
   /**
    * Renames or shortens files that a loss of power left half written, and on which the daemon would
-   * fail to start. The daemon must be stopped.
+   * fail to start. The daemon must be stopped. If it meets a format that it does not know, it
+   * throws before it changes anything.
    */
   void setAsideWhatIsTorn(Path data) throws IOException {}
 
-  static void setAside(Path file) throws IOException {
-    Files.move(file, file.resolveSibling("torn." + file.getFileName()), REPLACE_EXISTING);
-    DiskFiles.sync(file.getParent());
+  /**
+   * Throws unless a file starts with the {@code known} header, or has no header yet. A loss of
+   * power can leave it short, or filled with the zeros or ones that its daemon pads files with.
+   * Anything else may be a newer format, which must not be mistaken for a torn file.
+   */
+  static void requireKnownHeader(Path file, long known) throws IOException {
+    try (var in = new DataInputStream(Files.newInputStream(file))) {
+      long header = in.readLong();
+      if (header != known && header != 0 && header != -1) {
+        throw unknownFormat(file, "the header %016x".formatted(header), "%016x".formatted(known));
+      }
+    } catch (EOFException headerless) {
+      // It is torn, whatever its format.
+    }
+  }
+
+  private static DeltaForgeException unknownFormat(Path file, String found, String known) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        %s is in a format that this launcher does not know: it has %s, not %s. It was not changed.
+        Start the release of DeltaForge that wrote it. If the file is damaged instead, move its \
+        daemon's data folder away, and the daemon will catch up from its peers."""
+            .formatted(file, found, known));
   }
 
   static List<String> namesIn(Path folder) throws IOException {
@@ -58,12 +84,22 @@ abstract class DiskFormat {
 
   /** Returns the identity in one of HDFS's VERSION files, or "" if there is none. */
   static String identityIn(Path version) throws IOException {
+    return requireKnownLayout(version).getProperty("clusterID", "");
+  }
+
+  /** Returns what one of HDFS's VERSION files says, or throws if it names an unknown layout. */
+  static Properties requireKnownLayout(Path version) throws IOException {
     Properties properties = new Properties();
     if (Files.exists(version)) {
       try (var reader = Files.newBufferedReader(version)) {
         properties.load(reader);
       }
     }
-    return properties.getProperty("clusterID", "");
+    String known = Integer.toString(HDFS_LAYOUT_VERSION);
+    String layout = properties.getProperty("layoutVersion", known);
+    if (!layout.equals(known)) {
+      throw unknownFormat(version, "the layout version " + layout, known);
+    }
+    return properties;
   }
 }

@@ -47,9 +47,10 @@ final class ImageFormat extends DiskFormat {
   /** A NameNode does not sync the images that it saves, and tries none but its newest. */
   @Override
   void setAsideWhatIsTorn(Path data) throws IOException {
+    requireKnownLayout(data.resolve(FOLDER + "VERSION"));
     for (Path image : images(data)) {
       if (isTorn(image)) {
-        setAside(image);
+        TornFiles.setAside(image);
       }
     }
   }

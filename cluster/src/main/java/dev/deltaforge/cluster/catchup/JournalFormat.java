@@ -28,6 +28,10 @@ final class JournalFormat extends DiskFormat {
   private static final Pattern FINISHED = Pattern.compile("edits_(\\d+)-(\\d+)");
   private static final Pattern OPEN = Pattern.compile("edits_inprogress_(\\d+)");
   private static final Pattern RECOVERY_EPOCH = Pattern.compile("acceptedInEpoch: (\\d+)");
+
+  /** The layout version (4 bytes), and the number of feature flags (4), which is 0. */
+  private static final long SEGMENT_HEADER = (long) HDFS_LAYOUT_VERSION << Integer.SIZE;
+
   private static final int SEGMENT_HEADER_BYTES = 8;
   private static final int EDIT_HEADER_BYTES = 1 + Integer.BYTES + Long.BYTES;
   private static final int MAX_EDIT_BYTES = 50 << 20;
@@ -75,10 +79,15 @@ final class JournalFormat extends DiskFormat {
   /** A JournalNode cannot read past an open segment that has its length but only zeros. */
   @Override
   void setAsideWhatIsTorn(Path data) throws IOException {
+    requireKnownLayout(data.resolve(FOLDER + "VERSION"));
+    List<Path> torn = new ArrayList<>();
     for (String name : namesIn(data.resolve(FOLDER))) {
       if (OPEN.matcher(name).matches() && lastEdit(data.resolve(FOLDER + name)) == 0) {
-        setAside(data.resolve(FOLDER + name));
+        torn.add(data.resolve(FOLDER + name));
       }
+    }
+    for (Path segment : torn) {
+      TornFiles.setAside(segment);
     }
   }
 
@@ -96,6 +105,7 @@ final class JournalFormat extends DiskFormat {
 
   /** An edit is: kind (1 byte), length (4) from here, id (8), body, checksum (4). Ones pad. */
   private static long lastEdit(Path segment) throws IOException {
+    requireKnownHeader(segment, SEGMENT_HEADER);
     long id = 0;
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(segment)))) {
       in.skipNBytes(SEGMENT_HEADER_BYTES);

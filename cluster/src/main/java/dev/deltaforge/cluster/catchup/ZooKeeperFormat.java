@@ -1,14 +1,13 @@
 package dev.deltaforge.cluster.catchup;
 
+import dev.deltaforge.cluster.description.DiskFiles;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +19,10 @@ final class ZooKeeperFormat extends DiskFormat {
   private static final String FOLDER = "version-2/";
   private static final String CURRENT_EPOCH = FOLDER + "currentEpoch";
   private static final String ACCEPTED_EPOCH = FOLDER + "acceptedEpoch";
+
+  /** A log starts with "ZKLG" and its format's version, 2. The id of its database follows. */
+  private static final long MAGIC_AND_VERSION = 0x5a4b4c47_00000002L;
+
   private static final int LOG_HEADER_BYTES = 16;
   private static final int ENTRY_FRAME_BYTES = Long.BYTES + Integer.BYTES + 1;
   private static final int ZXID_OFFSET = 12;
@@ -62,15 +65,32 @@ final class ZooKeeperFormat extends DiskFormat {
    */
   @Override
   void setAsideWhatIsTorn(Path data) throws IOException {
-    for (String name : newestFirst(data, "log")) {
-      End end = endOf(data.resolve(name));
+    List<Path> logs = newestFirst(data, "log").stream().map(data::resolve).toList();
+    for (Path log : logs) {
+      requireKnownHeader(log, MAGIC_AND_VERSION);
+    }
+    for (Path log : logs) {
+      End end = endOf(log);
       if (end.zxid() != 0) {
-        try (FileChannel log = FileChannel.open(data.resolve(name), StandardOpenOption.WRITE)) {
-          log.truncate(end.bytes()).force(true);
+        if (!isOnlyPaddingFrom(end.bytes(), log)) {
+          TornFiles.cut(log, end.bytes());
         }
+        // What counts as this disk's progress must outlast a loss of power.
+        DiskFiles.sync(log);
         return;
       }
-      setAside(data.resolve(name));
+      TornFiles.setAside(log);
+    }
+  }
+
+  private static boolean isOnlyPaddingFrom(long position, Path log) throws IOException {
+    try (var in = new BufferedInputStream(Files.newInputStream(log))) {
+      in.skipNBytes(position);
+      int next;
+      do {
+        next = in.read();
+      } while (next == 0);
+      return next < 0;
     }
   }
 
@@ -88,6 +108,7 @@ final class ZooKeeperFormat extends DiskFormat {
 
   /** An entry is: checksum (8 bytes), length (4), transaction, end mark (1). Zeros pad the log. */
   private static End endOf(Path log) throws IOException {
+    requireKnownHeader(log, MAGIC_AND_VERSION);
     End end = new End(0, LOG_HEADER_BYTES);
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(log)))) {
       in.skipNBytes(LOG_HEADER_BYTES);
