@@ -1,0 +1,61 @@
+package dev.deltaforge.store.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.hostile.Disk;
+import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.Storage;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogTest {
+  private static final String SLOT = "log/0/1";
+  private static final byte[] NOTHING = {};
+
+  /**
+   * A reader sees an entry that is not durable. Just before the reader's barrier, a failover takes
+   * the entry back, and perhaps another writer then fills the slot, without a sync so far. The
+   * barrier says nothing about either, so only a second look keeps the reader from confirming them.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConfirmedHeadOutlastsALossOfPowerThoughItsSlotChangedAtTheBarrier(boolean refilled) {
+    long barrier = lastStepOfSync();
+    Disk disk = diskWithAnUnsyncedEntry();
+    HostileStorage reader = disk.connect();
+    Log log = new Log(reader, "log");
+    reader.faults().pauseAt(barrier, () -> disk.connect().delete(List.of(SLOT)));
+    if (refilled) {
+      reader.faults().pauseAt(barrier + 1, () -> fillWithoutASync(disk.connect()));
+    }
+
+    long confirmed = log.head();
+
+    assertThat(confirmed).isEqualTo(refilled ? 1 : 0);
+    disk.losePower(1);
+    assertThat(disk.connect().stamp(SLOT).isPresent()).isEqualTo(refilled);
+  }
+
+  /** Returns the step at which a new reader syncs what it has found: its search's last. */
+  private static long lastStepOfSync() {
+    HostileStorage reader = diskWithAnUnsyncedEntry().connect();
+    new Slots(reader, "log").last(-1);
+    return reader.faults().steps() - 1;
+  }
+
+  private static Disk diskWithAnUnsyncedEntry() {
+    Disk disk = new Disk(0);
+    Log.create(disk.connect(), "log", NOTHING, NOTHING);
+    fillWithoutASync(disk.connect());
+    return disk;
+  }
+
+  private static void fillWithoutASync(Storage storage) {
+    byte[] entry = EntryFile.encode(1, 1, NOTHING, NOTHING);
+    try (NewFile file = storage.create(SLOT)) {
+      file.write(entry, 0, entry.length);
+    }
+  }
+}
