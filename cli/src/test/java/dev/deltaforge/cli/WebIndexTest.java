@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.net.InternetDomainName;
 import dev.deltaforge.examples.webindex.WebIndex;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jsoup.Jsoup;
@@ -110,6 +111,16 @@ class WebIndexTest {
     run("submit", store, folder.resolve("absent")).failed(2, "absent");
     run("run", store, "--mode", "none").failed(2, "--mode");
     assertThat(run("completion").out()).contains("submit", "--snapshot");
+  }
+
+  @Test
+  void theDemoDoesNotOverwriteACrawl() throws IOException {
+    Path theirs = Files.createDirectory(folder.resolve("crawl")).resolve("part-99.jsonl");
+    Files.writeString(theirs, "mine");
+
+    run("demo", "--pages", 10, "--out", folder).failed(2, "would overwrite");
+
+    assertThat(theirs).hasContent("mine");
   }
 
   private void assertAnswers(Path store, String answers) throws IOException {

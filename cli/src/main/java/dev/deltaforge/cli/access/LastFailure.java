@@ -56,6 +56,8 @@ final class LastFailure {
   }
 
   private static List<String> names(Store store, String prefix) {
-    return store.storage().list("").stream().filter(name -> name.startsWith(prefix)).toList();
+    return store.storage().list("").stream()
+        .filter(name -> name.startsWith(prefix) && name.matches(PREFIX + "\\d+-\\d{1,9}"))
+        .toList();
   }
 }

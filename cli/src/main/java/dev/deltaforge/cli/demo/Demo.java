@@ -26,6 +26,9 @@ import java.util.Locale;
 
 /** Builds a web index in an empty store, refreshes it, and tells the story as it goes. */
 public final class Demo {
+  /** The folders beside the store that the demo writes its crawls to. */
+  public static final List<String> CRAWLS = List.of("crawl", "day-1", "day-2");
+
   private static final int FILES = 8;
 
   private final Target target;

@@ -100,7 +100,7 @@ public final class ExportFolder implements AutoCloseable {
 
   private void deleteFolders(String prefix) {
     for (String folder : storage.list("")) {
-      if (folder.startsWith(prefix)) {
+      if (folder.startsWith(prefix) && Staging.isStagingFolder(folder)) {
         // A folder that is empty goes without a trace.
         storage.delete(storage.list(folder).stream().map(name -> folder + "/" + name).toList());
         storage.delete(List.of(folder));

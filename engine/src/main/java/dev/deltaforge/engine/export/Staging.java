@@ -40,6 +40,11 @@ public record Staging(String location, String id, long version, Format format)
     return HIDDEN + id + "-" + phase.name().toLowerCase(Locale.ROOT) + "-" + table;
   }
 
+  /** Returns whether an export made the folder of this name. */
+  static boolean isStagingFolder(String name) {
+    return name.matches(Pattern.quote(HIDDEN) + "[0-9a-f-]{36}-(open|closed|old)-.+");
+  }
+
   /** Returns the version that an exported file is of, or -1 if no export wrote it. */
   static long versionOf(String fileName) {
     Matcher name = FILE.matcher(fileName);

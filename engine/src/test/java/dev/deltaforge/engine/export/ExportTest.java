@@ -168,6 +168,23 @@ class ExportTest {
     assertThat(store.clean(1).oldestKept()).isEqualTo(2);
   }
 
+  @Test
+  void anExportDeletesNothingOfOthersAndNothingBehindALink() throws Exception {
+    publish(10, "1");
+    export(1, Format.JSONL);
+    Path out = folder.resolve("out");
+    Path moved = Files.move(out.resolve("sales"), folder.resolve("moved"));
+    Files.createSymbolicLink(out.resolve("sales"), moved);
+    Path trashed = Files.createFile(Files.createDirectory(out.resolve(".trash")).resolve("mine"));
+    Path notes = Files.createFile(Files.createDirectory(out.resolve(".exporting-x")).resolve("a"));
+
+    export(1, Format.JSONL);
+
+    assertThat(moved).isNotEmptyDirectory();
+    assertThat(trashed).exists();
+    assertThat(notes).exists();
+  }
+
   private static Sale sale(Seed seed) {
     int id = seed.id;
     return new Sale(

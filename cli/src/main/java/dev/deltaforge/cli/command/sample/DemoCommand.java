@@ -11,6 +11,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,12 @@ public final class DemoCommand extends Subcommand {
   public Integer call() throws IOException {
     require(pages >= 1, "--pages must be at least 1.");
     Path home = folder != null ? folder : Files.createTempDirectory("deltaforge-demo-");
+    for (String crawl : Demo.CRAWLS) {
+      require(
+          Files.notExists(home.resolve(crawl), LinkOption.NOFOLLOW_LINKS),
+          "The demo would overwrite %s. Choose another folder with --out."
+              .formatted(home.resolve(crawl)));
+    }
     String location = home.resolve("store").toString();
     try (Store store = Store.create(Storage.at(location), InitCommand.USUAL_PARTITIONS)) {
       Jobs.deploy(store, "webindex", List.of());
