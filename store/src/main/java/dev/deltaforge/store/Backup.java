@@ -1,8 +1,11 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Mirror;
 import dev.deltaforge.store.io.Storage;
@@ -10,9 +13,13 @@ import dev.deltaforge.store.ledger.FoldedIds;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -51,7 +58,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
               .formatted(target.location()));
     }
     Folders.DATA.forEach(target::makeFolder);
-    return new Mirror(store.storage(), target);
+    return new Mirror(store.storage(), target, this::isLeftOut);
   }
 
   Version copyPinned(Mirror mirror) {
@@ -97,12 +104,47 @@ record Backup(Store store, Ledger ledger, Storage target) {
   }
 
   private void publish(Version head) {
+    checkCopy(head);
+    target.move(ASIDE, Folders.LOGS);
+  }
+
+  /**
+   * Nothing names a file that the store has not finished. But a producer can open its file again
+   * after a batch has named it, so of taken files only links are left out: what a batch read
+   * through a link, it has copied.
+   */
+  private boolean isLeftOut(String path) {
+    Kind kind = store.storage().status(path).map(FileStatus::kind).orElse(null);
+    return TakenFiles.isTaken(path)
+        ? kind == Kind.LINK
+        : kind == Kind.FILE && store.storage().isUnfinished(path);
+  }
+
+  /** Requires the files that cannot be computed again: kept input, and pending batches. */
+  private void checkCopy(Version head) {
+    Map<String, Long> leastBytes = new TreeMap<>();
     for (String file : store.state(head.number()).files()) {
-      if (!Folders.isDerived(file) && target.stamp(file).isEmpty()) {
-        throw new DamagedFileException(file, "it is missing, so no backup was made");
+      if (!Folders.isDerived(file)) {
+        leastBytes.put(file, 0L);
       }
     }
-    target.move(ASIDE, Folders.LOGS);
+    for (Batch batch : Ledger.batchesOfCopy(target, ASIDE, head.inputVersion())) {
+      for (Part part : batch.parts()) {
+        leastBytes.merge(part.index().file(), part.index().rootOffset(), Math::max);
+        leastBytes.merge(part.bodies().file(), part.bodies().rootOffset(), Math::max);
+        Part.Original original = part.original();
+        if (original != null) {
+          leastBytes.merge(original.file(), original.start() + original.size(), Math::max);
+        }
+      }
+    }
+    leastBytes.forEach(
+        (file, bytes) -> {
+          if (target.size(file).orElse(-1) < bytes) {
+            throw new DamagedFileException(
+                file, "it is missing or cut short, so no backup was made");
+          }
+        });
   }
 
   private Pin pinOldest() {

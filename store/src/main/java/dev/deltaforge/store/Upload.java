@@ -1,13 +1,18 @@
 package dev.deltaforge.store;
 
 import dev.deltaforge.store.clean.TakenFiles;
+import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.BatchLog;
 import dev.deltaforge.store.ledger.Receipt;
 import dev.deltaforge.store.model.Batch;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A folder for the files of one batch, until it is accepted. Thread-safe. */
@@ -55,6 +60,28 @@ public final class Upload implements AutoCloseable {
   public synchronized boolean take(String path, String name) {
     hasTaken = true;
     return storage.move(path, placeOf(name));
+  }
+
+  /** Returns where an earlier try put what it took under this name, unless that was accepted. */
+  public Optional<String> findTaken(String name) {
+    return new TakenFiles(storage, batches).findUnaccepted(name);
+  }
+
+  /**
+   * Records which taken files the batch consists of, by the paths that they have once taken. If
+   * this upload is accepted, clean-up deletes these, and returns any others to the inbox.
+   */
+  public void listTaken(String batchId, Map<String, FileStatus> files) {
+    Map<String, Map<String, FileStatus>> byHolder = new TreeMap<>();
+    files.forEach(
+        (path, status) -> {
+          int end = path.indexOf('/', Folders.UPLOADS.length() + 1);
+          byHolder
+              .computeIfAbsent(path.substring(0, end), holder -> new TreeMap<>())
+              .put(path.substring(end + 1), status);
+        });
+    byHolder.forEach(
+        (holder, held) -> new TakenList(batchId, folder, held).saveIn(storage, holder));
   }
 
   /**

@@ -189,6 +189,20 @@ class BackupTest {
   }
 
   @Test
+  void noBackupIsMadeWithoutTheFilesOfAPendingBatch() {
+    Store store = Store.create(new Disk(1).connect(), 1);
+    advance(store, "old", 1);
+    submit(store, "pending");
+    String file = store.batches(1, 2).get(0).parts().get(0).bodies().file();
+    store.storage().delete(List.of(file));
+    Disk spare = new Disk(2);
+
+    assertThatThrownBy(() -> store.copyTo(spare.connect()))
+        .hasMessageContainingAll(file, "no backup was made");
+    assertThatThrownBy(() -> Store.open(spare.connect())).hasMessageContaining("no store");
+  }
+
+  @Test
   void aBackupThatDiesAtAnyStepLeavesNoHalfStoreAndNoLastingPin() {
     Disk original = new Disk(1);
     advance(Store.create(original.connect(), 1), "old", 3);

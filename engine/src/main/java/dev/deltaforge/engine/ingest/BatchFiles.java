@@ -92,7 +92,7 @@ public final class BatchFiles {
   }
 
   /** Returns whether a folder's entry is data, unlike {@code _SUCCESS} or {@code .part.crc}. */
-  private static boolean isData(String name) {
+  static boolean isData(String name) {
     return !name.startsWith(".") && !(name.startsWith("_") && !name.contains(".jsonl"));
   }
 

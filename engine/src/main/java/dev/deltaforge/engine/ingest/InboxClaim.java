@@ -7,9 +7,9 @@ import dev.deltaforge.engine.ingest.source.StoredFile;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Batch;
@@ -29,6 +29,9 @@ import java.util.UUID;
  * leaves them there. Each file or folder then moves into the upload in one step, under a name that
  * the batch's id and paths decide. So a second try finds all of it, wherever the first one ended,
  * and names it there: it never moves what a first try, still alive, may be about to offer.
+ *
+ * <p>A folder may hold more than the batch: hidden files, or files that arrive late. So the batch
+ * lists the files that it read, and clean-up deletes only those.
  */
 final class InboxClaim {
   private final Store store;
@@ -36,9 +39,26 @@ final class InboxClaim {
   private final Upload upload;
   private final String id;
   private final List<String> paths;
-  private final List<Move> moves = new ArrayList<>();
+  private final List<Claim> claims = new ArrayList<>();
 
-  private record Move(String from, String name, List<StoredFile> checked) {}
+  /**
+   * One of the batch's paths, as it was before it was read.
+   *
+   * @param found where it was read
+   * @param place where it lies once it is taken, which is {@code found} if an earlier try took it
+   * @param entries its data files, links and folders, by what follows {@code found} in their paths
+   * @param files the files that were read, those behind links included
+   */
+  private record Claim(
+      String found,
+      String name,
+      String place,
+      Map<String, FileStatus> entries,
+      List<StoredFile> files) {
+    boolean isInInbox() {
+      return !found.equals(place);
+    }
+  }
 
   InboxClaim(Store store, Upload upload, String id, List<String> locations) {
     this.store = store;
@@ -54,7 +74,7 @@ final class InboxClaim {
     }
   }
 
-  /** Returns the answer to a try whose files are gone, if that is because they were published. */
+  /** Returns the answer to a try whose files are gone, if that is because they were accepted. */
   Optional<Accepted> settled() {
     return paths.isEmpty() || paths.stream().anyMatch(path -> find(path).isPresent())
         ? Optional.empty()
@@ -82,12 +102,11 @@ final class InboxClaim {
    */
   Map<String, FileSource> claim(String path) {
     String found = find(path).orElseThrow(() -> missing(path));
+    Map<String, FileStatus> entries = entriesOf(found);
     List<StoredFile> files = BatchFiles.under(storage, found);
-    boolean inInbox = found.startsWith(Folders.INBOX + "/");
-    if (inInbox) {
-      moves.add(new Move(found, nameOf(path), files));
-    }
-    String place = inInbox ? upload.placeOf(nameOf(path)) : found;
+    refuseIfOpen(found, files);
+    String place = found.startsWith(Folders.INBOX + "/") ? upload.placeOf(nameOf(path)) : found;
+    claims.add(new Claim(found, nameOf(path), place, entries, files));
     Map<String, FileSource> claimed = new HashMap<>();
     Set<StoredFile> secured =
         storage.confirm(
@@ -101,14 +120,27 @@ final class InboxClaim {
     return claimed;
   }
 
+  /** Throws if a file has come, gone or changed since it was claimed. */
+  void checkUnchanged() {
+    for (Claim claim : claims) {
+      if (!isAsRead(claim)) {
+        throw changed(claim);
+      }
+    }
+  }
+
   /** Moves what was claimed, and accepts the batch. If its id is in use, nothing is moved. */
   Accepted takeOver(Batch batch) {
-    if (moves.isEmpty() || store.acceptedAs(id).isPresent()) {
+    if (claims.isEmpty() || store.acceptedAs(id).isPresent()) {
       return upload.accept(batch);
     }
-    moves.forEach(move -> require(BatchFiles.under(storage, move.from).equals(move.checked), move));
+    Map<String, FileStatus> read = new HashMap<>();
+    for (Claim claim : claims) {
+      claim.entries.forEach((rest, status) -> read.put(claim.place + rest, status));
+    }
+    upload.listTaken(id, read);
     try {
-      moves.forEach(move -> require(upload.take(move.from, move.name), move));
+      claims.stream().filter(Claim::isInInbox).forEach(this::take);
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
       throw new DeltaForgeException(
@@ -122,11 +154,51 @@ final class InboxClaim {
     }
   }
 
+  private boolean isAsRead(Claim claim) {
+    Map<String, FileStatus> now = entriesOf(claim.found);
+    return now.keySet().equals(claim.entries.keySet())
+        && holdsWhatWasRead(now, claim)
+        && BatchFiles.under(storage, claim.found).equals(claim.files);
+  }
+
+  /** Looks again after the rename, since until then a producer could replace a file by its name. */
+  private void take(Claim claim) {
+    if (!upload.take(claim.found, claim.name) || !holdsWhatWasRead(entriesOf(claim.place), claim)) {
+      throw changed(claim);
+    }
+  }
+
+  private static boolean holdsWhatWasRead(Map<String, FileStatus> now, Claim claim) {
+    return claim.entries.entrySet().stream()
+        .filter(entry -> entry.getValue().kind() != FileStatus.Kind.FOLDER)
+        .allMatch(entry -> entry.getValue().equals(now.get(entry.getKey())));
+  }
+
+  private Map<String, FileStatus> entriesOf(String path) {
+    Map<String, FileStatus> entries = new HashMap<>();
+    storage.walk(
+        path,
+        entry -> BatchFiles.isData(Folders.nameOf(entry)),
+        (entry, status) -> entries.put(entry.substring(path.length()), status));
+    return entries;
+  }
+
+  private void refuseIfOpen(String found, List<StoredFile> files) {
+    List<String> open =
+        storage.openForWriting(found, files.stream().map(StoredFile::path).toList());
+    if (!open.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %s is still open for writing. None of the batch was accepted. \
+          Submit it once its producer has closed it."""
+              .formatted(open.get(0)));
+    }
+  }
+
   /** Returns where a path's files are: in the inbox, or where an earlier try took them. */
   private Optional<String> find(String path) {
-    return storage.stamp(path).isPresent()
-        ? Optional.of(path)
-        : TakenFiles.find(storage, nameOf(path));
+    return storage.stamp(path).isPresent() ? Optional.of(path) : upload.findTaken(nameOf(path));
   }
 
   /** Ends as the path does, because a file's name tells its format. */
@@ -157,13 +229,11 @@ final class InboxClaim {
     return Folders.INBOX + "/" + entry;
   }
 
-  private static void require(boolean untouched, Move move) {
-    if (!untouched) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
-              .formatted(move.from));
-    }
+  private static DeltaForgeException changed(Claim claim) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
+            .formatted(claim.found));
   }
 
   /** Follows the links of as much of a path as exists: an earlier try may have taken its end. */

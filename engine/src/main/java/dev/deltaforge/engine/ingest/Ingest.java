@@ -76,12 +76,14 @@ public final class Ingest implements AutoCloseable {
     try (Intake intake = begin(submission)) {
       InboxClaim inbox = new InboxClaim(store, intake.upload(), submission.id(), locations);
       List<Parsed> parsed;
+      Batch batch;
       try {
         parsed = parse(intake, BatchFiles.at(locations, inbox), runner);
+        batch = intake.batch(parsed.stream().map(intake::staged).toList());
+        inbox.checkUnchanged();
       } catch (DeltaForgeException e) {
         return Submitted.of(inbox.settled().orElseThrow(() -> e), List.of());
       }
-      Batch batch = intake.batch(parsed.stream().map(intake::staged).toList());
       return Submitted.of(inbox.takeOver(batch), parsed);
     }
   }

@@ -111,6 +111,22 @@ final class Site implements AutoCloseable {
     return store.storage().list("uploads");
   }
 
+  /** Returns the files in the folders that clean-up gave back, by their names within those. */
+  Map<String, String> returned() throws IOException {
+    Path inbox = folder.resolve("store/inbox");
+    Map<String, String> files = new TreeMap<>();
+    try (Stream<Path> all = Files.walk(inbox)) {
+      for (Path file : all.filter(Files::isRegularFile).map(inbox::relativize).toList()) {
+        if (file.toString().startsWith("unaccepted-")) {
+          files.put(
+              file.subpath(1, file.getNameCount()).toString(),
+              Files.readString(inbox.resolve(file)));
+        }
+      }
+    }
+    return files;
+  }
+
   /** Publishes, cleans up, and returns the input's records. */
   JsonNode records() throws IOException {
     new Engine(store, runner).run(job, Mode.AUTO);

@@ -1,5 +1,7 @@
 package dev.deltaforge.spark.hdfs;
 
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
 import dev.deltaforge.store.io.Spot;
@@ -8,17 +10,19 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
@@ -104,8 +108,22 @@ final class HdfsStorage implements Storage {
         path,
         OptionalLong.empty(),
         () -> {
-          FileStatus file = hdfs.client().getFileStatus(hdfs.resolve(path));
+          var file = hdfs.client().getFileStatus(hdfs.resolve(path));
           return file.isFile() ? OptionalLong.of(file.getLen()) : OptionalLong.empty();
+        });
+  }
+
+  @Override
+  public Optional<FileStatus> status(String path) {
+    return hdfs.call(
+        "look for",
+        path,
+        Optional.empty(),
+        () -> {
+          HdfsFileStatus file = hdfs.status(path);
+          Kind kind = file.isDirectory() ? Kind.FOLDER : file.isSymlink() ? Kind.LINK : Kind.FILE;
+          long modified = TimeUnit.MILLISECONDS.toNanos(file.getModificationTime());
+          return Optional.of(new FileStatus(kind, file.getLen(), file.getFileId(), modified));
         });
   }
 
@@ -149,6 +167,21 @@ final class HdfsStorage implements Storage {
     if (!paths.isEmpty()) {
       confirm(() -> callers.each(List.copyOf(paths), this::delete));
     }
+  }
+
+  @Override
+  public void deleteIfEmpty(String folder) {
+    hdfs.call(
+        "delete",
+        folder,
+        false,
+        () -> {
+          try {
+            return hdfs.client().delete(hdfs.resolve(folder), false);
+          } catch (PathIsNotEmptyDirectoryException holdsSomething) {
+            return false;
+          }
+        });
   }
 
   @Override

@@ -155,6 +155,18 @@ class HdfsFaultsIT {
     assertThat(copy.resolve(taken)).hasBinaryContent(BYTES);
   }
 
+  @Test
+  void aFileIsSeenToBeOpenUntilItsProducerClosesIt() throws IOException {
+    List<String> files = List.of("inbox/crawl");
+    var path = new org.apache.hadoop.fs.Path("/store/inbox/crawl");
+
+    try (var unused = hdfs.cluster.getFileSystem(0).create(path)) {
+      assertThat(storage.openForWriting("inbox", files)).isEqualTo(files);
+    }
+
+    assertThat(storage.openForWriting("inbox", files)).isEmpty();
+  }
+
   /** DataNodes that restart cannot tell the length of a block that was being written. */
   @Test
   void backupIsNotStoppedByTheFileOfAWriterThatDied(@TempDir Path copy) throws IOException {

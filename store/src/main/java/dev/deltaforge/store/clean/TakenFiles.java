@@ -1,58 +1,146 @@
 package dev.deltaforge.store.clean;
 
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.BatchLog;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Files and folders that an upload has taken from the inbox, and that may be the only copy.
  *
- * <p>Invariant: they are deleted only with an upload that an accepted batch names. From any other
- * upload they go back to the inbox.
+ * <p>Invariant: a taken file is deleted only if an accepted batch's {@link TakenList} names it and
+ * it has not changed since. No taken folder is deleted recursively. All else goes back to the
+ * inbox.
  */
-public final class TakenFiles {
-  private TakenFiles() {}
+public record TakenFiles(Storage storage, BatchLog batches) {
+  private static final Logger LOG = LoggerFactory.getLogger(TakenFiles.class);
+  private static final String TAKEN = "taken-";
+  private static final String CRC = ".crc";
 
   /** Returns where an upload puts what it takes under this name. */
   public static String pathIn(String upload, String name) {
-    return upload + "/" + Folders.TAKEN + name;
+    return upload + "/" + TAKEN + name;
   }
 
-  /** Returns where the last thing that was taken under this name lies now. */
-  public static Optional<String> find(Storage storage, String name) {
-    Stream<String> held =
-        Sweeps.numberedIn(storage, Folders.UPLOADS).stream()
-            .sorted(Comparator.comparingLong(Folders::numberIn).reversed())
-            .map(upload -> pathIn(upload, name));
-    return held.filter(path -> storage.stamp(path).isPresent())
+  /** Returns whether a path within the store is something that was taken, or lies under it. */
+  public static boolean isTaken(String path) {
+    String[] names = path.split("/", 4);
+    return names.length > 2 && names[0].equals(Folders.UPLOADS) && names[2].startsWith(TAKEN);
+  }
+
+  /** Returns where the last thing taken under this name lies now, unless it has been accepted. */
+  public Optional<String> findUnaccepted(String name) {
+    return Sweeps.numberedIn(storage, Folders.UPLOADS).stream()
+        .sorted(Comparator.comparingLong(Folders::numberIn).reversed())
+        .filter(upload -> storage.stamp(pathIn(upload, name)).isPresent())
+        .filter(upload -> !TakenList.acceptedIn(storage, batches, upload).containsKey(TAKEN + name))
+        .map(upload -> pathIn(upload, name))
         .findFirst()
         .or(
             () ->
                 storage.list(Folders.INBOX).stream()
-                    .filter(entry -> entry.endsWith(Folders.TAKEN + name))
+                    .filter(entry -> entry.endsWith(TAKEN + name))
                     .max(Comparator.naturalOrder())
                     .map(entry -> Folders.INBOX + "/" + entry));
   }
 
+  /** Returns the paths of what an upload holds from the inbox. */
+  List<String> heldBy(String upload) {
+    return Sweeps.filesBesides(Set.of(), storage, upload).stream()
+        .filter(TakenFiles::isTaken)
+        .toList();
+  }
+
   /**
-   * Moves to the inbox what an upload took that no batch will ever name, and returns the folder
-   * that is left to delete. The upload is renamed first, so that nothing more can arrive in it.
+   * Disposes of all that an upload took, once no run will read it, and returns the folder that is
+   * left to delete. The upload is renamed first, so that nothing more can arrive in it.
    */
-  static Optional<String> giveBack(Storage storage, String abandoned) {
-    String name = Folders.uniqueName(Folders.numberIn(abandoned));
-    String sealed = Folders.UPLOADS + "/" + name;
-    if (!storage.move(abandoned, sealed)) {
+  Optional<String> vacate(String upload) {
+    String sealed = Folders.UPLOADS + "/" + Folders.uniqueName(Folders.numberIn(upload));
+    if (!storage.move(upload, sealed)) {
       return Optional.empty();
     }
-    for (String entry : storage.confirm(() -> storage.list(sealed))) {
-      String returned = "%s/unaccepted-%s-%s".formatted(Folders.INBOX, name, entry);
-      if (entry.startsWith(Folders.TAKEN)
-          && !(storage.makeFolder(Folders.INBOX) && storage.move(sealed + "/" + entry, returned))) {
-        return Optional.empty();
-      }
+    if (storage.status(sealed).filter(it -> it.kind() == FileStatus.Kind.LINK).isPresent()) {
+      return Optional.of(sealed);
     }
-    return Optional.of(sealed);
+    boolean vacant = true;
+    for (String taken : storage.confirm(() -> heldBy(sealed))) {
+      vacant &= dispose(taken);
+    }
+    return vacant ? Optional.of(sealed) : Optional.empty();
+  }
+
+  /**
+   * Deletes what was accepted of one taken file or folder, and moves the rest to the inbox. Returns
+   * false if that is left to a later clean-up.
+   */
+  boolean dispose(String taken) {
+    String upload = Folders.parentOf(taken);
+    String name = Folders.nameOf(taken);
+    Map<String, FileStatus> accepted = TakenList.acceptedIn(storage, batches, upload);
+    if (accepted.containsKey(name)) {
+      try {
+        deleteAccepted(upload, name, accepted);
+      } catch (DeltaForgeException e) {
+        // A producer's folder that we may not write to must not hold up all of clean-up.
+        LOG.warn("Left {} to a later clean-up: {}", taken, e.getMessage());
+        return false;
+      }
+      if (storage.confirm(() -> storage.status(taken)).isEmpty()) {
+        return true;
+      }
+      // Under its old name, a retry would take the rest for the whole batch.
+      name = "rest-" + name.substring(TAKEN.length());
+    }
+    String returned = "%s/unaccepted-%s-%s".formatted(Folders.INBOX, Folders.nameOf(upload), name);
+    boolean moved = storage.makeFolder(Folders.INBOX) && storage.move(taken, returned);
+    if (moved) {
+      LOG.warn("Files that no batch has accepted are back in the inbox, as {}", returned);
+    }
+    return moved;
+  }
+
+  private void deleteAccepted(String upload, String name, Map<String, FileStatus> accepted) {
+    int start = upload.length() + 1;
+    List<String> files = new ArrayList<>();
+    List<String> folders = new ArrayList<>();
+    storage.walk(
+        upload + "/" + name,
+        path ->
+            accepted.containsKey(path.substring(start))
+                || isMarker(path.substring(start), accepted),
+        (path, now) -> {
+          FileStatus read = accepted.get(path.substring(start));
+          if (now.kind() == FileStatus.Kind.FOLDER) {
+            folders.add(path);
+          } else if (read != null
+              ? now.isUnchangedSince(read)
+              : now.bytes() == 0 || path.endsWith(CRC)) {
+            files.add(path);
+          }
+        });
+    storage.delete(files);
+    folders.forEach(storage::deleteIfEmpty);
+  }
+
+  /**
+   * Hadoop and Spark leave an empty {@code _SUCCESS} and checksum files beside their output. These
+   * say nothing without that output, and would otherwise come back after every batch.
+   */
+  private static boolean isMarker(String path, Map<String, FileStatus> accepted) {
+    String name = Folders.nameOf(path);
+    if (name.matches("\\..+\\.crc")) {
+      name = name.substring(1, name.length() - CRC.length());
+    }
+    return name.equals("_SUCCESS") || accepted.containsKey(Folders.parentOf(path) + "/" + name);
   }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds the uploads whose batches are published, and those that were abandoned.
@@ -24,6 +25,7 @@ import java.util.Set;
 public final class UploadSweep {
   private final Storage storage;
   private final BatchLog batches;
+  private final TakenFiles taken;
   private final Progress done;
   private final Progress goal;
 
@@ -36,6 +38,7 @@ public final class UploadSweep {
   public UploadSweep(Storage storage, BatchLog batches, Progress done, Progress goal) {
     this.storage = storage;
     this.batches = batches;
+    this.taken = new TakenFiles(storage, batches);
     this.done = done;
     this.goal = goal;
   }
@@ -56,18 +59,25 @@ public final class UploadSweep {
       look();
     }
     List<String> garbage = new ArrayList<>();
+    List<String> finished =
+        uploads.stream().filter(upload -> !isNeeded(upload) && released.contains(upload)).toList();
+    // Most uploads hold only the store's own files, and can be deleted whole.
+    Set<String> plain =
+        finished.isEmpty() ? Set.of() : storage.confirm(() -> withoutTaken(finished));
     for (String upload : uploads) {
-      if (isNeeded(upload)) {
-        continue;
-      }
-      if (released.contains(upload)) {
+      if (plain.contains(upload)) {
         garbage.add(upload);
-      } else if (Folders.numberIn(upload) < head.uploadFence()) {
-        TakenFiles.giveBack(storage, upload).ifPresent(garbage::add);
+      } else if (!isNeeded(upload)
+          && (released.contains(upload) || Folders.numberIn(upload) < head.uploadFence())) {
+        taken.vacate(upload).ifPresent(garbage::add);
       }
     }
     head.snapshots().forEach((input, snapshot) -> garbage.addAll(leftBehindBy(snapshot, input)));
     return garbage;
+  }
+
+  private Set<String> withoutTaken(List<String> uploads) {
+    return uploads.stream().filter(it -> taken.heldBy(it).isEmpty()).collect(Collectors.toSet());
   }
 
   private boolean isNeeded(String upload) {
@@ -111,6 +121,8 @@ public final class UploadSweep {
     live.ifPresent(
         files ->
             folders.forEach(folder -> unused.addAll(Sweeps.filesBesides(files, storage, folder))));
+    unused.stream().filter(TakenFiles::isTaken).forEach(taken::dispose);
+    unused.removeIf(path -> TakenFiles.isTaken(path) || TakenList.isList(path));
     return unused;
   }
 }

@@ -33,10 +33,8 @@ public final class Folders {
   /** All folders that hold data, which is all but the logs. */
   public static final List<String> DATA = List.of(INBOX, UPLOADS, INPUT, STATE, IDS, JOBS);
 
-  /** Begins the name of what an upload has taken from the inbox. */
-  public static final String TAKEN = "taken-";
-
-  private static final Pattern UNIQUE_NAME = Pattern.compile("([0-9]{1,18})-[0-9a-z]+");
+  /** The random part always has 13 digits, so a name such as {@code 2024-old} is not ours. */
+  private static final Pattern UNIQUE_NAME = Pattern.compile("([0-9]{1,18})-[12][0-9a-z]{12}");
 
   private Folders() {}
 

@@ -2,7 +2,9 @@ package dev.deltaforge.store.io;
 
 import static dev.deltaforge.store.io.LocalFiles.failure;
 import static dev.deltaforge.store.io.LocalFiles.syncFolder;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.deltaforge.store.io.FileStatus.Kind;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -17,8 +19,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** A directory on a local POSIX file system, where create-if-absent is a hard link. */
@@ -141,12 +146,42 @@ public final class LocalStorage implements Storage {
     return file.isFile() ? OptionalLong.of(file.length()) : OptionalLong.empty();
   }
 
-  /** What a link leads to is not the store's, and may go or change. */
+  @Override
+  public Optional<FileStatus> status(String path) {
+    Path file = resolve(path);
+    try {
+      var found = Files.readAttributes(file, BasicFileAttributes.class, NOFOLLOW_LINKS);
+      Kind kind = found.isDirectory() ? Kind.FOLDER : found.isRegularFile() ? Kind.FILE : Kind.LINK;
+      long modified = found.lastModifiedTime().to(TimeUnit.NANOSECONDS);
+      return Optional.of(
+          new FileStatus(kind, found.size(), Objects.hashCode(found.fileKey()), modified));
+    } catch (NoSuchFileException missing) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw failure("look for", file, e);
+    }
+  }
+
+  @Override
+  public List<String> openForWriting(String path, List<String> files) {
+    try {
+      Path real = resolve(path).toRealPath();
+      Set<Path> written = LocalWriters.under(real);
+      return files.stream()
+          .filter(file -> written.contains(real.resolve(resolve(path).relativize(resolve(file)))))
+          .toList();
+    } catch (IOException e) {
+      throw failure("look at", resolve(path), e);
+    }
+  }
+
+  /** A file that has another name, by a symbolic or a hard link, may be changed under that name. */
   @Override
   public boolean secure(String path) {
     Path file = resolve(path);
     try {
-      if (!file.toRealPath().equals(root.toRealPath().resolve(path))) {
+      if (!file.toRealPath().equals(root.toRealPath().resolve(path))
+          || (int) Files.getAttribute(file, "unix:nlink") > 1) {
         return false;
       }
       for (Path name = file; !name.equals(root); name = name.getParent()) {
@@ -174,9 +209,17 @@ public final class LocalStorage implements Storage {
   @Override
   public void delete(Collection<String> paths) {
     try {
-      trash.delete(paths.stream().map(this::resolve).toList());
+      trash.delete(paths.stream().map(this::resolve).filter(this::isReachedDirectly).toList());
     } catch (IOException e) {
       throw failure("delete files in", root, e);
+    }
+  }
+
+  @Override
+  public void deleteIfEmpty(String folder) {
+    Path path = resolve(folder);
+    if (isReachedDirectly(path) && Files.isDirectory(path, NOFOLLOW_LINKS)) {
+      path.toFile().delete();
     }
   }
 
@@ -197,6 +240,23 @@ public final class LocalStorage implements Storage {
 
   @Override
   public void close() {}
+
+  /**
+   * Returns whether no link lies on the way to a path. One of the store's top folders may be a
+   * link, as may the store itself: that is where its operator has put the store's own files.
+   */
+  private boolean isReachedDirectly(Path path) {
+    for (Path folder = path.getParent();
+        folder != null && folder.startsWith(root);
+        folder = folder.getParent()) {
+      String name = root.relativize(folder).toString();
+      boolean isTop = name.isEmpty() || name.equals(Folders.LOGS) || Folders.DATA.contains(name);
+      if (!isTop && Files.isSymbolicLink(folder)) {
+        return false;
+      }
+    }
+    return true;
+  }
 
   private Path resolve(String path) {
     return root.resolve(Folders.checkInside(path));

@@ -5,12 +5,15 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * Copies folders whose files only ever grow or go, so that a file of the same size is the same. It
- * may leave out a file that the store itself has not finished.
+ * Copies folders whose files only ever grow or go, so that a file of the same size is the same.
+ * Names that start with a dot are not copied.
+ *
+ * @param leftOut is asked about each file or folder of the source just before it would be copied
  */
-public record Mirror(Storage source, Storage target) {
+public record Mirror(Storage source, Storage target, Predicate<String> leftOut) {
   private static final int CHUNK_BYTES = 4 << 20;
 
   /** Makes a path of the target like one of the source. Returns false if a file went meanwhile. */
@@ -18,6 +21,9 @@ public record Mirror(Storage source, Storage target) {
     OptionalLong size = source.size(from);
     if (size.isPresent()) {
       return size.equals(target.size(to)) || copy(from, to, size.getAsLong());
+    }
+    if (leftOut.test(from)) {
+      return true;
     }
     Set<String> names = namesIn(from);
     if (source.stamp(from).isEmpty()) {
@@ -51,8 +57,7 @@ public record Mirror(Storage source, Storage target) {
 
   private boolean copy(String from, String to, long size) {
     target.delete(List.of(to));
-    // A producer can open its file again after a batch has named it.
-    if (!from.contains("/" + Folders.TAKEN) && source.isUnfinished(from)) {
+    if (leftOut.test(from)) {
       return true;
     }
     byte[] chunk = new byte[(int) Math.min(size, CHUNK_BYTES)];

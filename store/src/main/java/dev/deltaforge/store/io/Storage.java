@@ -7,9 +7,12 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -77,6 +80,34 @@ public interface Storage extends FileSystem, AutoCloseable {
   /** Returns the size of a file, or none if it is a folder or missing. */
   OptionalLong size(String path);
 
+  /** Describes what has this name, if anything does, without following a link at its end. */
+  Optional<FileStatus> status(String path);
+
+  /**
+   * Visits a path, and all under it whose paths are {@code wanted}, each folder after what it
+   * holds. Links are not followed.
+   */
+  default void walk(String path, Predicate<String> wanted, BiConsumer<String, FileStatus> visitor) {
+    status(path)
+        .ifPresent(
+            status -> {
+              if (status.kind() == FileStatus.Kind.FOLDER) {
+                list(path).stream()
+                    .map(name -> path + "/" + name)
+                    .filter(wanted)
+                    .forEach(child -> walk(child, wanted, visitor));
+              }
+              visitor.accept(path, status);
+            });
+  }
+
+  /**
+   * Returns those of {@code files}, all at or under {@code path}, that are seen to have a writer.
+   */
+  default List<String> openForWriting(String path, List<String> files) {
+    return files.stream().filter(this::isUnfinished).toList();
+  }
+
   /**
    * Returns whether a file is known for certain not to be finished yet. If its writer has died it
    * may not even be readable.
@@ -104,9 +135,12 @@ public interface Storage extends FileSystem, AutoCloseable {
 
   /**
    * Deletes those of the files and folders that exist, in no order. A folder goes in one step, and
-   * for good; a file may be back after a loss of power.
+   * for good; a file may be back after a loss of power. Nothing behind a link is deleted.
    */
   void delete(Collection<String> paths);
+
+  /** Deletes a folder if it holds nothing. A file that arrives at the same moment is safe. */
+  void deleteIfEmpty(String folder);
 
   /**
    * Runs a read of the storage, and returns its result once that is known to be current, and not

@@ -8,6 +8,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
@@ -51,13 +52,16 @@ public record Ledger(
 
   /** Reads the charter, and nothing else until it is asked for. */
   public static Ledger open(Storage storage) {
-    String logs = Folders.LOGS;
     if (!storage.confirm(() -> exists(storage))) {
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND,
           "There is no store at %s. Make one with `deltaforge init`."
               .formatted(storage.location()));
     }
+    return open(storage, Folders.LOGS);
+  }
+
+  private static Ledger open(Storage storage, String logs) {
     try (EntryFile charter = new EntryFile(storage, logs + CHARTER, 0)) {
       Register<Upkeep> upkeep = new Register<>(storage, logs + UPKEEP, Upkeep.class);
       return new Ledger(
@@ -82,6 +86,13 @@ public record Ledger(
   /** Returns the newest version in logs that were {@linkplain #copy copied} to a folder. */
   public static Version headOfCopy(Storage storage, String folder) {
     return new VersionLog(storage, folder + VERSIONS).head();
+  }
+
+  /** Returns the batches after an input version, in logs that were copied to a folder. */
+  public static List<Batch> batchesOfCopy(Storage storage, String folder, long after) {
+    try (BatchLog batches = open(storage, folder).batches()) {
+      return batches.between(after, batches.head().accepted());
+    }
   }
 
   private static boolean exists(Storage storage) {

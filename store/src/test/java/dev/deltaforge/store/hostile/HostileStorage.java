@@ -4,6 +4,8 @@ import static dev.deltaforge.store.io.Folders.nameOf;
 import static dev.deltaforge.store.io.Folders.parentOf;
 
 import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -129,6 +132,23 @@ public final class HostileStorage implements Storage {
   public OptionalLong size(String path) {
     Node file = step(() -> seen(path));
     return file == null || file.isFolder ? OptionalLong.empty() : OptionalLong.of(file.size);
+  }
+
+  @Override
+  public Optional<FileStatus> status(String path) {
+    return Optional.ofNullable(step(() -> seen(path)))
+        .map(it -> new FileStatus(it.isFolder ? Kind.FOLDER : Kind.FILE, it.size, it.id, 0));
+  }
+
+  @Override
+  public void deleteIfEmpty(String folder) {
+    act(
+        () -> {
+          Node node = disk.root.find(folder);
+          if (node != null && node.isFolder && node.children.isEmpty()) {
+            unlink(folder);
+          }
+        });
   }
 
   /** Only its own {@link #create} makes files here. */

@@ -43,6 +43,29 @@ public abstract class StorageContract {
     storage.close();
   }
 
+  @Test
+  void onlyAnEmptyFolderIsDeletedIfEmpty() {
+    storage.makeFolder("b");
+    storage.putIfAbsent("a/file", BYTES);
+
+    List.of("a", "b", "missing").forEach(storage::deleteIfEmpty);
+
+    assertThat(storage.status("b")).isEmpty();
+    assertThat(storage.status("a").map(FileStatus::kind)).contains(FileStatus.Kind.FOLDER);
+    assertThat(storage.status("a/file").map(FileStatus::bytes)).contains(3L);
+  }
+
+  @Test
+  void aFilesStatusSurvivesRenames() {
+    storage.putIfAbsent("a/file", BYTES);
+    FileStatus before = storage.status("a/file").orElseThrow();
+
+    storage.move("a/file", "a/renamed");
+    storage.move("a", "b");
+
+    assertThat(storage.status("b/renamed")).contains(before);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 70_000, 9_000_000})
   void readsAnyRangeOfWhatWasWritten(int size) {

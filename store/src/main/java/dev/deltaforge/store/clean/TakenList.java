@@ -1,0 +1,52 @@
+package dev.deltaforge.store.clean;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.BatchLog;
+import dev.deltaforge.store.log.EntryFile;
+import dev.deltaforge.store.log.SavedJson;
+import java.util.Map;
+
+/**
+ * The taken files that one try at a batch has read. It is saved beside them before the batch is
+ * offered, and counts only if the batch log says that this very try was accepted.
+ *
+ * @param upload the try's own upload. A retry reads files that lie in an earlier try's upload
+ * @param files the files, links and folders, by their paths within the upload that holds them
+ */
+public record TakenList(String batchId, String upload, Map<String, FileStatus> files) {
+  private static final String SUFFIX = ".taken";
+
+  /** Saves the list, unless {@code holder} was given up, in which case its files go back. */
+  public void saveIn(Storage storage, String holder) {
+    storage.putIfAbsent(
+        holder + "/" + Folders.nameOf(upload) + SUFFIX,
+        EntryFile.encode(0, 0, new byte[0], SavedJson.write(this)));
+  }
+
+  static boolean isList(String path) {
+    return path.endsWith(SUFFIX) && !TakenFiles.isTaken(path);
+  }
+
+  /** Returns the files in {@code holder} that are known to be part of an accepted batch. */
+  static Map<String, FileStatus> acceptedIn(Storage storage, BatchLog batches, String holder) {
+    for (String name : storage.list(holder)) {
+      if (!isList(holder + "/" + name)) {
+        continue;
+      }
+      TakenList list;
+      try (EntryFile file = new EntryFile(storage, holder + "/" + name, 0)) {
+        list = SavedJson.read(file.body(), TakenList.class);
+      } catch (DamagedFileException e) {
+        // Without its list a file is returned to the inbox, which loses nothing.
+        continue;
+      }
+      if (batches.receipt(list.batchId).filter(it -> it.upload().equals(list.upload)).isPresent()) {
+        return list.files;
+      }
+    }
+    return Map.of();
+  }
+}

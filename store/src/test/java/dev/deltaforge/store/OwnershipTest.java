@@ -1,0 +1,104 @@
+package dev.deltaforge.store;
+
+import static dev.deltaforge.store.Fixtures.advance;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.store.clean.TakenFiles;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** On a local disk, clean-up and backups meet links, and files that the store did not write. */
+class OwnershipTest {
+  private static final String UUID = "01234567-89ab-cdef-0123-456789abcdef";
+
+  @TempDir Path folder;
+  private Path root;
+  private Path outside;
+  private Store store;
+
+  @BeforeEach
+  void createAStoreAndAFileOutsideIt() throws IOException {
+    root = folder.resolve("store");
+    store = Store.create(Storage.at(root.toString()), 1);
+    outside = write(folder.resolve("elsewhere/" + UUID));
+  }
+
+  @AfterEach
+  void close() {
+    store.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"input/1-old", "state/1-notes", "uploads/2024-01", "ids/0-a", ".trash/a"})
+  void aStrangersFolderStays(String name) throws IOException {
+    Path theirs = write(root.resolve(name).resolve("theirs"));
+    advance(store, "batch", 3);
+
+    store.clean(1);
+
+    assertThat(theirs).exists();
+  }
+
+  @Test
+  void aDraftThatWasMovedAndLinkedIsNotCleanedThroughTheLink() throws IOException {
+    advance(store, "batch", 1);
+    Path draft = root.resolve("state").resolve(store.storage().list("state").get(0));
+    Path moved = Files.move(draft, folder.resolve("moved"));
+    Files.createSymbolicLink(draft, moved);
+    Path theirs = write(moved.resolve("theirs"));
+
+    store.clean(1);
+
+    assertThat(theirs).exists();
+  }
+
+  @Test
+  void aLinkInPlaceOfTheTrashIsNotFollowed() throws IOException {
+    Files.createSymbolicLink(root.resolve(".trash"), outside.getParent());
+    write(root.resolve("state/dead/file"));
+
+    assertThatThrownBy(() -> store.storage().delete(List.of("state/dead")))
+        .hasMessageContaining(".trash is a link");
+    assertThat(outside).exists();
+  }
+
+  /** A link that cannot be unlinked is the same case, but root can unlink anything. */
+  @Test
+  void aFolderGoesWithItsLinksButNotWithWhatTheyLeadTo() throws IOException {
+    Path locked = Files.createDirectories(root.resolve("state/dead/locked"));
+    Files.createSymbolicLink(locked.resolve("link"), outside.getParent());
+    locked.toFile().setWritable(false);
+
+    store.storage().delete(List.of("state/dead"));
+
+    assertThat(root.resolve("state")).isEmptyDirectory();
+    assertThat(outside).exists();
+  }
+
+  @Test
+  void aBackupDoesNotCopyWhatAProducersLinkLeadsTo() throws IOException {
+    String taken = TakenFiles.pathIn("uploads/" + Folders.uniqueName(1), "day");
+    write(root.resolve(taken).resolve("data"));
+    Files.createSymbolicLink(root.resolve(taken).resolve("_link"), outside.getParent());
+
+    store.copyTo(Storage.at(folder.resolve("copy").toString()));
+
+    assertThat(folder.resolve("copy").resolve(taken).toFile().list()).containsExactly("data");
+  }
+
+  private static Path write(Path file) throws IOException {
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, "not the store's");
+  }
+}
