@@ -3,13 +3,16 @@ package dev.deltaforge.store;
 import static dev.deltaforge.store.Fixtures.advance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,14 +76,27 @@ class OwnershipTest {
     assertThat(outside).exists();
   }
 
-  /** A link that cannot be unlinked is the same case, but root can unlink anything. */
+  /** Root can unlink anything, so the deleting process gives up that right. */
   @Test
-  void aFolderGoesWithItsLinksButNotWithWhatTheyLeadTo() throws IOException {
+  void aLinkThatCannotBeUnlinkedIsNotFollowed() throws Exception {
     Path locked = Files.createDirectories(root.resolve("state/dead/locked"));
     Files.createSymbolicLink(locked.resolve("link"), outside.getParent());
-    locked.toFile().setWritable(false);
+    locked.toFile().setWritable(false, false);
+    List<String> command = new ArrayList<>();
+    if (Files.isWritable(locked)) {
+      assumeTrue(Files.isExecutable(Path.of("/usr/bin/setpriv")), "As root, this needs setpriv.");
+      command.addAll(
+          List.of("setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"));
+    }
+    command.addAll(
+        List.of(
+            System.getProperty("java.home") + "/bin/java",
+            "-cp",
+            System.getProperty("java.class.path")));
+    command.addAll(List.of(Deleter.class.getName(), root.toString(), "state/dead"));
 
-    store.storage().delete(List.of("state/dead"));
+    assertThat(new ProcessBuilder(command).redirectError(Redirect.INHERIT).start().waitFor())
+        .isZero();
 
     assertThat(root.resolve("state")).isEmptyDirectory();
     assertThat(outside).exists();
@@ -95,6 +111,15 @@ class OwnershipTest {
     store.copyTo(Storage.at(folder.resolve("copy").toString()));
 
     assertThat(folder.resolve("copy").resolve(taken).toFile().list()).containsExactly("data");
+  }
+
+  /** Deletes one path of a store. */
+  static final class Deleter {
+    private Deleter() {}
+
+    public static void main(String[] arguments) {
+      Storage.at(arguments[0]).delete(List.of(arguments[1]));
+    }
   }
 
   private static Path write(Path file) throws IOException {
