@@ -104,7 +104,7 @@ final class InboxClaim {
     String found = find(path).orElseThrow(() -> missing(path));
     Map<String, FileStatus> entries = entriesOf(found);
     List<StoredFile> files = BatchFiles.under(storage, found);
-    refuseIfOpen(found, files);
+    refuseIfPartlyTaken(path, found, entries);
     String place = found.startsWith(Folders.INBOX + "/") ? upload.placeOf(nameOf(path)) : found;
     claims.add(new Claim(found, nameOf(path), place, entries, files));
     Map<String, FileSource> claimed = new HashMap<>();
@@ -183,9 +183,31 @@ final class InboxClaim {
     return entries;
   }
 
-  private void refuseIfOpen(String found, List<StoredFile> files) {
+  /**
+   * After an earlier try took a folder, a producer's late file can create that folder again. To
+   * accept the late file as the whole batch would silently leave out all the others.
+   */
+  private void refuseIfPartlyTaken(String path, String found, Map<String, FileStatus> entries) {
+    if (!found.equals(path) || storage.size(path).isPresent()) {
+      return;
+    }
+    Optional<String> earlier = upload.findTaken(nameOf(path));
+    if (earlier.isPresent() && !entries.keySet().containsAll(entriesOf(earlier.get()).keySet())) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          An earlier try at batch '%s' took %s, which now exists again without all those files. \
+          None of the batch was accepted. Rename the new folder and repeat the command, which then \
+          finds the earlier files in %s."""
+              .formatted(id, path, earlier.get()));
+    }
+  }
+
+  /** Throws if a producer could still write to a file that was claimed. */
+  void checkClosed() {
     List<String> open =
-        storage.openForWriting(found, files.stream().map(StoredFile::path).toList());
+        storage.openForWriting(
+            claims.stream().flatMap(claim -> claim.files.stream()).map(StoredFile::path).toList());
     if (!open.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

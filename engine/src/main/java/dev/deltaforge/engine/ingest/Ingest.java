@@ -78,7 +78,9 @@ public final class Ingest implements AutoCloseable {
       List<Parsed> parsed;
       Batch batch;
       try {
-        parsed = parse(intake, BatchFiles.at(locations, inbox), runner);
+        List<FileSource> files = BatchFiles.at(locations, inbox);
+        inbox.checkClosed();
+        parsed = parse(intake, files, runner);
         batch = intake.batch(parsed.stream().map(intake::staged).toList());
         inbox.checkUnchanged();
       } catch (DeltaForgeException e) {

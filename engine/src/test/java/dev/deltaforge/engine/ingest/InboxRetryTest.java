@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
@@ -112,6 +114,18 @@ class InboxRetryTest extends SiteTest {
 
     site.submit(MONDAY, PATHS);
     assertThat(site.publish()).isEqualTo(Map.of("1", "anew", "2", "from b"));
+  }
+
+  @Test
+  void aRetryDoesNotTakeALateFileForTheWholeFolder() throws IOException {
+    dieAfter(3);
+    Path late = site.file("store/inbox/a/late.jsonl", page(3, "late"));
+
+    assertThatThrownBy(() -> site.submit(MONDAY, PATHS)).hasMessageContaining("exists again");
+
+    Files.move(late.getParent(), site.folder.resolve("store/inbox/late"));
+    site.submit(MONDAY, PATHS);
+    assertThat(site.publish()).isEqualTo(PUBLISHED);
   }
 
   @Test

@@ -161,10 +161,10 @@ class HdfsFaultsIT {
     var path = new org.apache.hadoop.fs.Path("/store/inbox/crawl");
 
     try (var unused = hdfs.cluster.getFileSystem(0).create(path)) {
-      assertThat(storage.openForWriting("inbox", files)).isEqualTo(files);
+      assertThat(storage.openForWriting(files)).isEqualTo(files);
     }
 
-    assertThat(storage.openForWriting("inbox", files)).isEmpty();
+    assertThat(storage.openForWriting(files)).isEmpty();
   }
 
   /** DataNodes that restart cannot tell the length of a block that was being written. */

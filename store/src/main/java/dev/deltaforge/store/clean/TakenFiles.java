@@ -104,7 +104,7 @@ public record TakenFiles(Storage storage, BatchLog batches) {
     String returned = "%s/unaccepted-%s-%s".formatted(Folders.INBOX, Folders.nameOf(upload), name);
     boolean moved = storage.makeFolder(Folders.INBOX) && storage.move(taken, returned);
     if (moved) {
-      LOG.warn("Files that no batch has accepted are back in the inbox, as {}", returned);
+      LOG.warn("Files that no accepted batch has listed are back in the inbox, as {}", returned);
     }
     return moved;
   }

@@ -163,16 +163,9 @@ public final class LocalStorage implements Storage {
   }
 
   @Override
-  public List<String> openForWriting(String path, List<String> files) {
-    try {
-      Path real = resolve(path).toRealPath();
-      Set<Path> written = LocalWriters.under(real);
-      return files.stream()
-          .filter(file -> written.contains(real.resolve(resolve(path).relativize(resolve(file)))))
-          .toList();
-    } catch (IOException e) {
-      throw failure("look at", resolve(path), e);
-    }
+  public List<String> openForWriting(List<String> files) {
+    Set<Path> written = files.isEmpty() ? Set.of() : LocalWriters.files();
+    return files.stream().filter(file -> written.contains(realPathOf(file))).toList();
   }
 
   /** A file that has another name, by a symbolic or a hard link, may be changed under that name. */
@@ -256,6 +249,14 @@ public final class LocalStorage implements Storage {
       }
     }
     return true;
+  }
+
+  private Path realPathOf(String path) {
+    try {
+      return resolve(path).toRealPath();
+    } catch (IOException e) {
+      throw failure("look at", resolve(path), e);
+    }
   }
 
   private Path resolve(String path) {

@@ -1,6 +1,5 @@
 package dev.deltaforge.store.io;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -17,8 +16,8 @@ import java.util.Set;
 final class LocalWriters {
   private LocalWriters() {}
 
-  /** Returns the real paths of such files at or under {@code realPath}. */
-  static Set<Path> under(Path realPath) {
+  /** Returns the real paths of such files. */
+  static Set<Path> files() {
     Set<Path> written = new HashSet<>();
     for (String process : namesIn(Path.of("/proc"))) {
       if (!Character.isDigit(process.charAt(0))) {
@@ -28,9 +27,8 @@ final class LocalWriters {
       for (String number : namesIn(descriptors)) {
         Path descriptor = descriptors.resolve(number);
         try {
-          Path file = Files.readSymbolicLink(descriptor);
-          if (file.startsWith(realPath) && isForWriting(descriptor)) {
-            written.add(file);
+          if (isForWriting(descriptor)) {
+            written.add(Files.readSymbolicLink(descriptor));
           }
         } catch (IOException closed) {
           // It was closed meanwhile, or belongs to a process that we may not look into.
@@ -47,6 +45,6 @@ final class LocalWriters {
   }
 
   private static String[] namesIn(Path folder) {
-    return Objects.requireNonNullElse(new File(folder.toString()).list(), new String[0]);
+    return Objects.requireNonNullElse(folder.toFile().list(), new String[0]);
   }
 }

@@ -101,10 +101,8 @@ public interface Storage extends FileSystem, AutoCloseable {
             });
   }
 
-  /**
-   * Returns those of {@code files}, all at or under {@code path}, that are seen to have a writer.
-   */
-  default List<String> openForWriting(String path, List<String> files) {
+  /** Returns those of the files that are seen to have a writer. */
+  default List<String> openForWriting(List<String> files) {
     return files.stream().filter(this::isUnfinished).toList();
   }
 
