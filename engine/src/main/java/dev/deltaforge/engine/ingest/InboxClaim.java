@@ -39,26 +39,7 @@ final class InboxClaim {
   private final Upload upload;
   private final String id;
   private final List<String> paths;
-  private final List<Claim> claims = new ArrayList<>();
-
-  /**
-   * One of the batch's paths, as it was before it was read.
-   *
-   * @param found where it was read
-   * @param place where it lies once it is taken, which is {@code found} if an earlier try took it
-   * @param entries its data files, links and folders, by what follows {@code found} in their paths
-   * @param files the files that were read, those behind links included
-   */
-  private record Claim(
-      String found,
-      String name,
-      String place,
-      Map<String, FileStatus> entries,
-      List<StoredFile> files) {
-    boolean isInInbox() {
-      return !found.equals(place);
-    }
-  }
+  private final List<ClaimedPath> claims = new ArrayList<>();
 
   InboxClaim(Store store, Upload upload, String id, List<String> locations) {
     this.store = store;
@@ -102,11 +83,11 @@ final class InboxClaim {
    */
   Map<String, FileSource> claim(String path) {
     String found = find(path).orElseThrow(() -> missing(path));
-    Map<String, FileStatus> entries = entriesOf(found);
+    Map<String, FileStatus> entries = ClaimedPath.entriesOf(storage, found);
     List<StoredFile> files = BatchFiles.under(storage, found);
     refuseIfPartlyTaken(path, found, entries);
     String place = found.startsWith(Folders.INBOX + "/") ? upload.placeOf(nameOf(path)) : found;
-    claims.add(new Claim(found, nameOf(path), place, entries, files));
+    claims.add(new ClaimedPath(found, nameOf(path), place, entries, files));
     Map<String, FileSource> claimed = new HashMap<>();
     Set<StoredFile> secured =
         storage.confirm(
@@ -122,11 +103,7 @@ final class InboxClaim {
 
   /** Throws if a file has come, gone or changed since it was claimed. */
   void checkUnchanged() {
-    for (Claim claim : claims) {
-      if (!isAsRead(claim)) {
-        throw changed(claim);
-      }
-    }
+    claims.forEach(claim -> claim.checkUnchanged(storage));
   }
 
   /** Moves what was claimed, and accepts the batch. If its id is in use, nothing is moved. */
@@ -135,12 +112,12 @@ final class InboxClaim {
       return upload.accept(batch);
     }
     Map<String, FileStatus> read = new HashMap<>();
-    for (Claim claim : claims) {
-      claim.entries.forEach((rest, status) -> read.put(claim.place + rest, status));
+    for (ClaimedPath claim : claims) {
+      claim.entries().forEach((rest, status) -> read.put(claim.place() + rest, status));
     }
     upload.listTaken(id, read);
     try {
-      claims.stream().filter(Claim::isInInbox).forEach(this::take);
+      claims.stream().filter(ClaimedPath::isInInbox).forEach(this::take);
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
       throw new DeltaForgeException(
@@ -154,33 +131,11 @@ final class InboxClaim {
     }
   }
 
-  private boolean isAsRead(Claim claim) {
-    Map<String, FileStatus> now = entriesOf(claim.found);
-    return now.keySet().equals(claim.entries.keySet())
-        && holdsWhatWasRead(now, claim)
-        && BatchFiles.under(storage, claim.found).equals(claim.files);
-  }
-
-  /** Looks again after the rename, since until then a producer could replace a file by its name. */
-  private void take(Claim claim) {
-    if (!upload.take(claim.found, claim.name) || !holdsWhatWasRead(entriesOf(claim.place), claim)) {
-      throw changed(claim);
+  private void take(ClaimedPath claim) {
+    if (!upload.take(claim.found(), claim.name())) {
+      throw claim.changed();
     }
-  }
-
-  private static boolean holdsWhatWasRead(Map<String, FileStatus> now, Claim claim) {
-    return claim.entries.entrySet().stream()
-        .filter(entry -> entry.getValue().kind() != FileStatus.Kind.FOLDER)
-        .allMatch(entry -> entry.getValue().equals(now.get(entry.getKey())));
-  }
-
-  private Map<String, FileStatus> entriesOf(String path) {
-    Map<String, FileStatus> entries = new HashMap<>();
-    storage.walk(
-        path,
-        entry -> BatchFiles.isData(Folders.nameOf(entry)),
-        (entry, status) -> entries.put(entry.substring(path.length()), status));
-    return entries;
+    claim.checkTaken(storage);
   }
 
   /**
@@ -192,7 +147,8 @@ final class InboxClaim {
       return;
     }
     Optional<String> earlier = upload.findTaken(nameOf(path));
-    if (earlier.isPresent() && !entries.keySet().containsAll(entriesOf(earlier.get()).keySet())) {
+    if (earlier.isPresent()
+        && !entries.keySet().containsAll(ClaimedPath.entriesOf(storage, earlier.get()).keySet())) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
@@ -207,7 +163,10 @@ final class InboxClaim {
   void checkClosed() {
     List<String> open =
         storage.openForWriting(
-            claims.stream().flatMap(claim -> claim.files.stream()).map(StoredFile::path).toList());
+            claims.stream()
+                .flatMap(claim -> claim.files().stream())
+                .map(StoredFile::path)
+                .toList());
     if (!open.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -249,13 +208,6 @@ final class InboxClaim {
           "Name a file or folder inside the inbox, not '%s'.".formatted(entry));
     }
     return Folders.INBOX + "/" + entry;
-  }
-
-  private static DeltaForgeException changed(Claim claim) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
-            .formatted(claim.found));
   }
 
   /** Follows the links of as much of a path as exists: an earlier try may have taken its end. */
