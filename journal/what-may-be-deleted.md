@@ -38,9 +38,11 @@ Links are checked before a delete and not atomically with it, so this guards aga
 
 ## The launcher's repairs
 
-The launcher skipped the headers of ZooKeeper's and the JournalNodes' logs, so a newer format looked torn and was set aside. Now only the known
-header is read on, and only a header that is short or all padding counts as torn. A header with a flipped bit therefore needs an operator,
-where 0.1 ignored it; we cannot tell it from a new format.
+The launcher skipped the headers of ZooKeeper's and the JournalNodes' logs, so a newer format looked torn and was set aside. Now a header
+that names another version stops the repair. The first attempt stopped at every header that was neither the known one nor padding. An independent
+review planted half a header, and a block of stale bytes: 0.1 set both aside, but now they blocked the daemon and its peers until an operator came.
+So a header counts as another version only if it has ZooKeeper's magic number, or a layout version from −2 to −255. A flipped bit in the version
+number itself still needs an operator, since we cannot tell it from a new format.
 
 ZooKeeper pads its log with zeros, so 0.1 cut it before every start. Copying at every cut would soon have pushed the one interesting copy out of
 the eight that are kept. Padding is now left as it is, which is how ZooKeeper itself leaves it. On a full disk the repair waits: cutting without

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Reads the data folder of one kind of daemon, which may be running. */
@@ -40,14 +41,14 @@ abstract class DiskFormat {
   void setAsideWhatIsTorn(Path data) throws IOException {}
 
   /**
-   * Throws unless a file starts with the {@code known} header, or has no header yet. A loss of
-   * power can leave it short, or filled with the zeros or ones that its daemon pads files with.
-   * Anything else may be a newer format, which must not be mistaken for a torn file.
+   * Throws if a file's first eight bytes name another version of its format, which must not be
+   * mistaken for a torn file. Bytes that no version would write, such as padding or half a header,
+   * pass: they are damage, which is repaired without an operator.
    */
-  static void requireKnownHeader(Path file, long known) throws IOException {
+  static void refuseOtherVersion(Path file, long known, LongPredicate isHeader) throws IOException {
     try (var in = new DataInputStream(Files.newInputStream(file))) {
       long header = in.readLong();
-      if (header != known && header != 0 && header != -1) {
+      if (header != known && isHeader.test(header)) {
         throw unknownFormat(file, "the header %016x".formatted(header), "%016x".formatted(known));
       }
     } catch (EOFException headerless) {

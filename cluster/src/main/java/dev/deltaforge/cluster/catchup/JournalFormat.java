@@ -91,6 +91,15 @@ final class JournalFormat extends DiskFormat {
     }
   }
 
+  /**
+   * A segment has no magic number, but layout versions count down slowly from -1, which is also its
+   * padding. A header whose end was never written reads as -256, or as -1 feature flags.
+   */
+  private static boolean isHeader(long header) {
+    int layout = (int) (header >> Integer.SIZE);
+    return layout < -1 && layout > -256 && (int) header >= 0;
+  }
+
   private static long number(Matcher matcher, int group) {
     return Long.parseLong(matcher.group(group));
   }
@@ -105,7 +114,7 @@ final class JournalFormat extends DiskFormat {
 
   /** An edit is: kind (1 byte), length (4) from here, id (8), body, checksum (4). Ones pad. */
   private static long lastEdit(Path segment) throws IOException {
-    requireKnownHeader(segment, SEGMENT_HEADER);
+    refuseOtherVersion(segment, SEGMENT_HEADER, JournalFormat::isHeader);
     long id = 0;
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(segment)))) {
       in.skipNBytes(SEGMENT_HEADER_BYTES);

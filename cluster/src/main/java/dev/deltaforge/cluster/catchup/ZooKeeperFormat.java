@@ -67,7 +67,7 @@ final class ZooKeeperFormat extends DiskFormat {
   void setAsideWhatIsTorn(Path data) throws IOException {
     List<Path> logs = newestFirst(data, "log").stream().map(data::resolve).toList();
     for (Path log : logs) {
-      requireKnownHeader(log, MAGIC_AND_VERSION);
+      refuseOtherVersion(log, MAGIC_AND_VERSION, ZooKeeperFormat::isHeader);
     }
     for (Path log : logs) {
       End end = endOf(log);
@@ -81,6 +81,11 @@ final class ZooKeeperFormat extends DiskFormat {
       }
       TornFiles.setAside(log);
     }
+  }
+
+  /** Every version of the format has the same magic number, and none has the number 0. */
+  private static boolean isHeader(long header) {
+    return header >> Integer.SIZE == MAGIC_AND_VERSION >> Integer.SIZE && (int) header > 0;
   }
 
   private static boolean isOnlyPaddingFrom(long position, Path log) throws IOException {
@@ -108,7 +113,7 @@ final class ZooKeeperFormat extends DiskFormat {
 
   /** An entry is: checksum (8 bytes), length (4), transaction, end mark (1). Zeros pad the log. */
   private static End endOf(Path log) throws IOException {
-    requireKnownHeader(log, MAGIC_AND_VERSION);
+    refuseOtherVersion(log, MAGIC_AND_VERSION, ZooKeeperFormat::isHeader);
     End end = new End(0, LOG_HEADER_BYTES);
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(log)))) {
       in.skipNBytes(LOG_HEADER_BYTES);

@@ -109,6 +109,33 @@ class RepairTest {
     assertThat(segment.resolveSibling("torn.1." + segment.getFileName())).hasBinaryContent(bytes);
   }
 
+  /** A header of which only the start was written, and the stale bytes of a reused block. */
+  @ParameterizedTest
+  @ValueSource(longs = {0x5a4b0000_00000000L, 0x5a4b4c47_00000000L, 0x7b227572_6c223a22L})
+  void aLogWithATornHeaderIsSetAsideAndDoesNotHoldUpItsPeers(long header) throws IOException {
+    write("version-2/acceptedEpoch", new byte[] {'1'});
+    write(LOG, tornLog(2, 0));
+    Path torn = write("version-2/log.2", ByteBuffer.allocate(100).putLong(header).array());
+
+    assertThat(zooKeeper.inspect(data).progress()).containsExactly(0, 1);
+    zooKeeper.setAsideWhatIsTorn(data);
+
+    assertThat(torn).doesNotExist();
+    assertThat(torn.resolveSibling("torn.1.log.2")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0xffffff00_00000000L, 0xffffffbd_ffffffffL, 0x7b227572_6c223a22L})
+  void aSegmentWithATornHeaderIsSetAsideAndDoesNotHoldUpItsPeers(long header) throws IOException {
+    write("deltaforge/current/VERSION", "clusterID=ours".getBytes(StandardCharsets.UTF_8));
+    Path torn = write(SEGMENT, ByteBuffer.allocate(100).putLong(header).array());
+
+    assertThat(journal.inspect(data).used()).isFalse();
+    journal.setAsideWhatIsTorn(data);
+
+    assertThat(torn).doesNotExist();
+  }
+
   private void assertUnknown(DiskFormat format, Path file) throws IOException {
     byte[] before = Files.readAllBytes(file);
     assertThatThrownBy(() -> format.setAsideWhatIsTorn(data))
