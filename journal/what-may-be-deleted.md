@@ -14,8 +14,14 @@ where the folder had come from somebody else. The options below were weighed on 
 | List the files in the batch's log entry | a snapshot's upload outlives its entry, and every reader of the log would pay for the list |
 | **List the files beside them, and delete only those** | chosen. It costs one small file for each inbox batch, and one listing for each upload that is cleaned up |
 
+On a MiniDFSCluster on a busy machine, listing 1,000 uploads one after another took 244 to 792 ms in three tries, more than the 174 to 216 ms of
+deleting them. Sixteen at a time, as they are now made, the listings took 90 to 104 ms.
+
 The first sketch had one list for each upload. That is wrong: if a try dies after taking `a` and `b`, and the producer writes a new `b`, the retry
 names the old `a` and the new `b`, and the old `b` was never accepted. So each try writes its own list, and the batch log says which one counts.
+
+An upload of 0.1 has no list, so all that it took goes back. At first it went back as `unaccepted-…`, which invites an operator to submit old
+records over newer ones. Clean-up now marks such an upload before it renames it, and returns its files as `published-…`.
 
 A file counts as unchanged by its size and modification time. A checksum would make one cleaner read the whole batch again. In a restored
 backup every time is new, so there (seen by a new file id) the size alone decides; otherwise a restore would return whole accepted batches.

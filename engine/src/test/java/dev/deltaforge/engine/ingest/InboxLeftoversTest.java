@@ -145,6 +145,39 @@ class InboxLeftoversTest extends SiteTest {
     assertThat(site.returned()).containsOnlyKeys("_notes");
   }
 
+  /** To submit these files again, as one does with unaccepted ones, would undo later batches. */
+  @Test
+  void whatVersion01AcceptedWithoutAListDoesNotComeBackAsUnaccepted() throws IOException {
+    site.submit(MONDAY, DAY);
+    Path upload = taken().getParent().getParent();
+    try (var lists = Files.newDirectoryStream(upload, "*.taken")) {
+      Files.delete(lists.iterator().next());
+    }
+
+    assertThat(site.publish()).containsOnlyKeys("a");
+
+    assertThat(site.uploads()).isEmpty();
+    assertThat(site.store.storage().list("inbox"))
+        .singleElement()
+        .asString()
+        .startsWith("published-");
+    assertThat(site.submit(MONDAY, DAY).duplicate()).isTrue();
+  }
+
+  @Test
+  void aFolderThatCannotGoBackDoesNotStopCleanUp() throws IOException {
+    // With what clean-up puts before it, this name is too long for the file system.
+    String folder = "store/inbox/" + "x".repeat(200);
+    site.file(folder + "/b.jsonl", page("b", "taken"));
+    site.file(folder + "/_notes", "mine");
+    site.submit(folder);
+    site.submit(DAY);
+
+    assertThat(site.publish()).containsOnlyKeys("a", "b");
+
+    assertThat(site.uploads()).hasSize(1);
+  }
+
   private Path taken() {
     return site.folder.resolve("store").resolve(site.lastBatch().parts().get(0).original().file());
   }

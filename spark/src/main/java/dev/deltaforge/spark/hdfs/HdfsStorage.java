@@ -162,6 +162,11 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
+  public List<List<String>> listEach(List<String> folders) {
+    return callers.each(folders, this::list);
+  }
+
+  @Override
   public void delete(Collection<String> paths) {
     // A deposed NameNode would say that there is nothing to delete.
     if (!paths.isEmpty()) {

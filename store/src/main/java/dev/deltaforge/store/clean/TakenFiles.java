@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 public record TakenFiles(Storage storage, BatchLog batches) {
   private static final Logger LOG = LoggerFactory.getLogger(TakenFiles.class);
   private static final String TAKEN = "taken-";
+  private static final String PUBLISHED = "published";
   private static final String CRC = ".crc";
 
   /** Returns where an upload puts what it takes under this name. */
@@ -53,11 +56,23 @@ public record TakenFiles(Storage storage, BatchLog batches) {
                     .map(entry -> Folders.INBOX + "/" + entry));
   }
 
-  /** Returns the paths of what an upload holds from the inbox. */
-  List<String> heldBy(String upload) {
-    return Sweeps.filesBesides(Set.of(), storage, upload).stream()
-        .filter(TakenFiles::isTaken)
-        .toList();
+  /** Returns those of the uploads that hold nothing from the inbox. */
+  Set<String> holdingNothing(List<String> uploads) {
+    List<List<String>> names = storage.confirm(() -> storage.listEach(uploads));
+    return IntStream.range(0, uploads.size())
+        .filter(i -> names.get(i).stream().noneMatch(name -> name.startsWith(TAKEN)))
+        .mapToObj(uploads::get)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Marks a published batch's upload if it has no list, as those of 0.1 do not. Its files must go
+   * back, but not as "unaccepted": to submit them again would undo the batches that came later.
+   */
+  void notePublished(String upload) {
+    if (TakenList.acceptedIn(storage, batches, upload).isEmpty()) {
+      storage.putIfAbsent(upload + "/" + PUBLISHED, new byte[1]);
+    }
   }
 
   /**
@@ -84,29 +99,45 @@ public record TakenFiles(Storage storage, BatchLog batches) {
    * false if that is left to a later clean-up.
    */
   boolean dispose(String taken) {
+    try {
+      return deleteOrReturn(taken);
+    } catch (DeltaForgeException e) {
+      // A producer's folder that we cannot empty or rename must not hold up all of clean-up.
+      LOG.warn("Left {} to a later clean-up: {}", taken, e.getMessage());
+      return false;
+    }
+  }
+
+  private boolean deleteOrReturn(String taken) {
     String upload = Folders.parentOf(taken);
     String name = Folders.nameOf(taken);
+    String pattern = "unaccepted-%s-" + TAKEN + "%s";
     Map<String, FileStatus> accepted = TakenList.acceptedIn(storage, batches, upload);
     if (accepted.containsKey(name)) {
-      try {
-        deleteAccepted(upload, name, accepted);
-      } catch (DeltaForgeException e) {
-        // A producer's folder that we may not write to must not hold up all of clean-up.
-        LOG.warn("Left {} to a later clean-up: {}", taken, e.getMessage());
-        return false;
-      }
+      deleteAccepted(upload, name, accepted);
       if (storage.confirm(() -> storage.status(taken)).isEmpty()) {
         return true;
       }
       // Under its old name, a retry would take the rest for the whole batch.
-      name = "rest-" + name.substring(TAKEN.length());
+      pattern = "unaccepted-%s-rest-%s";
+    } else if (storage.confirm(() -> storage.status(upload + "/" + PUBLISHED)).isPresent()) {
+      pattern = "published-%s-%s";
     }
-    String returned = "%s/unaccepted-%s-%s".formatted(Folders.INBOX, Folders.nameOf(upload), name);
+    String returned =
+        Folders.INBOX
+            + "/"
+            + pattern.formatted(Folders.nameOf(upload), name.substring(TAKEN.length()));
     boolean moved = storage.makeFolder(Folders.INBOX) && storage.move(taken, returned);
     if (moved) {
       LOG.warn("Files that no accepted batch has listed are back in the inbox, as {}", returned);
     }
     return moved;
+  }
+
+  private List<String> heldBy(String upload) {
+    return Sweeps.filesBesides(Set.of(), storage, upload).stream()
+        .filter(TakenFiles::isTaken)
+        .toList();
   }
 
   private void deleteAccepted(String upload, String name, Map<String, FileStatus> accepted) {

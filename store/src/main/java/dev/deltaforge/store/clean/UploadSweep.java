@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Finds the uploads whose batches are published, and those that were abandoned.
@@ -62,22 +61,22 @@ public final class UploadSweep {
     List<String> finished =
         uploads.stream().filter(upload -> !isNeeded(upload) && released.contains(upload)).toList();
     // Most uploads hold only the store's own files, and can be deleted whole.
-    Set<String> plain =
-        finished.isEmpty() ? Set.of() : storage.confirm(() -> withoutTaken(finished));
+    Set<String> plain = finished.isEmpty() ? Set.of() : taken.holdingNothing(finished);
     for (String upload : uploads) {
+      if (isNeeded(upload)) {
+        continue;
+      }
       if (plain.contains(upload)) {
         garbage.add(upload);
-      } else if (!isNeeded(upload)
-          && (released.contains(upload) || Folders.numberIn(upload) < head.uploadFence())) {
+      } else if (released.contains(upload)) {
+        taken.notePublished(upload);
+        taken.vacate(upload).ifPresent(garbage::add);
+      } else if (Folders.numberIn(upload) < head.uploadFence()) {
         taken.vacate(upload).ifPresent(garbage::add);
       }
     }
     head.snapshots().forEach((input, snapshot) -> garbage.addAll(leftBehindBy(snapshot, input)));
     return garbage;
-  }
-
-  private Set<String> withoutTaken(List<String> uploads) {
-    return uploads.stream().filter(it -> taken.heldBy(it).isEmpty()).collect(Collectors.toSet());
   }
 
   private boolean isNeeded(String upload) {
@@ -121,7 +120,12 @@ public final class UploadSweep {
     live.ifPresent(
         files ->
             folders.forEach(folder -> unused.addAll(Sweeps.filesBesides(files, storage, folder))));
-    unused.stream().filter(TakenFiles::isTaken).forEach(taken::dispose);
+    for (String path : unused) {
+      if (TakenFiles.isTaken(path)) {
+        taken.notePublished(Folders.parentOf(path));
+        taken.dispose(path);
+      }
+    }
     unused.removeIf(path -> TakenFiles.isTaken(path) || TakenList.isList(path));
     return unused;
   }

@@ -101,6 +101,11 @@ public interface Storage extends FileSystem, AutoCloseable {
             });
   }
 
+  /** Lists many folders, several at a time if each listing is a call to a server. */
+  default List<List<String>> listEach(List<String> folders) {
+    return folders.stream().map(this::list).toList();
+  }
+
   /** Returns those of the files that are seen to have a writer. */
   default List<String> openForWriting(List<String> files) {
     return files.stream().filter(this::isUnfinished).toList();

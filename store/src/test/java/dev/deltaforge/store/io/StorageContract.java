@@ -56,6 +56,14 @@ public abstract class StorageContract {
   }
 
   @Test
+  void listsManyFoldersInTheirOrder() {
+    storage.putIfAbsent("a/file", BYTES);
+
+    assertThat(storage.listEach(List.of("missing", "a")))
+        .containsExactly(List.of(), List.of("file"));
+  }
+
+  @Test
   void aFilesStatusSurvivesRenames() {
     storage.putIfAbsent("a/file", BYTES);
     FileStatus before = storage.status("a/file").orElseThrow();
