@@ -21,7 +21,7 @@ import picocli.CommandLine.ScopeType;
 /** The commands of {@code fault-tests.jar}. Each exits with 0 only if every promise held. */
 @Command(
     name = "fault-tests",
-    subcommands = LoadCommand.class,
+    subcommands = {LoadCommand.class, FullRunsCommand.class},
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = ScopeType.INHERIT)
@@ -61,12 +61,14 @@ public final class Main {
       @Option(names = "--overlap", paramLabel = "N", defaultValue = "1") int overlap,
       @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only,
       @Option(names = "--errands", description = "Also send snapshots, pin, back up and deploy.")
-          boolean errands)
+          boolean errands,
+      @Option(names = "--set", paramLabel = "NAME=VALUE", description = "As for cluster up.")
+          List<String> settings)
       throws IOException {
     Duration length = Duration.ofSeconds((long) (minutes * 60));
     LongRun run =
         new LongRun(Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands);
-    return verdict(target == Target.CLUSTER ? run.onCluster() : run.onLocalStore());
+    return verdict(target == Target.CLUSTER ? run.onCluster(settings == null ? List.of() : settings) : run.onLocalStore());
   }
 
   private static Struck fault(String line) {

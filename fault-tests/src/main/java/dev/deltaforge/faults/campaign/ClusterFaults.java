@@ -19,6 +19,9 @@ import dev.deltaforge.faults.product.Folders;
 import dev.deltaforge.faults.strike.Bits;
 import dev.deltaforge.faults.strike.Cure;
 import dev.deltaforge.faults.strike.Disks;
+import dev.deltaforge.faults.strike.Links;
+import dev.deltaforge.faults.strike.Links.Link;
+import dev.deltaforge.faults.strike.Links.State;
 import dev.deltaforge.faults.strike.Network;
 import dev.deltaforge.faults.strike.Network.Harm;
 import dev.deltaforge.faults.strike.Signals;
@@ -60,6 +63,11 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
             DATANODE,
             DATANODE));
     faults.add(onNetwork(Harm.PARTITION, OTHER_SERVER, ACTIVE_NAMENODE));
+    Link missing = new Link(0, 1, State.MISSING);
+    Link slow = new Link(0, 1, State.SLOW);
+    faults.add(onLinks("link missing one way", missing));
+    faults.add(onLinks("link missing both ways", missing, missing.reversed()));
+    faults.add(onLinks("link slow", slow, slow.reversed()));
     WITH_DISKS.forEach(aim -> faults.addAll(onDisk(aim)));
     faults.addAll(onData());
     faults.add(
@@ -77,6 +85,19 @@ record ClusterFaults(Cluster cluster, Faults common, Network network) {
   private Fault onNetwork(Harm harm, Aim... side) {
     String kind = harm.name().toLowerCase(Locale.ROOT).replace('_', ' ');
     return new Fault(kind, Company.ANY, List.of(side), hit -> network.harm(harm, hit));
+  }
+
+  /** Strikes between two machines, each a worker and a DataNode, which still reach all others. */
+  private Fault onLinks(String kind, Link... damaged) {
+    return new Fault(
+        kind,
+        Company.ANY,
+        List.of(WORKER, DATANODE, WORKER, DATANODE),
+        hit -> {
+          Links links = network.links();
+          links.damage(List.of(hit.subList(0, 2), hit.subList(2, 4)), List.of(damaged));
+          return links::mend;
+        });
   }
 
   private List<Fault> onDisk(Aim aim) {

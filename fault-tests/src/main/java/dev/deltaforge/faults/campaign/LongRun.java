@@ -52,7 +52,8 @@ public record LongRun(
   /** A fault that is alone stays until the system has got round it, or plainly will not. */
   private static final Duration TIME_TO_GET_ROUND = Duration.ofSeconds(70);
 
-  public Report onCluster() throws IOException {
+  /** Takes further settings of the cluster, as {@code NAME=VALUE}. */
+  public Report onCluster(List<String> settings) throws IOException {
     Disks disks = new Disks(folder);
     Path site = folder.resolve("cluster");
     DAEMONS_WITH_DISKS.forEach(
@@ -61,7 +62,7 @@ public record LongRun(
             disks.add(site.resolve(role + "-" + number));
           }
         });
-    try (Cluster cluster = new Cluster(cli, site);
+    try (Cluster cluster = new Cluster(cli, site, settings.toArray(String[]::new));
         Campaign campaign = begin(cluster)) {
       Random random = new Random(seed);
       Faults common = new Faults(cluster, campaign.load(), disks, random);

@@ -22,13 +22,25 @@ public final class Cluster implements Deployment {
 
   private final Cli cli;
   private final Path folder;
+  private final Shape shape;
+  private final List<String> settings;
   private final Http http = new Http(null);
   private double failingShare;
-  private JsonNode status;
+  private volatile JsonNode status;
 
-  public Cluster(Cli cli, Path folder) {
+  /** The options of {@code cluster up} and {@code serve} that have these names. */
+  public record Shape(int workers, int partitions, String every, int keep) {}
+
+  /** Describes the usual small cluster, with further settings given as {@code NAME=VALUE}. */
+  public Cluster(Cli cli, Path folder, String... settings) {
+    this(cli, folder, new Shape(WORKERS, PARTITIONS, "now", KEPT_VERSIONS), List.of(settings));
+  }
+
+  public Cluster(Cli cli, Path folder, Shape shape, List<String> settings) {
     this.cli = cli;
     this.folder = folder;
+    this.shape = shape;
+    this.settings = settings;
   }
 
   /** Has this share of task attempts fail, under each server that starts from now on. */
@@ -39,8 +51,9 @@ public final class Cluster implements Deployment {
   @Override
   public void start(Map<String, String> environment) {
     List<Object> up = new ArrayList<>(List.of("cluster", "up", folder, "--wait", 240));
-    up.addAll(List.of("--workers", WORKERS, "--partitions", PARTITIONS, "--every", "now"));
-    up.add("--serve-option=--keep=" + KEPT_VERSIONS);
+    up.addAll(List.of("--workers", shape.workers(), "--partitions", shape.partitions()));
+    up.addAll(List.of("--every", shape.every(), "--serve-option=--keep=" + shape.keep()));
+    settings.forEach(setting -> up.add("--set=" + setting));
     up.add("--set=spark.deltaforge.faults.fail=" + failingShare);
     status = cli.with(environment).json(up.toArray());
   }

@@ -2,11 +2,13 @@ package dev.deltaforge.faults.strike;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.faults.oracle.Json;
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.product.Shell;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -44,7 +46,7 @@ public final class Network {
 
   private final Path cgroups;
   private final String clientPorts;
-  private int lastClass;
+  private int lastId;
 
   /** What becomes of the packets that the victims send, and of those sent to them. */
   public enum Harm {
@@ -73,46 +75,85 @@ public final class Network {
         servers.stream().map(url -> "" + URI.create(url).getPort()).collect(joining(", "));
     cgroups = folder.resolve("cgroups");
     Shell.run("mount", "--mkdir", "-t", "cgroup", "-o", "net_cls", "none", cgroups);
-    Shell.run(
-        "sh",
-        "-c",
-        "tc qdisc add dev lo root handle 1: htb && tc class add dev lo parent 1: classid 1:2 htb rate 1mbit");
+    Shell.run("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb");
+    addQueue("1:2", "1mbit");
+    addQueue("1:3", "8mbit");
   }
 
   public Cure harm(Harm harm, List<Daemon> victims) {
     List<Long> pids = Signals.processesOf(victims).stream().map(ProcessHandle::pid).toList();
-    String name = "fault_" + UUID.randomUUID().toString().substring(0, 8);
-    Path cgroup = cgroups.resolve(name);
-    Shell.run("sh", "-c", "mkdir $0 && echo $1 > $0/net_cls.classid", cgroup, ++lastClass);
-    pids.forEach(
-        pid -> Shell.attempt(Map.of(), "sh", "-c", "echo $1 > $0/cgroup.procs", cgroup, pid));
-    String rules =
-        RULES.formatted(name, addressesOf(pids), clientPorts, lastClass, harm.outward, harm.inward);
-    Shell.run("sh", "-c", "echo \"$0\" | nft -f -", rules);
+    String name = freshName();
+    int id = nextId();
+    Path cgroup = cgroup(id);
+    move(pids, cgroup);
+    String addresses = String.join(", ", addressesOf(pids, Shell.run("ss", "-Htanp")));
+    load(RULES.formatted(name, addresses, clientPorts, id, harm.outward, harm.inward));
     return () -> {
-      var counters =
-          Json.parse(Shell.run("nft", "-j", "list", "table", "ip", name)).findValues("packets");
+      long packets = packetsCounted(name);
       Shell.run("nft", "delete", "table", "ip", name);
-      Shell.run(
-          "sh",
-          "-c",
-          "until rmdir $0; do for p in $(cat $0/cgroup.procs); do echo $p > $0/../cgroup.procs; done; done",
-          cgroup);
-      Missed.unless(
-          counters.stream().anyMatch(packets -> packets.asLong() > 0), "no packet came by");
+      dissolve(cgroup);
+      Missed.unless(packets > 0, "no packet came by");
     };
   }
 
-  private static String addressesOf(List<Long> pids) {
-    StringBuilder addresses = new StringBuilder("127.0.0.1 . 1");
-    for (Matcher socket = SOCKET.matcher(Shell.run("ss", "-Htanp")); socket.find(); ) {
+  /** Returns a way to damage single links. */
+  public Links links() {
+    return new Links(this);
+  }
+
+  int nextId() {
+    return ++lastId;
+  }
+
+  /** Makes a cgroup whose sockets a rule can match by {@code id}. */
+  Path cgroup(int id) {
+    Path cgroup = cgroups.resolve(freshName());
+    Shell.run("sh", "-c", "mkdir $0 && echo $1 > $0/net_cls.classid", cgroup, id);
+    return cgroup;
+  }
+
+  static String freshName() {
+    return "fault_" + UUID.randomUUID().toString().substring(0, 8);
+  }
+
+  static void move(List<Long> pids, Path cgroup) {
+    pids.forEach(
+        pid -> Shell.attempt(Map.of(), "sh", "-c", "echo $1 > $0/cgroup.procs", cgroup, pid));
+  }
+
+  static void dissolve(Path cgroup) {
+    Shell.run(
+        "sh",
+        "-c",
+        "until rmdir $0; do for p in $(cat $0/cgroup.procs); do echo $p > $0/../cgroup.procs; done; done",
+        cgroup);
+  }
+
+  static void load(String rules) {
+    Shell.run("sh", "-c", "echo \"$0\" | nft -f -", rules);
+  }
+
+  static long packetsCounted(String table) {
+    return Json.parse(Shell.run("nft", "-j", "list", "table", "ip", table))
+        .findValues("packets")
+        .stream()
+        .mapToLong(JsonNode::asLong)
+        .sum();
+  }
+
+  /** Returns the addresses of these processes in the output of {@code ss}, and never none. */
+  static List<String> addressesOf(List<Long> pids, String sockets) {
+    List<String> addresses = new ArrayList<>(List.of("127.0.0.1 . 1"));
+    for (Matcher socket = SOCKET.matcher(sockets); socket.find(); ) {
       if (pids.contains(Long.valueOf(socket.group(3)))) {
-        addresses.append(
-            ", %s . %s"
-                .formatted(
-                    socket.group(1) == null ? "127.0.0.1" : socket.group(1), socket.group(2)));
+        String host = socket.group(1) == null ? "127.0.0.1" : socket.group(1);
+        addresses.add(host + " . " + socket.group(2));
       }
     }
-    return addresses.toString();
+    return addresses;
+  }
+
+  private static void addQueue(String id, String rate) {
+    Shell.run("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", id, "htb", "rate", rate);
   }
 }
