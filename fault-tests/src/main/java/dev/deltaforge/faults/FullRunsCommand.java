@@ -43,6 +43,9 @@ final class FullRunsCommand implements Callable<Integer> {
   @Option(names = "--pages", paramLabel = "N")
   int pages = 250_000;
 
+  @Option(names = "--share", paramLabel = "SHARE", description = "Of machines with damaged links.")
+  double share = 0.05;
+
   @Option(names = "--period", paramLabel = "SECONDS", description = "Between changes and deaths.")
   int periodSeconds = 60;
 
@@ -69,7 +72,7 @@ final class FullRunsCommand implements Callable<Integer> {
       for (int round = 0; round < rounds.size(); round++) {
         Damage damage = rounds.get(round);
         Random random = new Random(1000 * seed + round);
-        Wear wear = new Wear(cluster, network, Duration.ofSeconds(periodSeconds), random);
+        Wear wear = new Wear(cluster, network, share, Duration.ofSeconds(periodSeconds), random);
         wear.during(damage, () -> timed(cli, damage, "run", servers, "--mode", "full"));
         JsonNode verdict = wear.during(damage, () -> timed(cli, damage, "verify", servers));
         if (!verdict.path("ok").asBoolean() || !digests(verdict).equals(truth)) {

@@ -68,7 +68,10 @@ public final class Main {
     Duration length = Duration.ofSeconds((long) (minutes * 60));
     LongRun run =
         new LongRun(Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands);
-    return verdict(target == Target.CLUSTER ? run.onCluster(settings == null ? List.of() : settings) : run.onLocalStore());
+    return verdict(
+        target == Target.CLUSTER
+            ? run.onCluster(settings == null ? List.of() : settings)
+            : run.onLocalStore());
   }
 
   private static Struck fault(String line) {

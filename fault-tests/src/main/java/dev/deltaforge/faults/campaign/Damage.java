@@ -19,7 +19,6 @@ public enum Damage {
   DEATHS,
   MISSING_LINKS_AND_DEATHS;
 
-  private static final double SHARE_OF_MACHINES = 0.05;
   private static final double SHARE_OF_PEERS = 0.3;
 
   boolean hurtsLinks() {
@@ -30,10 +29,10 @@ public enum Damage {
     return this == DEATHS || this == MISSING_LINKS_AND_DEATHS;
   }
 
-  /** Draws the damaged machines, at least one, and returns their damaged links. */
-  List<Link> draw(int machines, Random random) {
+  /** Draws that share of the machines, rounded up, and returns their damaged links. */
+  List<Link> draw(int machines, double share, Random random) {
     List<Link> links = new ArrayList<>();
-    for (int victim : some(SHARE_OF_MACHINES, machines, -1, random)) {
+    for (int victim : some(share, machines, -1, random)) {
       boolean slow = this == SLOW_MACHINES;
       for (int peer : some(slow ? 1 : SHARE_OF_PEERS, machines, victim, random)) {
         Link out = new Link(victim, peer, slow ? State.SLOW : State.MISSING);

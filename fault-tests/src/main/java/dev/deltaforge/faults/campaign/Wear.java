@@ -18,16 +18,17 @@ import java.util.stream.IntStream;
  * Keeps some {@link Damage} on a cluster while it works. A machine is a worker and the DataNode
  * with the same number.
  *
+ * @param share of the machines, whose links are damaged
  * @param period how often other links are damaged, and how often a machine dies
  */
-public record Wear(Cluster cluster, Network network, Duration period, Random random) {
+public record Wear(Cluster cluster, Network network, double share, Duration period, Random random) {
   /** Returns the result of {@code work}, once the cluster is whole again. */
   public <T> T during(Damage damage, Supplier<T> work) {
     Links links = network.links();
     Runnable moveDamage =
         () -> {
           if (damage.hurtsLinks()) {
-            links.damage(machines(), damage.draw(machines().size(), random));
+            links.damage(machines(), damage.draw(machines().size(), share, random));
           }
         };
     moveDamage.run();

@@ -154,6 +154,7 @@ public final class Network {
   }
 
   private static void addQueue(String id, String rate) {
-    Shell.run("tc", "class", "add", "dev", "lo", "parent", "1:", "classid", id, "htb", "rate", rate);
+    Shell.run(
+        "tc", "class", "add", "dev", "lo", "parent", "1:", "classid", id, "htb", "rate", rate);
   }
 }

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.spark.exchange.LaneRdd.Piece;
 import dev.deltaforge.spark.placement.Shuffles;
 import java.io.Serializable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -38,6 +39,7 @@ public final class Exchange implements AutoCloseable {
   private final Shuffles shuffles;
   private final NavigableMap<Integer, List<Mail>> waiting = new TreeMap<>();
   private final List<Output> outputs = new ArrayList<>();
+  private final long startNanos = System.nanoTime();
   private Delivery delivery;
   private long relayTasks;
 
@@ -69,7 +71,9 @@ public final class Exchange implements AutoCloseable {
       pieces.add(new Piece<>(pieces.size(), task.lane(), task, carried));
     }
     LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), pieces, homes);
-    return keep(new Output(tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources()));
+    return keep(
+        new Output(
+            tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources(), untilReplicated()));
   }
 
   /** Notes what each task of a finished stage sent to each of {@code stages}. */
@@ -148,7 +152,8 @@ public final class Exchange implements AutoCloseable {
             .mapToObj(lane -> new Piece<Void>(lane, lane, null, new byte[0]))
             .toList();
     LaneRdd<?> tasks = new LaneRdd<>(spark, new Relay(), routes, pieces, homes);
-    Output relay = new Output(tasks, groups, mails.stream().map(Mail::output).toList());
+    Output relay =
+        new Output(tasks, groups, mails.stream().map(Mail::output).toList(), untilReplicated());
     relay.bytes = mails.stream().mapToLong(Mail::bytes).sum();
     relayTasks += lanes;
     return keep(relay);
@@ -167,6 +172,10 @@ public final class Exchange implements AutoCloseable {
     long bytes = lineage.stream().filter(Output::isKept).mapToLong(output -> output.bytes).sum();
     Set<Output> needed = shuffles.haveRoomFor(ROOM_TO_KEEP * bytes) ? lineage : unread;
     outputs.stream().filter(output -> !needed.contains(output)).forEach(this::drop);
+  }
+
+  private Duration untilReplicated() {
+    return routing.replicateAfter().minusNanos(System.nanoTime() - startNanos);
   }
 
   private Output keep(Output output) {

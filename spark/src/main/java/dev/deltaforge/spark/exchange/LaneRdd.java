@@ -1,16 +1,15 @@
 package dev.deltaforge.spark.exchange;
 
-import dev.deltaforge.spark.placement.Unreachable;
+import dev.deltaforge.spark.fetch.Fetching;
+import dev.deltaforge.spark.fetch.Wanted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.apache.spark.Dependency;
-import org.apache.spark.FetchFailed;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.shuffle.FetchFailedException;
 import scala.Product2;
 import scala.Tuple2;
 import scala.collection.Iterator;
@@ -64,29 +63,13 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
   public Iterator<Product2<byte[], Object>> compute(Partition partition, TaskContext context) {
     @SuppressWarnings("unchecked") // It is one of this RDD's own.
     Piece<D> piece = (Piece<D>) partition;
-    try {
-      return run(piece, context);
-    } catch (Exception e) {
-      // Spark would blame the peer, and remake all that it holds. First let another executor try.
-      if (e instanceof FetchFailedException fetch
-          && context.attemptNumber() == 0
-          && fetch.toTaskFailedReason() instanceof FetchFailed reason
-          && reason.bmAddress() != null) {
-        context.setFetchFailed(null);
-        throw new Unreachable(reason.bmAddress().executorId(), fetch);
-      }
-      throw e;
-    }
-  }
-
-  private Iterator<Product2<byte[], Object>> run(Piece<D> piece, TaskContext context) {
     List<byte[]> carried = new ArrayList<>();
     Frames.split(piece.carried(), 0, carried::add);
-    Iterator<byte[]> parcels = CollectionConverters.asScala(carried.iterator());
-    for (Route route : routes) {
-      Iterator<byte[]> fetching = route.read(piece.lane(), context);
-      parcels = parcels.concat(() -> fetching);
-    }
+    List<Wanted> blocks =
+        routes.stream().flatMap(route -> route.blocks(piece.lane()).stream()).toList();
+    Iterator<byte[]> parcels =
+        CollectionConverters.asScala(carried.iterator())
+            .concat(() -> CollectionConverters.asScala(Fetching.current().read(blocks, context)));
     return CollectionConverters.asScala(
             work.run(piece.description(), CollectionConverters.asJava(parcels), context))
         .map(parcel -> new Tuple2<>(parcel, null));

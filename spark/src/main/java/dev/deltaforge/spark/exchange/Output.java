@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.exchange;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.apache.spark.MapOutputTrackerMaster;
@@ -18,17 +19,19 @@ public final class Output {
 
   private boolean kept = true;
 
-  Output(LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources) {
+  Output(
+      LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources, Duration untilReplicated) {
     this.sources = sources;
     shuffle =
         new ShuffleDependency<>(
             tasks,
             partitioner,
-            new ParcelSerializer(),
+            // It is never used: parcels are written and read as they are.
+            tasks.context().env().closureSerializer(),
             Option.empty(),
             Option.empty(),
             false,
-            new ParcelWriter(),
+            new ParcelWriter(untilReplicated),
             ClassTag.apply(byte[].class),
             ClassTag.Object(),
             ClassTag.Object());
@@ -36,11 +39,6 @@ public final class Output {
 
   public ShuffleDependency<byte[], Object, Object> shuffle() {
     return shuffle;
-  }
-
-  /** Returns whether its tasks fetch anything from other executors. */
-  public boolean fetches() {
-    return !sources.isEmpty();
   }
 
   /** Returns whether all that its tasks read is there, or can be made again from what is. */

@@ -4,19 +4,20 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.shuffle.sort.SortShuffleManager;
 
-/**
- * Spark's shuffle, but for where small outputs are kept. {@code spark.shuffle.manager} names it.
- */
+/** Spark's shuffle, with a {@link Shelf} to serve its blocks. */
 public final class ParcelShuffle extends SortShuffleManager {
   private final Shelf shelf;
 
   public ParcelShuffle(SparkConf conf) {
     super(conf);
-    boolean othersReadTheFiles =
-        conf.getBoolean("spark.shuffle.service.enabled", false)
-            || conf.getBoolean("spark.shuffle.readHostLocalDisk", true);
-    long bytes = othersReadTheFiles ? 0 : Runtime.getRuntime().maxMemory() / 32;
+    long bytes = Runtime.getRuntime().maxMemory() / 32;
     shelf = new Shelf(conf, super.shuffleBlockResolver().taskIdMapsForShuffle(), bytes);
+  }
+
+  /** Makes the application of {@code conf} use this shuffle, which no other can stand in for. */
+  public static void install(SparkConf conf) {
+    conf.set("spark.shuffle.manager", ParcelShuffle.class.getName());
+    conf.set("spark.shuffle.sort.io.plugin.class", ReplicatedShuffleIo.class.getName());
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.deltaforge.spark.exchange;
 
+import dev.deltaforge.spark.fetch.Fetching;
+import dev.deltaforge.spark.fetch.Holders;
+import dev.deltaforge.spark.fetch.Peer;
+import dev.deltaforge.spark.fetch.Replicas;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.BufferedOutputStream;
@@ -7,7 +11,10 @@ import java.io.DataOutputStream;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkEnv;
@@ -16,10 +23,8 @@ import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.MapStatus$;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.shuffle.ShuffleWriteProcessor;
-import org.apache.spark.util.collection.OpenHashSet;
 import scala.Product2;
 import scala.collection.Iterator;
-import scala.reflect.ClassTag;
 
 /**
  * Writes a task's shuffle output in one pass, from parcels that come in the order of their
@@ -28,6 +33,18 @@ import scala.reflect.ClassTag;
 final class ParcelWriter extends ShuffleWriteProcessor {
   private static final long serialVersionUID = 1;
   private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Duration untilReplicated;
+  private final transient long taskStartNanos = System.nanoTime();
+
+  /**
+   * To make an output again takes its own task and, at worst, one of each earlier stage. So a task
+   * has its output replicated if it takes longer than {@code untilReplicated}, which shrinks as the
+   * run gets older. Without that, a run whose tasks outlast the time between two deaths never ends.
+   */
+  ParcelWriter(Duration untilReplicated) {
+    this.untilReplicated = untilReplicated;
+  }
 
   @Override
   public MapStatus write(
@@ -55,8 +72,24 @@ final class ParcelWriter extends ShuffleWriteProcessor {
         draft.delete();
       }
     }
-    noteForCleanUp(files, shuffle.shuffleId(), attempt);
-    return MapStatus$.MODULE$.apply(env.blockManager().shuffleServerId(), sizes, attempt, 0);
+    Replicas.noteForCleanUp(files, shuffle.shuffleId(), attempt);
+    List<Peer> holders = holders(shuffle.shuffleId(), attempt, sizes);
+    return MapStatus$.MODULE$.apply(Holders.encode(holders), sizes, attempt, 0);
+  }
+
+  /** An empty output has no holders, so no death makes its task run again. */
+  private List<Peer> holders(int shuffle, long attempt, long[] sizes) {
+    if (LongStream.of(sizes).sum() == 0) {
+      return List.of();
+    }
+    return System.nanoTime() - taskStartNanos < untilReplicated.toNanos()
+        ? List.of(Fetching.current().self())
+        : Fetching.current().replicate(shuffle, attempt, sizes);
+  }
+
+  /** Each task deserializes a writer of its own as it starts. */
+  private Object readResolve() {
+    return new ParcelWriter(untilReplicated);
   }
 
   /** Returns the parcels, each of which is added to its partition's size as it is taken. */
@@ -88,16 +121,6 @@ final class ParcelWriter extends ShuffleWriteProcessor {
     } catch (IOException e) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "Cannot write %s: %s.".formatted(file, e.getMessage()), e);
-    }
-  }
-
-  private static void noteForCleanUp(IndexShuffleBlockResolver files, int shuffle, long attempt) {
-    OpenHashSet<Object> attempts =
-        files
-            .taskIdMapsForShuffle()
-            .computeIfAbsent(shuffle, id -> new OpenHashSet<>(ClassTag.Object()));
-    synchronized (attempts) {
-      attempts.add(attempt);
     }
   }
 }

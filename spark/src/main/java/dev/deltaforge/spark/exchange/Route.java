@@ -1,25 +1,24 @@
 package dev.deltaforge.spark.exchange;
 
+import dev.deltaforge.spark.fetch.Wanted;
+import dev.deltaforge.spark.fetch.Wanted.Range;
 import java.io.Serializable;
+import java.util.List;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.TaskContext;
-import scala.Product2;
-import scala.collection.Iterator;
 
 /** Which part of a shuffle each lane reads: some senders' output, for some partitions. */
 sealed interface Route extends Serializable {
   ShuffleDependency<byte[], Object, Object> shuffle();
 
-  /** Starts to fetch a lane's parcels. */
-  Iterator<byte[]> read(int lane, TaskContext context);
+  /** Returns the blocks that hold a lane's parcels. */
+  List<Wanted> blocks(int lane);
 
   /** A lane's own parcels, from every sender. Lane 0 has partition {@code offset}. */
   record Direct(ShuffleDependency<byte[], Object, Object> shuffle, int offset) implements Route {
     @Override
-    public Iterator<byte[]> read(int lane, TaskContext context) {
+    public List<Wanted> blocks(int lane) {
       Range partitions = new Range(offset + lane, offset + lane + 1);
-      return fetch(shuffle, new Range(0, Integer.MAX_VALUE), partitions, context);
+      return Wanted.locate(shuffle.shuffleId(), new Range(0, Integer.MAX_VALUE), partitions);
     }
   }
 
@@ -28,11 +27,12 @@ sealed interface Route extends Serializable {
       ShuffleDependency<byte[], Object, Object> shuffle, int offset, int senders, Groups groups)
       implements Route {
     @Override
-    public Iterator<byte[]> read(int lane, TaskContext context) {
+    public List<Wanted> blocks(int lane) {
       int start = groups.start(lane);
       int size = groups.end(lane) - start;
       Range share = new Range((lane - start) * senders / size, (lane - start + 1) * senders / size);
-      return fetch(shuffle, share, new Range(offset + start, offset + start + size), context);
+      return Wanted.locate(
+          shuffle.shuffleId(), share, new Range(offset + start, offset + start + size));
     }
   }
 
@@ -40,32 +40,10 @@ sealed interface Route extends Serializable {
   record SecondHop(ShuffleDependency<byte[], Object, Object> shuffle, Groups groups)
       implements Route {
     @Override
-    public Iterator<byte[]> read(int lane, TaskContext context) {
+    public List<Wanted> blocks(int lane) {
       int start = groups.start(lane);
       Range place = new Range(lane - start, lane - start + 1);
-      return fetch(shuffle, new Range(start, groups.end(lane)), place, context);
+      return Wanted.locate(shuffle.shuffleId(), new Range(start, groups.end(lane)), place);
     }
-  }
-
-  /** From {@code start}, and before {@code end}. */
-  record Range(int start, int end) {}
-
-  private static Iterator<byte[]> fetch(
-      ShuffleDependency<byte[], Object, Object> shuffle,
-      Range senders,
-      Range partitions,
-      TaskContext context) {
-    return SparkEnv.get()
-        .shuffleManagerFor(shuffle)
-        .<byte[], Object>getReader(
-            shuffle.shuffleHandle(),
-            senders.start(),
-            senders.end(),
-            partitions.start(),
-            partitions.end(),
-            context,
-            context.taskMetrics().createTempShuffleReadMetrics())
-        .read()
-        .map(Product2::_1);
   }
 }

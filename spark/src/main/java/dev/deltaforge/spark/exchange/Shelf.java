@@ -1,5 +1,7 @@
 package dev.deltaforge.spark.exchange;
 
+import dev.deltaforge.spark.fetch.Errands;
+import dev.deltaforge.spark.fetch.Fetching;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,6 +10,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.SparkConf;
 import org.apache.spark.network.buffer.ManagedBuffer;
 import org.apache.spark.network.buffer.NioManagedBuffer;
+import org.apache.spark.network.client.StreamCallbackWithID;
+import org.apache.spark.serializer.SerializerManager;
 import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.ShuffleBlockBatchId;
@@ -17,7 +21,8 @@ import scala.Option;
 
 /**
  * An executor's shuffle output, of which the small stays in memory. On disk each takes two files,
- * and every fetch opens both. Either kind is lost with its executor. Thread-safe.
+ * and every fetch opens both. It also passes other executors' errands on to {@link Errands}.
+ * Thread-safe.
  */
 final class Shelf extends IndexShuffleBlockResolver {
   static final int SMALL_BYTES = 2 << 20;
@@ -63,6 +68,9 @@ final class Shelf extends IndexShuffleBlockResolver {
 
   @Override
   public ManagedBuffer getBlockData(BlockId id, Option<String[]> folders) {
+    if (Errands.handles(id)) {
+      return Fetching.current().errands().serve(id);
+    }
     BlockId range =
         id instanceof ShuffleBlockId one
             ? new ShuffleBlockBatchId(
@@ -75,6 +83,13 @@ final class Shelf extends IndexShuffleBlockResolver {
       }
     }
     return super.getBlockData(id, folders);
+  }
+
+  @Override
+  public StreamCallbackWithID putShuffleBlockAsStream(BlockId id, SerializerManager serializers) {
+    return Errands.handles(id)
+        ? Fetching.current().errands().receive(id)
+        : super.putShuffleBlockAsStream(id, serializers);
   }
 
   @Override

@@ -42,16 +42,13 @@ final class Attendance {
     changed = true;
   }
 
-  /** Returns whether the executor had taken part. */
-  boolean remove(String executor) {
+  void remove(String executor) {
     ExecutorInfo info = executors.remove(executor);
     String cache = caches.remove(executor);
     changed = true;
-    if (info == null || cache == null) {
-      return false;
+    if (info != null && cache != null) {
+      absent.put(nameOf(info, cache), new Absence(info.totalCores(), clock.instant().plus(GRACE)));
     }
-    absent.put(nameOf(info, cache), new Absence(info.totalCores(), clock.instant().plus(GRACE)));
-    return true;
   }
 
   boolean isIntroduced(String executor) {

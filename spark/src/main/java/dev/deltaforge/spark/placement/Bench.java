@@ -1,5 +1,7 @@
 package dev.deltaforge.spark.placement;
 
+import dev.deltaforge.spark.fetch.CutOff;
+import dev.deltaforge.spark.fetch.Holders;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -28,13 +30,10 @@ final class Bench {
   /** At most one in so many is benched: if more are in trouble, the cause is not in them. */
   private static final int EXECUTORS_PER_SEAT = 10;
 
-  /** A stay on the bench, for the fault of {@code suspect}: itself, or a peer out of its reach. */
-  private record Term(Instant until, String suspect) {}
-
   private final InstantSource clock;
   private final Map<String, Integer> strikes = new HashMap<>();
   private final Map<String, Integer> termsServed = new HashMap<>();
-  private final Map<String, Term> terms = new HashMap<>();
+  private final Map<String, Instant> terms = new HashMap<>();
 
   Bench(InstantSource clock) {
     this.clock = clock;
@@ -42,25 +41,24 @@ final class Bench {
 
   Set<String> executors() {
     Instant now = clock.instant();
-    terms.values().removeIf(term -> term.until().isBefore(now));
+    terms.values().removeIf(until -> until.isBefore(now));
     return Set.copyOf(terms.keySet());
   }
 
-  /** Notes how an attempt ended, on one of these executors. */
+  /**
+   * Notes how an attempt ended, on one of these executors. A fetch fails only after its helpers
+   * have tried too, so one failure is already the evidence of several machines.
+   */
   void judge(TaskInfo attempt, TaskEndReason end, Set<String> executors) {
     String executor = attempt.executorId();
     if (end instanceof FetchFailed failure && failure.bmAddress() != null) {
-      String peer = failure.bmAddress().executorId();
-      pardonAccusersOf(peer);
-      seat(peer, peer, executors);
+      Holders.decode(failure.bmAddress()).forEach(holder -> seat(holder.executor(), executors));
     } else if (end instanceof ExceptionFailure failure
-        && failure.exception().getOrElse(() -> null) instanceof Unreachable link) {
-      if (!terms.containsKey(link.peer())) {
-        seat(executor, link.peer(), executors);
-      }
+        && failure.exception().getOrElse(() -> null) instanceof CutOff) {
+      seat(executor, executors);
     } else if (end instanceof ExceptionFailure || lostToItsTwin(attempt, end)) {
       if (strikes.merge(executor, 1, Integer::sum) >= STRIKES) {
-        seat(executor, executor, executors);
+        seat(executor, executors);
       }
     } else if (attempt.successful()) {
       strikes.remove(executor);
@@ -68,7 +66,6 @@ final class Bench {
   }
 
   void forget(String executor) {
-    pardonAccusersOf(executor);
     terms.remove(executor);
     strikes.remove(executor);
     termsServed.remove(executor);
@@ -80,21 +77,14 @@ final class Bench {
         && killed.reason().matches(".*(another attempt succeeded|Stage finished).*");
   }
 
-  private void pardonAccusersOf(String peer) {
-    for (String executor : executors()) {
-      if (terms.get(executor).suspect().equals(peer) && !executor.equals(peer)) {
-        terms.remove(executor);
-        termsServed.merge(executor, -1, Integer::sum);
-      }
-    }
-  }
-
-  private void seat(String executor, String suspect, Set<String> executors) {
+  private void seat(String executor, Set<String> executors) {
     int seats = 1 + executors.size() / EXECUTORS_PER_SEAT;
-    if (executors.contains(suspect) && executors().size() < seats && !terms.containsKey(executor)) {
+    if (executors.contains(executor)
+        && executors().size() < seats
+        && !terms.containsKey(executor)) {
       int doublings = Math.min(MOST_DOUBLINGS, termsServed.merge(executor, 1, Integer::sum) - 1);
       Duration term = FIRST_TERM.multipliedBy(1L << doublings);
-      terms.put(executor, new Term(clock.instant().plus(term), suspect));
+      terms.put(executor, clock.instant().plus(term));
     }
   }
 }

@@ -20,9 +20,10 @@ public final class Roster extends SparkListener {
   private final Stakes stakes = new Stakes();
   private final Stock stock = new Stock();
   private final Shuffles shuffles = new Shuffles();
+  private final Ring ring = new Ring();
   private final Attendance attendance;
   private final Bench bench;
-  private long losses;
+  private long fetchFailures;
 
   // Derived from the above, and asked for once for each task.
   private List<Worker> workers = List.of();
@@ -55,7 +56,8 @@ public final class Roster extends SparkListener {
 
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
-    losses += attendance.remove(event.executorId()) ? 1 : 0;
+    attendance.remove(event.executorId());
+    ring.remove(event.executorId());
     silences.forget(event.executorId());
     shuffles.forget(event.executorId());
     bench.forget(event.executorId());
@@ -64,7 +66,7 @@ public final class Roster extends SparkListener {
   @Override
   public synchronized void onTaskEnd(SparkListenerTaskEnd event) {
     if (event.reason() instanceof FetchFailed) {
-      losses++;
+      fetchFailures++;
     }
     if (attendance.executors().contains(event.taskInfo().executorId())) {
       bench.judge(event.taskInfo(), event.reason(), attendance.executors());
@@ -83,6 +85,10 @@ public final class Roster extends SparkListener {
     return shuffles;
   }
 
+  public Ring ring() {
+    return ring;
+  }
+
   public Stock stock() {
     return stock;
   }
@@ -99,9 +105,9 @@ public final class Roster extends SparkListener {
     return stock.isEmpty() ? Stock.Share.NONE : stock.newsFor(executor, homes());
   }
 
-  /** Returns how often output was lost, with its executor or as a fetch failed. */
-  public synchronized long losses() {
-    return losses;
+  /** Returns how many attempts have found their input lost. */
+  public synchronized long fetchFailures() {
+    return fetchFailures;
   }
 
   /** Returns the cores of the executors that are here. */

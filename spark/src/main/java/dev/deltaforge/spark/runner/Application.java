@@ -26,6 +26,8 @@ final class Application implements AutoCloseable {
     this.spark = spark;
     roster = WorkerPlugin.roster(spark);
     supervisor = new Supervisor(spark, roster);
+    spark.addSparkListener(new NeedlessAttempts(spark, roster));
+    spark.addSparkListener(new FailureLog());
     roaming = new Roaming(spark.conf());
   }
 

@@ -1,6 +1,6 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.spark.placement.Unreachable;
+import dev.deltaforge.spark.fetch.CutOff;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.apache.spark.ExceptionFailure;
@@ -55,7 +55,7 @@ final class HomeRetries extends TaskResultGetter {
         () -> super.enqueueFailedTask(stage, id, state, report));
   }
 
-  /** Returns the failure, unless it was to reach a peer, which another executor should try. */
+  /** Returns the failure, unless the executor is cut off, so that another has to try. */
   private Optional<ExceptionFailure> ownFailure(ByteBuffer report) {
     try {
       Object reason =
@@ -65,7 +65,7 @@ final class HomeRetries extends TaskResultGetter {
               .newInstance()
               .deserialize(report.duplicate(), getClass().getClassLoader(), ClassTag.Any());
       return reason instanceof ExceptionFailure failure
-              && !(failure.exception().getOrElse(() -> null) instanceof Unreachable)
+              && !(failure.exception().getOrElse(() -> null) instanceof CutOff)
           ? Optional.of(failure)
           : Optional.empty();
     } catch (Exception | LinkageError unreadable) {

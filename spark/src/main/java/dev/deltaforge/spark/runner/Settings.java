@@ -3,6 +3,7 @@ package dev.deltaforge.spark.runner;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.spark.exchange.ParcelShuffle;
 import dev.deltaforge.spark.exchange.Routing;
 import dev.deltaforge.spark.worker.Faults;
 import dev.deltaforge.spark.worker.WorkerPlugin;
@@ -14,6 +15,7 @@ import java.io.InputStream;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -45,6 +47,7 @@ final class Settings {
   static SparkConf forApplication(SparkConf settings, String masterUrl, Store store) {
     SparkConf conf = settings.clone().setAppName("deltaforge-" + store.id());
     WorkerPlugin.install(conf, store.storage().location(), store.id(), store.partitions());
+    ParcelShuffle.install(conf);
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.
       String threads = masterUrl.equals("local") ? "1" : masterUrl.replaceAll("local\\[|]", "");
@@ -60,7 +63,8 @@ final class Settings {
   static Routing routing(SparkConf conf) {
     return new Routing(
         conf.getSizeAsBytes("spark.deltaforge.exchange.driverBytes"),
-        Integer.parseInt(conf.get("spark.deltaforge.exchange.directPeers")));
+        Integer.parseInt(conf.get("spark.deltaforge.exchange.directPeers")),
+        Duration.ofMillis(conf.getTimeAsMs("spark.deltaforge.exchange.replicateAfter")));
   }
 
   static Faults faults(SparkConf conf) {

@@ -12,30 +12,26 @@ import org.apache.spark.MapOutputTracker;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SimpleFutureAction;
 import org.apache.spark.SparkContext;
-import org.apache.spark.shuffle.sort.SortShuffleManager;
+import org.slf4j.LoggerFactory;
 import scala.jdk.javaapi.FutureConverters;
 
 /**
  * The Spark job that makes one stage's output.
  *
- * <p>Spark leaves a task that fetches from a lost executor to wait for its network timeout, which
- * has to be long. So upon a loss the job is cancelled and submitted again. Finished tasks still
- * count, and Spark first remakes the output that was lost.
+ * <p>It is submitted once. When an executor is lost, only the tasks that still need its output
+ * fail. Spark makes that output again and then retries them, while the others run on.
  */
 final class SparkJob {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration LONGEST_CANCEL = Duration.ofSeconds(10);
   private static final Duration LONGEST_WITHOUT_EXECUTORS = Duration.ofSeconds(15);
 
-  private static final int MOST_SUBMISSIONS = 50;
-
   private final Application application;
   private final String stage;
   private final Output output;
-  private SimpleFutureAction<?> action;
-  private CompletableFuture<?> end;
-  private long lossesBefore;
-  private int submissions;
+  private final long fetchFailuresBefore;
+  private final SimpleFutureAction<?> action;
+  private final CompletableFuture<?> end;
 
   /** Submits it. */
   SparkJob(Application application, String group, String stage, Output output) {
@@ -44,15 +40,16 @@ final class SparkJob {
     this.output = output;
     SparkContext spark = application.spark();
     spark.setJobGroup(group, stage, true);
-    // A first hop then asks each sender for one range, and not for a piece for each lane.
-    spark.setLocalProperty(SortShuffleManager.FETCH_SHUFFLE_BLOCKS_IN_BATCH_ENABLED_KEY(), "true");
     // Or Spark walks the stack to name the job.
     spark.setCallSite(stage);
-    submit();
-  }
-
-  int submissions() {
-    return submissions;
+    fetchFailuresBefore = application.roster().fetchFailures();
+    checkInputCanBeMade();
+    try {
+      action = spark.submitMapStage(output.shuffle());
+    } catch (IllegalStateException e) {
+      throw failure(e);
+    }
+    end = FutureConverters.asJava(action).toCompletableFuture();
   }
 
   /**
@@ -65,9 +62,8 @@ final class SparkJob {
     try {
       while (!endsWithin(POLL)) {
         check.run();
-        if (output.fetches() && application.roster().losses() > lossesBefore) {
-          cancel();
-          submit();
+        if (application.roster().fetchFailures() > fetchFailuresBefore) {
+          checkInputCanBeMade();
         }
         if (application.roster().cores() > 0) {
           lastStaffed = System.nanoTime();
@@ -87,24 +83,16 @@ final class SparkJob {
     }
   }
 
-  private void submit() {
-    lossesBefore = application.roster().losses();
+  private void checkInputCanBeMade() {
     MapOutputTracker tracker = application.spark().env().mapOutputTracker();
-    if (submissions == MOST_SUBMISSIONS || !output.canBeMade((MapOutputTrackerMaster) tracker)) {
+    if (!output.canBeMade((MapOutputTrackerMaster) tracker)) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           """
-          Stage '%s' lost its input with a worker, too often or with too little disk to keep what \
+          Stage '%s' lost its input with a worker, and there was too little disk to keep what \
           it was made from. Nothing was published; run again."""
               .formatted(stage));
     }
-    try {
-      action = application.spark().submitMapStage(output.shuffle());
-    } catch (IllegalStateException e) {
-      throw failure(e);
-    }
-    end = FutureConverters.asJava(action).toCompletableFuture();
-    submissions++;
   }
 
   private boolean endsWithin(Duration time) throws ExecutionException, InterruptedException {
@@ -119,6 +107,8 @@ final class SparkJob {
   /** Waits for it, because Spark's scheduler dies if a live job's shuffle is dropped. */
   private void cancel() {
     if (!end.isDone()) {
+      LoggerFactory.getLogger(SparkJob.class)
+          .warn("Stage '{}' is cancelled, with its unfinished tasks.", stage);
       action.cancel();
       end.handle((result, failure) -> null)
           .completeOnTimeout(null, LONGEST_CANCEL.toMillis(), TimeUnit.MILLISECONDS)

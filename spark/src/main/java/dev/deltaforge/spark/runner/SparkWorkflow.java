@@ -100,7 +100,7 @@ final class SparkWorkflow implements Workflow {
           finished.forEach(SparkWorkflow::throwFailure);
           throwFailure(outcomes);
         });
-    jobs += running.submissions();
+    jobs++;
     finished.add(outcomes);
 
     Map<Integer, Outcome.Done<R>> firsts = new HashMap<>();

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.spark.fetch.Holders;
 import dev.deltaforge.spark.placement.Roster;
 import dev.deltaforge.spark.placement.Silences;
 import java.time.Duration;
@@ -7,9 +8,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.ExecutorProcessLost;
 import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
@@ -43,6 +46,13 @@ final class Supervisor implements AutoCloseable {
               if (!task.taskInfo().successful()) {
                 bench(backend);
               }
+            }
+
+            /** Spark has been told that output outlives its executor, but only replicas do. */
+            @Override
+            public void onExecutorRemoved(SparkListenerExecutorRemoved removed) {
+              ((MapOutputTrackerMaster) spark.env().mapOutputTracker())
+                  .removeOutputsOnExecutor(Holders.only(removed.executorId()));
             }
           });
       long millis = ROUND.toMillis();

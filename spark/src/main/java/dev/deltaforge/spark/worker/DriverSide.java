@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.spark.fetch.Peer;
 import dev.deltaforge.spark.placement.Roster;
 import dev.deltaforge.spark.placement.Silences;
 import java.time.Duration;
@@ -29,6 +30,10 @@ final class DriverSide implements DriverPlugin {
       roster.introduce(first.executor(), first.cache());
       return null;
     }
+    if (message instanceof Peer peer) {
+      roster.ring().add(peer);
+      return null;
+    }
     Pulse.Beat beat = (Pulse.Beat) message;
     String executor = beat.executor();
     roster.heard(executor, beat.freeBytes());
@@ -36,6 +41,10 @@ final class DriverSide implements DriverPlugin {
     Duration patience = Silences.patience(roster.stakes().oldest()).multipliedBy(2);
     return Utils.serialize(
         new Pulse.Answer(
-            patience, roster.newsFor(executor), roster.shuffles().dropped(beat.shuffles())));
+            patience,
+            roster.newsFor(executor),
+            roster.shuffles().dropped(beat.shuffles()),
+            roster.ring().helpersOf(executor, roster.benched()),
+            roster.ring().departed(beat.awaited())));
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.spark.fetch.Fetching;
 import dev.deltaforge.store.sorted.NativeCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,6 +16,7 @@ import org.apache.spark.api.plugin.PluginContext;
 final class ExecutorSide implements ExecutorPlugin {
   private Site site;
   private Warmer warmer;
+  private Fetching fetching;
   private Pulse pulse;
 
   @Override
@@ -22,9 +24,9 @@ final class ExecutorSide implements ExecutorPlugin {
     NativeCode.load();
     WorkerPlugin.loadLogContext();
     SparkConf conf = context.conf();
-    Links links = new Links();
-    if (!context.executorID().equals("driver")) {
-      links.install();
+    fetching = Fetching.open();
+    boolean isLocalMode = context.executorID().equals("driver");
+    if (!isLocalMode) {
       OptimizingCompiler.skip(conf.get("spark.deltaforge.unoptimized"));
     }
     CacheSettings cache = CacheSettings.of(conf);
@@ -33,11 +35,14 @@ final class ExecutorSide implements ExecutorPlugin {
     CompletableFuture.runAsync(site::files);
     try {
       context.send(new Pulse.Introduction(context.executorID(), cache.folder().toString()));
+      if (!isLocalMode) {
+        context.send(fetching.self());
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     warmer = new Warmer(site);
-    pulse = new Pulse(context, site, warmer, links);
+    pulse = new Pulse(context, site, warmer, fetching);
   }
 
   @Override
@@ -58,6 +63,7 @@ final class ExecutorSide implements ExecutorPlugin {
   @Override
   public void shutdown() {
     pulse.close();
+    fetching.close();
     warmer.close();
     site.close();
   }

@@ -2,11 +2,15 @@ package dev.deltaforge.spark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.spark.fetch.CutOff;
+import dev.deltaforge.spark.fetch.Holders;
+import dev.deltaforge.spark.fetch.Peer;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.ExceptionFailure;
@@ -22,7 +26,6 @@ import org.apache.spark.scheduler.TaskLocality;
 import org.apache.spark.scheduler.cluster.ExecutorInfo;
 import org.apache.spark.storage.BlockManagerId;
 import org.junit.jupiter.api.Test;
-import scala.Option;
 import scala.collection.immutable.List$;
 import scala.collection.immutable.Map$;
 
@@ -126,30 +129,45 @@ class RosterTest {
   }
 
   @Test
-  void whoeverCannotReachAPeerIsBenchedUntilAnotherCannotEither() {
-    join(4);
+  void anExecutorThatIsCutOffIsBenchedAndSoIsOneThatNobodyReaches() {
+    join(40);
 
-    end("1", failure(new Unreachable("2", new IOException("no route"))));
+    end("1", failure(new CutOff("no helper answered")));
     assertThat(roster.benched()).containsExactly("1");
 
-    BlockManagerId source = BlockManagerId.apply("2", "host2", 7, Option.empty());
-    end("3", new FetchFailed(source, 0, 0, 0, 0, "no route"));
-    assertThat(homes(4)).contains("host1").doesNotContain("host2");
+    end("3", lostOn("2"));
+    assertThat(roster.benched()).containsExactlyInAnyOrder("1", "2");
+    assertThat(homes(40)).contains("host3").doesNotContain("host1", "host2");
 
     now = now.plus(Bench.FIRST_TERM).plusSeconds(1);
-    assertThat(homes(4)).contains("host2");
+    assertThat(homes(40)).contains("host1", "host2");
   }
 
   @Test
   void nobodyIsBlamedForNotReachingAnExecutorThatHasLeft() {
     join(40);
-    TaskEndReason refused = failure(new Unreachable("2", new IOException("refused")));
 
-    end("0", refused);
+    end("0", lostOn("2"));
     leave("2");
-    end("1", refused);
+    end("1", lostOn("2"));
 
     assertThat(roster.benched()).isEmpty();
+  }
+
+  @Test
+  void everyExecutorHelpsAsManyAsHelpItAndNoneThatIsBenchedOrGoneHelps() {
+    join(1000);
+    IntStream.range(0, 1000).forEach(i -> roster.ring().add(new Peer("" + i, "host" + i, 7)));
+    leave("0");
+
+    Map<String, Integer> helped = new HashMap<>();
+    for (int i = 1; i < 1000; i++) {
+      List<Peer> helpers = roster.ring().helpersOf("" + i, Set.of("1"));
+      assertThat(helpers).hasSize(8).extracting(Peer::executor).doesNotContain("" + i, "0", "1");
+      helpers.forEach(helper -> helped.merge(helper.executor(), 1, Integer::sum));
+    }
+    assertThat(helped.values()).allMatch(count -> count == 8 || count == 9);
+    assertThat(roster.ring().departed(List.of("0", "1"))).containsExactly("0");
   }
 
   @Test
@@ -228,6 +246,11 @@ class RosterTest {
         .forEach(i -> byHost.put("host" + i, roster.newsFor("" + i).reserve()));
     byHost.values().removeIf(List::isEmpty);
     return byHost;
+  }
+
+  private static TaskEndReason lostOn(String executor) {
+    BlockManagerId holders = Holders.encode(List.of(new Peer(executor, "host" + executor, 7)));
+    return new FetchFailed(holders, 0, 0, 0, 0, "no route");
   }
 
   private static TaskEndReason failure(Exception cause) {

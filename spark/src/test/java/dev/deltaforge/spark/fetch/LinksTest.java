@@ -1,4 +1,4 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.spark.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

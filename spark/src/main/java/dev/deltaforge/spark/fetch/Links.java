@@ -1,9 +1,10 @@
-package dev.deltaforge.spark.worker;
+package dev.deltaforge.spark.fetch;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.reflect.Field;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * slowly; Spark alone counts only whole messages, and so ends a long fetch as idle. Thread-safe.
  */
 final class Links implements TransportClientBootstrap {
+  private static final Duration RECENTLY = Duration.ofSeconds(1);
+
   private final Set<Link> links = ConcurrentHashMap.newKeySet();
 
   /** Spark has no setting for this. With one whose insides differ, its own timeout holds. */
@@ -59,9 +62,20 @@ final class Links implements TransportClientBootstrap {
     }
   }
 
+  /** Returns whether a byte has come from that address in the last second. */
+  boolean isReceivingFrom(SocketAddress peer) {
+    long now = System.nanoTime();
+    return links.stream()
+        .anyMatch(
+            link ->
+                now - link.heardNanos < RECENTLY.toNanos()
+                    && peer.equals(link.client.getSocketAddress()));
+  }
+
   private static final class Link extends ChannelInboundHandlerAdapter {
     final TransportClient client;
     final AtomicLong silentMillis = new AtomicLong();
+    volatile long heardNanos = System.nanoTime();
 
     Link(TransportClient client) {
       this.client = client;
@@ -70,6 +84,7 @@ final class Links implements TransportClientBootstrap {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       silentMillis.set(0);
+      heardNanos = System.nanoTime();
       client.getHandler().updateTimeOfLastRequest();
       context.fireChannelRead(bytes);
     }

@@ -1,0 +1,201 @@
+package dev.deltaforge.spark.fetch;
+
+import dev.deltaforge.spark.fetch.Race.End;
+import dev.deltaforge.spark.fetch.Race.Patience;
+import java.io.File;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.apache.spark.storage.ShuffleBlockBatchId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves map output to and from one executor by whichever way works. Thread-safe.
+ *
+ * <p>Say that A cannot reach B. After a second of silence A also asks B's replica, if there is one,
+ * and then its helpers, one after another, to fetch from B on its behalf. Nobody is blamed if any
+ * of that works. Otherwise the helpers are the witnesses. If most of them answered, and could not
+ * reach B either, then B's output is {@link Lost}. If they did not, then A is {@link CutOff}.
+ */
+final class Transfers {
+  private static final Logger LOG = LoggerFactory.getLogger(Transfers.class);
+
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration MOST_PATIENCE_WITH_SILENCE = Duration.ofSeconds(5);
+
+  /** A fetch is slow when it takes so many times as long as recent ones, and more if it is big. */
+  private static final int SLOW_FACTOR = 4;
+
+  private static final long SLOW_BYTES_A_SECOND = 8 << 20;
+  private static final long MOST_BYTES_IN_MEMORY = 24 << 20;
+
+  /** Long enough for the driver to say that peers which refuse connections have died. */
+  private static final Duration TIME_FOR_NEWS = Duration.ofSeconds(2);
+
+  /** No holder of a map output can serve it, so it has to be made again. */
+  static final class Lost extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Lost(String message) {
+      super(message);
+    }
+  }
+
+  private final Peer self;
+  private final Transport transport;
+  private final Peers peers;
+  private final Executor threads;
+
+  Transfers(Peer self, Transport transport, Peers peers, Executor threads) {
+    this.self = self;
+    this.transport = transport;
+    this.peers = peers;
+    this.threads = threads;
+  }
+
+  Download fetch(Wanted wanted) throws Lost, InterruptedException {
+    List<Peer> holders = Holders.decode(wanted.location());
+    BooleanSupplier isHeld = () -> !peers.present(holders).isEmpty();
+    Race race = new Race(threads, patience(wanted.bytes()));
+    peers.await(race, holders);
+    try {
+      List<Way> ways = ways(wanted, peers.present(holders));
+      Optional<End> winner = race.run(ways, isHeld);
+      if (winner.isEmpty()) {
+        // The first connection may merely have been stale, or the network down for a moment.
+        winner =
+            new Race(threads, patience(wanted.bytes()))
+                .run(direct(wanted, peers.present(holders)), isHeld);
+      }
+      if (winner.isPresent()) {
+        suspectOvertaken(ways, winner.get().way());
+        return winner.get().download();
+      }
+      throw verdict(wanted, holders, race.failures());
+    } finally {
+      peers.ended(race);
+    }
+  }
+
+  /** Has a helper keep a replica of an output of this executor, and returns it if one did. */
+  Optional<Peer> replicate(int shuffle, long attempt, long[] partitionBytes)
+      throws InterruptedException {
+    var all = new ShuffleBlockBatchId(shuffle, attempt, 0, partitionBytes.length);
+    Errand errand = new Errand(self, all, LongStream.of(partitionBytes).boxed().toList());
+    List<Way> ways = new ArrayList<>();
+    peers.helpers().forEach(helper -> ways.add(new ThroughHelper(transport, helper, errand, null)));
+    Race race = new Race(threads, patience(LongStream.of(partitionBytes).sum()));
+    Optional<Way> winner = race.run(ways, () -> true).map(End::way);
+    winner.ifPresent(way -> suspectOvertaken(ways, way));
+    return winner.map(Way::peer);
+  }
+
+  /** Returns the direct ways and then the detours, but those through suspects last. */
+  private List<Way> ways(Wanted wanted, List<Peer> holders) {
+    List<Way> ways = new ArrayList<>(direct(wanted, holders));
+    for (Peer helper : peers.helpers()) {
+      if (!holders.isEmpty() && !holders.contains(helper)) {
+        Errand errand =
+            new Errand(holders.get(ways.size() % holders.size()), wanted.block(), List.of());
+        ways.add(new ThroughHelper(transport, helper, errand, fileFor(wanted)));
+      }
+    }
+    List<Way> suspects = ways.stream().filter(way -> peers.isSuspect(way.peer())).toList();
+    ways.removeAll(suspects);
+    ways.addAll(suspects);
+    return ways;
+  }
+
+  private List<Direct> direct(Wanted wanted, List<Peer> holders) {
+    return holders.stream()
+        .sorted(Comparator.comparing(holder -> !holder.equals(self)))
+        .map(holder -> new Direct(holder, wanted))
+        .toList();
+  }
+
+  private File fileFor(Wanted wanted) {
+    return wanted.bytes() > MOST_BYTES_IN_MEMORY ? transport.newFile() : null;
+  }
+
+  private Patience patience(long bytes) {
+    Duration usual =
+        Collections.max(List.of(LEAST_PATIENCE, peers.usualFetch().multipliedBy(SLOW_FACTOR)));
+    return new Patience(
+        Collections.min(List.of(usual, MOST_PATIENCE_WITH_SILENCE)),
+        usual.plusMillis(1000 * bytes / SLOW_BYTES_A_SECOND));
+  }
+
+  /** Later fetches then skip the wait. A helper that answered is not suspected for the holder. */
+  private void suspectOvertaken(List<Way> ways, Way winner) {
+    for (Way way : ways.subList(0, Math.max(0, ways.indexOf(winner)))) {
+      boolean answered = way instanceof ThroughHelper && transport.isReceivingFrom(way.peer());
+      if (!answered && peers.suspect(way.peer())) {
+        LOG.warn("The link to {} is missing or slow. Using {} instead.", way.peer(), winner.peer());
+      }
+    }
+  }
+
+  private Lost verdict(Wanted wanted, List<Peer> holders, List<End> failures)
+      throws InterruptedException {
+    List<End> detours =
+        failures.stream().filter(end -> end.way() instanceof ThroughHelper).toList();
+    long witnesses =
+        detours.stream().filter(end -> end.failure() instanceof ThroughHelper.HelperFailed).count();
+    String account =
+        "Cannot fetch %s from %s. Of %d helpers, %d answered, and could not fetch it either. %s"
+            .formatted(
+                wanted.block(),
+                holders,
+                detours.size(),
+                witnesses,
+                failures.isEmpty() ? "" : failures.get(0).failure().getMessage());
+    if (!peers.present(holders).isEmpty()
+        && !detours.isEmpty()
+        && 2 * witnesses <= detours.size()) {
+      Thread.sleep(TIME_FOR_NEWS.toMillis());
+      if (!peers.present(holders).isEmpty()) {
+        throw new CutOff(account);
+      }
+    }
+    return new Lost(
+        peers.present(holders).isEmpty()
+            ? "%s was lost with %s.".formatted(wanted.block(), holders)
+            : account);
+  }
+
+  private final class Direct implements Way {
+    private final Peer holder;
+    private final Wanted block;
+
+    Direct(Peer holder, Wanted block) {
+      this.holder = holder;
+      this.block = block;
+    }
+
+    @Override
+    public Peer peer() {
+      return holder;
+    }
+
+    @Override
+    public Download take(BooleanSupplier wanted) throws IOException {
+      long start = System.nanoTime();
+      Download download = transport.fetch(holder, block.block(), fileFor(block));
+      peers.fetched(holder, Duration.ofNanos(System.nanoTime() - start));
+      return download;
+    }
+
+    @Override
+    public boolean isMoving() {
+      return transport.isReceivingFrom(holder);
+    }
+  }
+}
