@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.hdfs;
 
+import dev.deltaforge.spark.hdfs.HedgedWrites.Then;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.NewFile;
@@ -74,7 +75,10 @@ final class HdfsStorage implements Storage {
         path,
         false,
         () -> {
-          String staged = hedged.write(HedgedWrites.stagingName(path), content, content.length);
+          String staged =
+              hedged
+                  .write(HedgedWrites.stagingName(path), content, content.length, Then.FINISH)
+                  .path();
           boolean put = rename(staged, path);
           if (!put) {
             hdfs.client().delete(hdfs.resolve(staged), false);

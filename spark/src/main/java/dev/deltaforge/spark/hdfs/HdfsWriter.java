@@ -1,11 +1,12 @@
 package dev.deltaforge.spark.hdfs;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.spark.hdfs.HedgedWrites.Then;
 import dev.deltaforge.store.io.NewFile;
 import java.io.IOException;
 import org.apache.hadoop.fs.Options;
 
-/** A new file. A small one is held back until it ends, so that its write can be hedged. */
+/** A new file. Its first 4 MiB are held back, so that their write can be hedged. */
 final class HdfsWriter implements NewFile {
   private static final int SMALL_BYTES = 4 << 20;
 
@@ -27,13 +28,14 @@ final class HdfsWriter implements NewFile {
       held.writeBytes(bytes, offset, offset + length);
       return;
     }
+    int first = large == null ? SMALL_BYTES - held.length() : 0;
     try {
       if (large == null) {
-        large = new SyncedFile(hdfs, path);
-        large.write(held.bytes(), 0, held.length());
+        held.writeBytes(bytes, offset, offset + first);
+        large = hedged.writeInTurn(path, held.bytes(), held.length(), Then.WRITE_ON);
         held = null;
       }
-      large.write(bytes, offset, length);
+      large.write(bytes, offset + first, length - first);
     } catch (IOException e) {
       throw hdfs.failure("write", path, e);
     }
@@ -42,11 +44,13 @@ final class HdfsWriter implements NewFile {
   @Override
   public void finish() {
     try {
-      if (large != null) {
+      String written;
+      if (large == null) {
+        written = hedged.writeInTurn(path, held.bytes(), held.length(), Then.FINISH).path();
+      } else {
         large.finish();
-        return;
+        written = large.path();
       }
-      String written = hedged.writeInTurn(path, held.bytes(), held.length());
       if (!written.equals(path)) {
         // The slow first attempt loses its file, or finds the name taken: it cannot harm this one.
         hdfs.rename(written, path, Options.Rename.OVERWRITE);

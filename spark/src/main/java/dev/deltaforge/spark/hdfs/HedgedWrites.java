@@ -3,6 +3,7 @@ package dev.deltaforge.spark.hdfs;
 import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -10,14 +11,15 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 
 /**
- * Writes small files, and races a slow write against a twin under another name. HDFS adds five
- * seconds for each DataNode to a pipeline's deadline, and no setting takes them away; a twin gets a
- * new pipeline, and soon one without the DataNode that the NameNode no longer hears from.
+ * Writes small files and the start of large ones, and races a slow write against a twin under
+ * another name. HDFS adds five seconds for each DataNode to a pipeline's deadline, and no setting
+ * takes them away; a twin gets a new pipeline, and soon one without the DataNode that the NameNode
+ * no longer hears from. A pipeline across a missing link stalls in the same way, though each of its
+ * DataNodes is well.
  *
  * <p>When HDFS is merely busy, twins would only make it busier. So few writes run at a time, and
  * slow means slow against the recent ones.
@@ -42,24 +44,31 @@ final class HedgedWrites {
     return path.substring(0, path.lastIndexOf('/') + 1) + "." + Folders.uniqueName(0);
   }
 
+  /** What follows the bytes that are raced. */
+  enum Then {
+    FINISH,
+    /** The file stays open, on a pipeline that has just proved itself. */
+    WRITE_ON
+  }
+
   /** As {@link #write}, but waits its turn. Log entries do not, since many wait for each. */
-  String writeInTurn(String path, byte[] bytes, int length) throws IOException {
+  SyncedFile writeInTurn(String path, byte[] bytes, int length, Then then) throws IOException {
     try {
       turns.acquire();
     } catch (InterruptedException e) {
       throw Hdfs.interrupted();
     }
     try {
-      return write(path, bytes, length);
+      return write(path, bytes, length, then);
     } finally {
       turns.release();
     }
   }
 
-  /** Returns the finished file that holds the bytes: {@code path}, or a twin in its folder. */
-  String write(String path, byte[] bytes, int length) throws IOException {
-    CompletionService<String> attempts = new ExecutorCompletionService<>(threads);
-    AtomicBoolean over = new AtomicBoolean();
+  /** Returns the file that holds the bytes: {@code path}, or a twin in its folder. */
+  SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
+    CompletionService<Boolean> attempts = new ExecutorCompletionService<>(threads);
+    CompletableFuture<SyncedFile> winner = new CompletableFuture<>();
     long leastPatience = hdfs.duration("hedge-write-after").toMillis();
     int started = 0;
     int failed = 0;
@@ -67,48 +76,69 @@ final class HedgedWrites {
       while (true) {
         if (started < MOST_ATTEMPTS) {
           String name = started++ == 0 ? path : stagingName(path);
-          attempts.submit(() -> attempt(name, !name.equals(path), bytes, length, over));
+          attempts.submit(() -> attempt(name, !name.equals(path), bytes, length, then, winner));
         }
         long patience = Math.max(leastPatience, SLOW_FACTOR * usualMillis.get());
-        Future<String> ended = attempts.poll(patience, TimeUnit.MILLISECONDS);
+        Future<Boolean> ended = attempts.poll(patience, TimeUnit.MILLISECONDS);
         try {
           if (ended != null) {
-            return ended.get();
+            ended.get();
+            return winner.join();
           }
         } catch (ExecutionException e) {
           if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
+            giveUp(winner);
             throw e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
           }
         }
       }
     } catch (InterruptedException e) {
+      giveUp(winner);
       throw Hdfs.interrupted();
-    } finally {
-      over.set(true);
     }
   }
 
-  private String attempt(String name, boolean isTwin, byte[] bytes, int length, AtomicBoolean over)
+  /** Attempts that end later then abandon their own files. */
+  private void giveUp(CompletableFuture<SyncedFile> winner) {
+    if (!winner.cancel(false)) {
+      threads.execute(winner.join()::abandon);
+    }
+  }
+
+  /** Returns whether it won. Only one does, and only that one's file is left open. */
+  private boolean attempt(
+      String name,
+      boolean isTwin,
+      byte[] bytes,
+      int length,
+      Then then,
+      CompletableFuture<SyncedFile> winner)
       throws IOException {
     long start = System.nanoTime();
     SyncedFile file = new SyncedFile(hdfs, name);
     boolean useful = false;
     try {
       file.write(bytes, 0, length);
-      file.finish();
-      useful = !over.get();
+      if (then == Then.FINISH) {
+        file.finish();
+      } else {
+        file.flush();
+      }
+      useful = winner.complete(file);
       if (useful) {
         long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
         usualMillis.updateAndGet(usual -> (7 * usual + millis) / 8);
       }
-      return name;
+      return useful;
     } catch (FileNotFoundException vanished) {
       // It may never have been journalled. If its folder is gone, the next attempt is refused.
       throw new IOException("the file vanished while it was written", vanished);
     } finally {
-      file.abandon();
-      if (isTwin && !useful) {
-        hdfs.client().delete(hdfs.resolve(name), false);
+      if (!useful) {
+        file.abandon();
+        if (isTwin) {
+          hdfs.client().delete(hdfs.resolve(name), false);
+        }
       }
     }
   }

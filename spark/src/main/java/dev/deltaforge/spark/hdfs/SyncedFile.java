@@ -43,6 +43,15 @@ final class SyncedFile {
     out.write(bytes, offset, length);
   }
 
+  /** Returns once every DataNode of the pipeline has all that was written. */
+  void flush() throws IOException {
+    out.hflush();
+  }
+
+  String path() {
+    return path;
+  }
+
   void finish() throws IOException {
     out.close();
     if (!Folders.isDerived(path)) {

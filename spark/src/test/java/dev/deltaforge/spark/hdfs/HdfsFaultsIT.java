@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -36,7 +37,10 @@ import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test has an HDFS of its own, with three DataNodes, and breaks it. */
 class HdfsFaultsIT {
@@ -189,8 +193,16 @@ class HdfsFaultsIT {
     }
   }
 
-  @Test
-  void writeThatHangsInItsPipelineIsOvertakenByATwin() {
+  /** The client has so much patience here that only a twin can end the write. */
+  @ParameterizedTest(name = "{0} bytes")
+  @ValueSource(ints = {3, 9 << 20})
+  @Timeout(120)
+  void writeThatHangsInItsPipelineIsOvertakenByATwin(int size) {
+    hdfs.client.set("dfs.client.socket-timeout", "600000");
+    hdfs.client.set("dfs.datanode.socket.write.timeout", "600000");
+    storage = hdfs.connect("store");
+    byte[] bytes = new byte[size];
+    new Random(0).nextBytes(bytes);
     CompletableFuture<Void> thaw = new CompletableFuture<>();
     AtomicBoolean frozen = new AtomicBoolean();
     DataNodeFaultInjector.set(
@@ -203,11 +215,15 @@ class HdfsFaultsIT {
           }
         });
 
-    write("input/file");
-    thaw.complete(null);
+    try {
+      write("input/file", bytes);
+      assertThat(read("input/file", size)).isEqualTo(bytes);
+    } finally {
+      thaw.complete(null);
+    }
 
     assertThat(frozen).isTrue();
-    assertThat(read("input/file")).isEqualTo(BYTES);
+    assertThat(read("input/file", size)).isEqualTo(bytes);
   }
 
   @Test
@@ -358,14 +374,22 @@ class HdfsFaultsIT {
   }
 
   private void write(String path) {
+    write(path, BYTES);
+  }
+
+  private void write(String path, byte[] bytes) {
     try (NewFile file = storage.create(path)) {
-      file.write(BYTES, 0, BYTES.length);
+      file.write(bytes, 0, bytes.length);
       file.finish();
     }
   }
 
   private byte[] read(String path) {
-    byte[] bytes = new byte[BYTES.length];
+    return read(path, BYTES.length);
+  }
+
+  private byte[] read(String path, int size) {
+    byte[] bytes = new byte[size];
     try (OpenFile file = storage.open(path)) {
       file.read(0, bytes, 0, bytes.length);
     }

@@ -57,6 +57,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StandaloneIT {
   private static final int WORKERS = 4;
   private static final int PARTITIONS = 2000;
+  private static final String NO_REPLICAS = "exchange.replicateAfter=1h";
   private static final Load TINY = new Load(3, 50);
 
   @TempDir static Path home;
@@ -91,7 +92,7 @@ class StandaloneIT {
   @CsvSource({"KILL, 48", "STOP, 1"})
   void outputLostBetweenStagesIsMadeAgainAndCountsOnce(String signal, String peers)
       throws Exception {
-    connect("exchange.driverBytes=0", "exchange.directPeers=" + peers);
+    connect("exchange.driverBytes=0", "exchange.directPeers=" + peers, NO_REPLICAS);
     try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
       couriers.run(0, 1, 3);
       long victim = couriers.run(1, 2).get(0).process();
@@ -211,7 +212,7 @@ class StandaloneIT {
 
   @Test
   void onFullDisksUsedOutputGoesEarlyAndALossThenFailsOnlyThatWorkflow() throws Exception {
-    connect("exchange.driverBytes=0");
+    connect("exchange.driverBytes=0", NO_REPLICAS);
     WorkerPlugin.roster(SparkContext.getOrCreate()).shuffles().hasFree("a full disk", 0);
     try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
       couriers.run(0, 1);

@@ -1,0 +1,192 @@
+package dev.deltaforge.spark.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.spark.network.buffer.NioManagedBuffer;
+import org.apache.spark.network.client.StreamCallbackWithID;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.ShuffleBlockBatchId;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A reader, a holder and three helpers, on a network in memory whose links the tests damage. */
+@Timeout(120)
+class TransfersTest {
+  private static final Peer READER = peer("reader");
+  private static final Peer HOLDER = peer("holder");
+  private static final Peer REPLICA = peer("replica");
+  private static final List<Peer> HELPERS =
+      IntStream.range(0, 3).mapToObj(i -> peer("helper" + i)).toList();
+  private static final byte[] BLOCK = {1, 2, 3};
+
+  private enum Fault {
+    REFUSES,
+    SILENT,
+    TRICKLES
+  }
+
+  private record Link(Peer from, Peer to) {}
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Map<Link, Fault> faults = new ConcurrentHashMap<>();
+  private final Map<Peer, Errands> errands = new ConcurrentHashMap<>();
+  private final Queue<Link> blockRequests = new ConcurrentLinkedQueue<>();
+  private final CompletableFuture<Void> mended = new CompletableFuture<>();
+  private final Peers peers = new Peers();
+  private final Transfers transfers = new Transfers(READER, new Wire(READER), peers, threads);
+
+  @BeforeEach
+  void introduceHelpers() {
+    HELPERS.forEach(one -> errands.put(one, new Errands(new Wire(one), threads, new Replicas())));
+    peers.update(HELPERS, List.of());
+  }
+
+  @AfterEach
+  void stop() {
+    mended.complete(null);
+    threads.shutdown();
+  }
+
+  @Test
+  void aDetourIsFoundPastSeveralMissingLinksAndIsTakenAtOnceTheNextTime() throws Exception {
+    faults.put(new Link(READER, HOLDER), Fault.SILENT);
+    faults.put(new Link(READER, HELPERS.get(0)), Fault.SILENT);
+    faults.put(new Link(HELPERS.get(1), HOLDER), Fault.REFUSES);
+
+    assertThat(fetch(HOLDER)).isEqualTo(BLOCK);
+    assertThat(fetch(HOLDER)).isEqualTo(BLOCK);
+
+    assertThat(blockRequests).containsOnlyOnce(new Link(READER, HOLDER));
+  }
+
+  @Test
+  void theReplicaServesWhenTheHolderHasDeparted() throws Exception {
+    peers.update(HELPERS, List.of(HOLDER.executor()));
+
+    assertThat(fetch(HOLDER, REPLICA)).isEqualTo(BLOCK);
+    assertThat(blockRequests).extracting(Link::to).containsOnly(REPLICA);
+  }
+
+  @Test
+  void theHolderIsBlamedWhenTheHelpersCannotReachItEither() {
+    faults.put(new Link(READER, HOLDER), Fault.REFUSES);
+    HELPERS.forEach(helper -> faults.put(new Link(helper, HOLDER), Fault.REFUSES));
+
+    assertThatThrownBy(() -> fetch(HOLDER))
+        .isInstanceOf(Transfers.Lost.class)
+        .hasMessageContaining("Of 3 helpers, 3 answered");
+  }
+
+  @Test
+  void theReaderIsBlamedWhenItReachesFewOfItsHelpers() {
+    List.of(HOLDER, HELPERS.get(0), HELPERS.get(1))
+        .forEach(peer -> faults.put(new Link(READER, peer), Fault.REFUSES));
+    faults.put(new Link(HELPERS.get(2), HOLDER), Fault.REFUSES);
+
+    assertThatThrownBy(() -> fetch(HOLDER)).isInstanceOf(CutOff.class);
+  }
+
+  @Test
+  void aFetchFromAFrozenHolderEndsWhenTheDriverGivesThatHolderUp() throws Exception {
+    faults.put(new Link(READER, HOLDER), Fault.SILENT);
+    HELPERS.forEach(helper -> faults.put(new Link(helper, HOLDER), Fault.SILENT));
+    Future<byte[]> fetch = threads.submit(() -> fetch(HOLDER));
+    while (peers.awaited().isEmpty()) {
+      Thread.sleep(10);
+    }
+
+    peers.update(HELPERS, peers.awaited());
+
+    assertThatThrownBy(fetch::get).hasCauseInstanceOf(Transfers.Lost.class);
+    assertThat(peers.awaited()).isEmpty();
+  }
+
+  @Test
+  void aHolderThatIsSlowForEveryoneIsAskedOnlyTwice() throws Exception {
+    faults.put(new Link(READER, HOLDER), Fault.TRICKLES);
+    HELPERS.forEach(helper -> faults.put(new Link(helper, HOLDER), Fault.TRICKLES));
+    Future<byte[]> fetch = threads.submit(() -> fetch(HOLDER));
+    while (blockRequests.size() < 2) {
+      Thread.sleep(10);
+    }
+
+    // Time for two more hedges, if there were any.
+    Thread.sleep(2500);
+    mended.complete(null);
+
+    assertThat(fetch.get()).isEqualTo(BLOCK);
+    assertThat(blockRequests).hasSize(2);
+  }
+
+  private byte[] fetch(Peer... holders) throws IOException, InterruptedException {
+    var block = new ShuffleBlockBatchId(0, 0, 0, 1);
+    Wanted wanted = new Wanted(Holders.encode(List.of(holders)), block, 0, BLOCK.length);
+    return transfers.fetch(wanted).data().createInputStream().readAllBytes();
+  }
+
+  private static Peer peer(String name) {
+    return new Peer(name, name + ".example", 7);
+  }
+
+  private final class Wire implements Transport {
+    private final Peer self;
+
+    Wire(Peer self) {
+      this.self = self;
+    }
+
+    @Override
+    public Download fetch(Peer from, BlockId block, File into) throws IOException {
+      if (Errands.handles(block)) {
+        cross(from);
+        return new Download(errands.get(from).serve(block), null);
+      }
+      blockRequests.add(new Link(self, from));
+      cross(from);
+      return new Download(new NioManagedBuffer(ByteBuffer.wrap(BLOCK)), null);
+    }
+
+    @Override
+    public void upload(Peer to, BlockId block, byte[] bytes) throws IOException {
+      cross(to);
+      StreamCallbackWithID stream = errands.get(to).receive(block);
+      stream.onData("", ByteBuffer.wrap(bytes));
+      stream.onComplete("");
+    }
+
+    @Override
+    public boolean isReceivingFrom(Peer peer) {
+      return faults.getOrDefault(new Link(self, peer), Fault.TRICKLES) == Fault.TRICKLES;
+    }
+
+    @Override
+    public File newFile() {
+      return null;
+    }
+
+    private void cross(Peer to) throws IOException {
+      Fault fault = faults.get(new Link(self, to));
+      if (fault == Fault.REFUSES) {
+        throw new IOException("Connection refused");
+      } else if (fault != null) {
+        mended.join();
+      }
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.deltaforge.spark.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.fetch.Fetching;
+import dev.deltaforge.spark.runner.Couriers.Load;
+import dev.deltaforge.spark.worker.WorkerPlugin;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The death of a worker costs the work that was on it, and no more. */
+@Timeout(300)
+class LostWorkersIT {
+  private static final int WORKERS = 3;
+
+  @TempDir static Path home;
+  private static Standalone cluster;
+
+  @TempDir Path folder;
+  private Store store;
+  private Runner runner;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new Standalone(home, WORKERS);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void disconnect() {
+    runner.close();
+    store.close();
+  }
+
+  /** Each block is too big for memory, and so goes through a file. */
+  @Test
+  void replicatedOutputOutlivesItsExecutorAndNoTaskRunsAgain() throws Exception {
+    connect("exchange.replicateAfter=0s");
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      workflow.run(stage(0, List.of(), AwaitHelpers::new));
+    }
+    try (Couriers couriers = new Couriers(runner, 2, new Load(700, 50_000))) {
+      var victim = couriers.run(0, 1).get(0);
+      Standalone.signal("KILL", victim.process());
+      var roster = WorkerPlugin.roster(SparkContext.getOrCreate());
+      await(() -> !roster.ring().departed(List.of(victim.executor())).isEmpty());
+
+      couriers.run(1);
+
+      assertThat(couriers.counts().retried()).isZero();
+    }
+  }
+
+  @Test
+  void tasksThatHaveTheirInputRunOnWhileALostOneIsMadeAgain() throws Exception {
+    connect("exchange.replicateAfter=1h");
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      workflow.run(stage(0, List.of(1), Send::new));
+      CompletableFuture<List<String>> counted =
+          CompletableFuture.supplyAsync(
+              () -> workflow.run(stage(1, List.of(), lane -> new Hold(lane, folder + ""))));
+      await(() -> attempts().size() == WORKERS);
+      List<String> firsts = attempts();
+
+      Standalone.signal("KILL", Long.parseLong(firsts.get(0).split("-", -1)[2]));
+      await(() -> attempts().size() > WORKERS);
+      List<String> survivors = firsts.subList(1, WORKERS);
+      for (String survivor : survivors) {
+        Files.createFile(folder.resolve("release " + survivor));
+      }
+      await(() -> survivors.stream().allMatch(one -> Files.exists(folder.resolve("end " + one))));
+      Files.createFile(folder.resolve("release all"));
+
+      assertThat(survivors).noneMatch(one -> Files.exists(folder.resolve("killed " + one)));
+      assertThat(counted.get()).hasSize(WORKERS).doesNotContain(firsts.get(0));
+    }
+  }
+
+  private void connect(String replicas) {
+    store = Store.create(new LocalStorage(folder.resolve("store")), WORKERS);
+    runner =
+        new SparkRunner(
+            cluster.url(),
+            store,
+            cluster
+                .applicationSettings("exchange.driverBytes=0", replicas)
+                .set("spark.speculation", "false"));
+    await(() -> runner.workers().size() == WORKERS);
+  }
+
+  private List<String> attempts() {
+    return Stream.of(folder.toFile().list())
+        .filter(name -> name.startsWith("attempt-"))
+        .sorted()
+        .toList();
+  }
+
+  private static Stage<String> stage(
+      int number, List<Integer> sendsTo, IntFunction<Task<String>> task) {
+    return new Stage<>(
+        number, "stage " + number, sendsTo, IntStream.range(0, WORKERS).mapToObj(task).toList());
+  }
+
+  private static void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      if (Thread.interrupted()) {
+        throw new IllegalStateException("Interrupted while waiting.");
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  private record AwaitHelpers(int lane) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      await(() -> !Fetching.current().peers().helpers().isEmpty());
+      return "";
+    }
+  }
+
+  private record Send(int lane) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      IntStream.range(0, WORKERS).forEach(to -> context.send(1, to, new byte[] {1}));
+      return "";
+    }
+  }
+
+  /** Names its attempt by a file, and waits to be released. */
+  private record Hold(int lane, String folder) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      long attempt = org.apache.spark.TaskContext.get().taskAttemptId();
+      String name = "attempt-%d-%d-%d".formatted(lane, ProcessHandle.current().pid(), attempt);
+      mark(name);
+      try {
+        await(() -> isMarked("release " + name) || isMarked("release all"));
+        return name;
+      } catch (IllegalStateException interrupted) {
+        mark("killed " + name);
+        throw interrupted;
+      } finally {
+        mark("end " + name);
+      }
+    }
+
+    private boolean isMarked(String name) {
+      return Files.exists(Path.of(folder, name));
+    }
+
+    private void mark(String name) {
+      try {
+        Files.createFile(Path.of(folder, name));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}
