@@ -99,12 +99,13 @@ final class FullRunsCommand implements Callable<Integer> {
     long startUs = Clock.nowUs();
     JsonNode result = cli.json(command);
     System.out.printf(
-        "%tT %-24s %-6s %6.1f s %s%n",
+        "%tT %-24s %-6s %6.1f s %s %s%n",
         LocalTime.now(),
         damage,
         command[0],
         (double) (Clock.nowUs() - startUs) / Clock.SECOND_US,
-        result.path("tasks"));
+        result.path("tasks"),
+ result.path("stages").valueStream().map(stage -> "%.1f".formatted(stage.path("wall_s").asDouble())).toList());
     return result;
   }
 }
