@@ -94,7 +94,6 @@ final class Shelf extends IndexShuffleBlockResolver {
 
   @Override
   public void removeDataByMap(int shuffle, long attempt) {
-    Fetching.current().deleteCopy(shuffle, attempt);
     Held held = outputs.remove(new Key(shuffle, attempt));
     if (held == null) {
       super.removeDataByMap(shuffle, attempt);

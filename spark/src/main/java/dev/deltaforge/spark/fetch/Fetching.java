@@ -1,12 +1,10 @@
 package dev.deltaforge.spark.fetch;
 
-import dev.deltaforge.store.io.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Supplier;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskKilledException;
@@ -25,24 +23,7 @@ public final class Fetching implements AutoCloseable {
   private final Transport transport = new SparkTransport(blocks, links);
   private final Errands errands = new Errands(transport, threads, new Replicas());
 
-  private StoredOutputs stored;
-
   private Fetching() {}
-
-  /** Keeps copies of output in the store, and not on helpers. */
-  public void copyTo(Supplier<Storage> storage) {
-    stored = new StoredOutputs(transport, storage);
-  }
-
-  public boolean copiesToStore() {
-    return stored != null;
-  }
-
-  public void deleteCopy(int shuffle, long attempt) {
-    if (stored != null) {
-      stored.delete(shuffle, attempt);
-    }
-  }
 
   /** Sets up this process, which serves one application at a time. */
   public static Fetching open() {
@@ -80,10 +61,6 @@ public final class Fetching implements AutoCloseable {
 
   /** Has a helper copy a map output, and returns its holders: this executor alone if none could. */
   public List<Peer> replicate(int shuffle, long attempt, long[] partitionBytes) {
-    if (stored != null) {
-      stored.write(self(), shuffle, attempt, partitionBytes);
-      return List.of(self(), StoredOutputs.STORE);
-    }
     List<Peer> holders = new ArrayList<>(List.of(self()));
     try {
       transfers().replicate(shuffle, attempt, partitionBytes).ifPresent(holders::add);
@@ -107,6 +84,6 @@ public final class Fetching implements AutoCloseable {
   }
 
   private Transfers transfers() {
-    return new Transfers(self(), stored == null ? transport : stored, peers, threads);
+    return new Transfers(self(), transport, peers, threads);
   }
 }

@@ -31,9 +31,6 @@ final class ExecutorSide implements ExecutorPlugin {
     }
     CacheSettings cache = CacheSettings.of(conf);
     site = Site.open(conf.get(WorkerPlugin.STORE), conf.get(WorkerPlugin.STORE_ID), cache);
-    if (conf.getBoolean("spark.deltaforge.exchange.copyToStore", false)) {
-      fetching.copyTo(site::storage);
-    }
     // A storage's client takes seconds to load. If this fails, the first task says why.
     CompletableFuture.runAsync(site::files);
     try {

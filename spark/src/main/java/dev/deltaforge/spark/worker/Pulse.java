@@ -74,9 +74,7 @@ final class Pulse implements AutoCloseable {
               fetching.peers().awaited());
       Answer answer = Utils.deserialize((byte[]) driver.ask(beat), Pulse.class.getClassLoader());
       sweeper.sweep(answer.droppedShuffles());
-      fetching
-          .peers()
-          .update(fetching.copiesToStore() ? List.of() : answer.helpers(), answer.departed());
+      fetching.peers().update(answer.helpers(), answer.departed());
       fetching.listened(PERIOD, answer.patience());
       if (!answer.files().isEmpty()) {
         warmer.want(answer.files());
