@@ -46,8 +46,11 @@ final class FullRunsCommand implements Callable<Integer> {
   @Option(names = "--share", paramLabel = "SHARE", description = "Of machines with damaged links.")
   double share = 0.05;
 
-  @Option(names = "--period", paramLabel = "SECONDS", description = "Between changes and deaths.")
+  @Option(names = "--period", paramLabel = "SECONDS", description = "Between moves of the damage.")
   int periodSeconds = 60;
+
+  @Option(names = "--deaths", paramLabel = "SECONDS", description = "Between deaths.")
+  int deathSeconds = 60;
 
   @Option(names = "--seed", paramLabel = "N")
   long seed = 1;
@@ -72,7 +75,13 @@ final class FullRunsCommand implements Callable<Integer> {
       for (int round = 0; round < rounds.size(); round++) {
         Damage damage = rounds.get(round);
         Random random = new Random(1000 * seed + round);
-        Wear wear = new Wear(cluster, network, share, Duration.ofSeconds(periodSeconds), random);
+        Wear wear =
+            new Wear(
+                cluster,
+                network,
+                share,
+                Duration.ofSeconds(damage.kills() ? deathSeconds : periodSeconds),
+                random);
         wear.during(damage, () -> timed(cli, damage, "run", servers, "--mode", "full"));
         JsonNode verdict = wear.during(damage, () -> timed(cli, damage, "verify", servers));
         if (!verdict.path("ok").asBoolean() || !digests(verdict).equals(truth)) {
@@ -105,7 +114,11 @@ final class FullRunsCommand implements Callable<Integer> {
         command[0],
         (double) (Clock.nowUs() - startUs) / Clock.SECOND_US,
         result.path("tasks"),
- result.path("stages").valueStream().map(stage -> "%.1f".formatted(stage.path("wall_s").asDouble())).toList());
+        result
+            .path("stages")
+            .valueStream()
+            .map(stage -> "%.1f".formatted(stage.path("wall_s").asDouble()))
+            .toList());
     return result;
   }
 }

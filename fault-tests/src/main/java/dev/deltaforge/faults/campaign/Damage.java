@@ -13,8 +13,8 @@ public enum Damage {
   NONE,
   /** Some machines each miss the links to some peers, one way or both. */
   MISSING_LINKS,
-  /** All the links of some machines are slow. */
-  SLOW_MACHINES,
+  /** All the links of one machine are slow. */
+  SLOW_MACHINE,
   /** Machines are killed one after another, and each is started again. */
   DEATHS,
   MISSING_LINKS_AND_DEATHS;
@@ -25,15 +25,16 @@ public enum Damage {
     return this != NONE && this != DEATHS;
   }
 
-  boolean kills() {
+  public boolean kills() {
     return this == DEATHS || this == MISSING_LINKS_AND_DEATHS;
   }
 
-  /** Draws that share of the machines, rounded up, and returns their damaged links. */
+  /** Draws the damaged links. That share of the machines, rounded up, miss some. */
   List<Link> draw(int machines, double share, Random random) {
     List<Link> links = new ArrayList<>();
-    for (int victim : some(share, machines, -1, random)) {
-      boolean slow = this == SLOW_MACHINES;
+    boolean slow = this == SLOW_MACHINE;
+    for (int victim :
+        slow ? List.of(random.nextInt(machines)) : some(share, machines, -1, random)) {
       for (int peer : some(slow ? 1 : SHARE_OF_PEERS, machines, victim, random)) {
         Link out = new Link(victim, peer, slow ? State.SLOW : State.MISSING);
         List<List<Link>> ways =

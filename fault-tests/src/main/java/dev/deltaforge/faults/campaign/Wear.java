@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * with the same number.
  *
  * @param share of the machines, whose links are damaged
- * @param period how often other links are damaged, and how often a machine dies
+ * @param period how often the damage moves, and a machine dies if any do
  */
 public record Wear(Cluster cluster, Network network, double share, Duration period, Random random) {
   /** Returns the result of {@code work}, once the cluster is whole again. */

@@ -73,7 +73,7 @@ public final class Exchange implements AutoCloseable {
     LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), pieces, homes);
     return keep(
         new Output(
-            tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources(), untilReplicated()));
+            tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources(), replication()));
   }
 
   /** Notes what each task of a finished stage sent to each of {@code stages}. */
@@ -153,7 +153,7 @@ public final class Exchange implements AutoCloseable {
             .toList();
     LaneRdd<?> tasks = new LaneRdd<>(spark, new Relay(), routes, pieces, homes);
     Output relay =
-        new Output(tasks, groups, mails.stream().map(Mail::output).toList(), untilReplicated());
+        new Output(tasks, groups, mails.stream().map(Mail::output).toList(), replication());
     relay.bytes = mails.stream().mapToLong(Mail::bytes).sum();
     relayTasks += lanes;
     return keep(relay);
@@ -174,8 +174,8 @@ public final class Exchange implements AutoCloseable {
     outputs.stream().filter(output -> !needed.contains(output)).forEach(this::drop);
   }
 
-  private Duration untilReplicated() {
-    return routing.replicateAfter().minusNanos(System.nanoTime() - startNanos);
+  private Replication replication() {
+    return routing.replication().forStageAt(Duration.ofNanos(System.nanoTime() - startNanos));
   }
 
   private Output keep(Output output) {

@@ -1,6 +1,5 @@
 package dev.deltaforge.spark.exchange;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.apache.spark.MapOutputTrackerMaster;
@@ -19,8 +18,7 @@ public final class Output {
 
   private boolean kept = true;
 
-  Output(
-      LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources, Duration untilReplicated) {
+  Output(LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources, Replication replication) {
     this.sources = sources;
     shuffle =
         new ShuffleDependency<>(
@@ -31,7 +29,7 @@ public final class Output {
             Option.empty(),
             Option.empty(),
             false,
-            new ParcelWriter(untilReplicated),
+            new ParcelWriter(replication),
             ClassTag.apply(byte[].class),
             ClassTag.Object(),
             ClassTag.Object());

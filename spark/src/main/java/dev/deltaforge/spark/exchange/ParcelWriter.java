@@ -34,16 +34,11 @@ final class ParcelWriter extends ShuffleWriteProcessor {
   private static final long serialVersionUID = 1;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final Duration untilReplicated;
+  private final Replication replication;
   private final transient long taskStartNanos = System.nanoTime();
 
-  /**
-   * To make an output again takes its own task and, at worst, one of each earlier stage. So a task
-   * has its output replicated if it takes longer than {@code untilReplicated}, which shrinks as the
-   * run gets older. Without that, a run whose tasks outlast the time between two deaths never ends.
-   */
-  ParcelWriter(Duration untilReplicated) {
-    this.untilReplicated = untilReplicated;
+  ParcelWriter(Replication replication) {
+    this.replication = replication;
   }
 
   @Override
@@ -79,17 +74,18 @@ final class ParcelWriter extends ShuffleWriteProcessor {
 
   /** An empty output has no holders, so no death makes its task run again. */
   private List<Peer> holders(int shuffle, long attempt, long[] sizes) {
-    if (LongStream.of(sizes).sum() == 0) {
+    long bytes = LongStream.of(sizes).sum();
+    if (bytes == 0) {
       return List.of();
     }
-    return System.nanoTime() - taskStartNanos < untilReplicated.toNanos()
-        ? List.of(Fetching.current().self())
-        : Fetching.current().replicate(shuffle, attempt, sizes);
+    return replication.appliesTo(Duration.ofNanos(System.nanoTime() - taskStartNanos), bytes)
+        ? Fetching.current().replicate(shuffle, attempt, sizes)
+        : List.of(Fetching.current().self());
   }
 
   /** Each task deserializes a writer of its own as it starts. */
   private Object readResolve() {
-    return new ParcelWriter(untilReplicated);
+    return new ParcelWriter(replication);
   }
 
   /** Returns the parcels, each of which is added to its partition's size as it is taken. */

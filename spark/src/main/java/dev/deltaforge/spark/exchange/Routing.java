@@ -1,15 +1,12 @@
 package dev.deltaforge.spark.exchange;
 
-import java.time.Duration;
-
 /**
  * When mail goes which way.
  *
  * @param driverBytes the most that one stage may send to another through the driver
  * @param directPeers the most senders that the average lane fetches small pieces from directly
- * @param replicateAfter output gets a replica if making it again would take longer than this
  */
-public record Routing(long driverBytes, int directPeers, Duration replicateAfter) {
+public record Routing(long driverBytes, int directPeers, Replication replication) {
   private static final long DRIVER_BYTES_OF_A_TASK = 256 << 10;
 
   /** A piece this big takes longer to pass on than to ask for. */

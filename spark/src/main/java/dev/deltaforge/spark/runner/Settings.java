@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.spark.exchange.ParcelShuffle;
+import dev.deltaforge.spark.exchange.Replication;
 import dev.deltaforge.spark.exchange.Routing;
 import dev.deltaforge.spark.worker.Faults;
 import dev.deltaforge.spark.worker.WorkerPlugin;
@@ -64,7 +65,9 @@ final class Settings {
     return new Routing(
         conf.getSizeAsBytes("spark.deltaforge.exchange.driverBytes"),
         Integer.parseInt(conf.get("spark.deltaforge.exchange.directPeers")),
-        Duration.ofMillis(conf.getTimeAsMs("spark.deltaforge.exchange.replicateAfter")));
+        new Replication(
+            Duration.ofMillis(conf.getTimeAsMs("spark.deltaforge.exchange.replicateAfter")),
+            conf.getSizeAsBytes("spark.deltaforge.exchange.replicateAbove")));
   }
 
   static Faults faults(SparkConf conf) {

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The death of a worker costs the work that was on it, and no more. */
 @Timeout(300)
@@ -59,14 +61,16 @@ class LostWorkersIT {
     store.close();
   }
 
-  /** Each block is too big for memory, and so goes through a file. */
-  @Test
-  void replicatedOutputOutlivesItsExecutorAndNoTaskRunsAgain() throws Exception {
-    connect("exchange.replicateAfter=0s");
+  /** The big output is replicated for its size. Its blocks go through files, and not memory. */
+  @ParameterizedTest(name = "after {0}, with {1} blocks")
+  @CsvSource({"0s, 1", "1h, 700"})
+  void replicatedOutputOutlivesItsExecutorAndNoTaskRunsAgain(String after, int blocks)
+      throws Exception {
+    connect("exchange.replicateAfter=" + after);
     try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
       workflow.run(stage(0, List.of(), AwaitHelpers::new));
     }
-    try (Couriers couriers = new Couriers(runner, 2, new Load(700, 50_000))) {
+    try (Couriers couriers = new Couriers(runner, 2, new Load(blocks, 50_000))) {
       var victim = couriers.run(0, 1).get(0);
       Standalone.signal("KILL", victim.process());
       var roster = WorkerPlugin.roster(SparkContext.getOrCreate());

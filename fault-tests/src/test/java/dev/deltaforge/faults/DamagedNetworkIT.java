@@ -1,0 +1,50 @@
+package dev.deltaforge.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+
+import dev.deltaforge.faults.product.Shell;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class DamagedNetworkIT {
+  private static final String CAN_DAMAGE =
+      "./isolated sh -c 'nft list tables && tc qdisc show && mount -t cgroup -o net_cls none /mnt'";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path folder;
+
+  /**
+   * Two of five machines each miss links to two peers, and the damage outlasts the runs. All mail
+   * goes between the workers, as in a big run, and every output is replicated across those links.
+   */
+  @Test
+  void aBuildAndVerifyGiveTheRightTablesAcrossMissingLinksAndNoTaskFails() {
+    assumeThat(Shell.attempt(Map.of(), "sh", "-c", CAN_DAMAGE).exitCode())
+        .as("this needs root, nftables and iproute2")
+        .isZero();
+
+    String report =
+        Shell.run(
+            "./isolated",
+            Path.of(System.getProperty("java.home"), "bin", "java"),
+            "-jar",
+            "target/fault-tests.jar",
+            "full-runs",
+            Packaged.CLI.home(),
+            folder,
+            "--workers=5",
+            "--pages=2000",
+            "--share=0.4",
+            "--period=3600",
+            "--set=spark.deltaforge.exchange.driverBytes=0",
+            "--set=spark.deltaforge.exchange.replicateAfter=0s",
+            "missing_links");
+
+    System.out.print(report);
+    assertThat(report).contains("\"retried\":0,").contains("verify");
+  }
+}
