@@ -149,6 +149,11 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
+  public void expectReaders(String path, int machines) {
+    new PopularFiles(hdfs).expectReaders(path, machines);
+  }
+
+  @Override
   public List<Set<String>> holders(List<Spot> spots) {
     return callers.each(spots, this::holders);
   }

@@ -86,7 +86,7 @@ final class SyncedFile {
     return Math.min(REPLICAS, hdfs.client().getDefaultReplication());
   }
 
-  private static int fewestReplicas(Hdfs hdfs, String path, int atMost) throws IOException {
+  static int fewestReplicas(Hdfs hdfs, String path, int atMost) throws IOException {
     return hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
         .mapToInt(block -> block.isCorrupt() ? 0 : block.getLocations().length)
         .reduce(atMost, Math::min);

@@ -13,12 +13,15 @@ import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkConf;
 
 /** Runs a store's tasks in one Spark application, and starts another if that one dies. */
 final class SparkRunner implements Runner {
   private final SparkConf conf;
   private final Storage storage;
+  private final Set<String> announcedJars = ConcurrentHashMap.newKeySet();
   private volatile Application application;
   private boolean closed;
 
@@ -51,7 +54,7 @@ final class SparkRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int lanes) {
-    return new SparkWorkflow(application(), job, lanes, Reads.CACHED);
+    return workflow(job, lanes, Reads.CACHED);
   }
 
   @Override
@@ -75,6 +78,17 @@ final class SparkRunner implements Runner {
   public synchronized void close() {
     closed = true;
     application.close();
+  }
+
+  private Workflow workflow(JobCode job, int lanes, Reads reads) {
+    Application current = application();
+    for (String jar : job.jars()) {
+      // Every executor reads it at the start of its first task.
+      if (announcedJars.add(jar)) {
+        storage.expectReaders(jar, current.roster().present().size());
+      }
+    }
+    return new SparkWorkflow(current, job, lanes, reads);
   }
 
   private synchronized Application application() {
@@ -103,7 +117,7 @@ final class SparkRunner implements Runner {
 
     @Override
     public Workflow open(JobCode job, int lanes) {
-      return new SparkWorkflow(application(), job, lanes, Reads.ORIGINALS);
+      return workflow(job, lanes, Reads.ORIGINALS);
     }
 
     @Override
