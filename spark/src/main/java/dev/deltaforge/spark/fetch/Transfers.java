@@ -125,12 +125,12 @@ final class Transfers {
     return wanted.bytes() > MOST_BYTES_IN_MEMORY ? transport.newFile() : null;
   }
 
+  /** A needless hedge costs as much as the block is big, so a big one waits longer. */
   private Patience patience(long bytes) {
     Duration usual =
         Collections.max(List.of(LEAST_PATIENCE, peers.usualFetch().multipliedBy(SLOW_FACTOR)));
-    return new Patience(
-        Collections.min(List.of(usual, MOST_PATIENCE_WITH_SILENCE)),
-        usual.plusMillis(1000 * bytes / SLOW_BYTES_A_SECOND));
+    Duration slow = usual.plusMillis(1000 * bytes / SLOW_BYTES_A_SECOND);
+    return new Patience(Collections.min(List.of(slow, MOST_PATIENCE_WITH_SILENCE)), slow);
   }
 
   /** Later fetches then skip the wait. A helper that answered is not suspected for the holder. */

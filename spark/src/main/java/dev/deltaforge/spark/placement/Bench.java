@@ -53,8 +53,7 @@ final class Bench {
     String executor = attempt.executorId();
     if (end instanceof FetchFailed failure && failure.bmAddress() != null) {
       Holders.decode(failure.bmAddress()).forEach(holder -> seat(holder.executor(), executors));
-    } else if (end instanceof ExceptionFailure failure
-        && failure.exception().getOrElse(() -> null) instanceof CutOff) {
+    } else if (end instanceof ExceptionFailure failure && CutOff.explains(failure)) {
       seat(executor, executors);
     } else if (end instanceof ExceptionFailure || lostToItsTwin(attempt, end)) {
       if (strikes.merge(executor, 1, Integer::sum) >= STRIKES) {

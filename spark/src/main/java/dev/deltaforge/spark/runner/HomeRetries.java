@@ -64,8 +64,7 @@ final class HomeRetries extends TaskResultGetter {
               .closureSerializer()
               .newInstance()
               .deserialize(report.duplicate(), getClass().getClassLoader(), ClassTag.Any());
-      return reason instanceof ExceptionFailure failure
-              && !(failure.exception().getOrElse(() -> null) instanceof CutOff)
+      return reason instanceof ExceptionFailure failure && !CutOff.explains(failure)
           ? Optional.of(failure)
           : Optional.empty();
     } catch (Exception | LinkageError unreadable) {

@@ -6,6 +6,7 @@ import dev.deltaforge.spark.fetch.CutOff;
 import dev.deltaforge.spark.fetch.Holders;
 import dev.deltaforge.spark.fetch.Peer;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.spark.ExceptionFailure;
 import org.apache.spark.FetchFailed;
 import org.apache.spark.Success$;
@@ -141,6 +143,15 @@ class RosterTest {
 
     now = now.plus(Bench.FIRST_TERM).plusSeconds(1);
     assertThat(homes(40)).contains("host1", "host2");
+  }
+
+  @Test
+  void anExecutorThatReachesNoReplicaOfABlockIsBenchedAtOnce() {
+    join(40);
+
+    end("1", failure(new UncheckedIOException(new BlockMissingException("file", "no node", 0))));
+
+    assertThat(roster.benched()).containsExactly("1");
   }
 
   @Test
