@@ -16,7 +16,7 @@ patience is 5 s and a quarter of the run's age, up to 45 s. Those constants are 
 are now two minutes, and only a backstop. Executors send a light pulse each second, and count the bytes on each connection.
 
 Spark leaves a task that fetches from a lost executor waiting. We cancel the stage's job and submit it again, which keeps the
-finished tasks. Killing just the blocked ones would waste less, but the driver cannot see which they are.
+finished tasks. Killing just the blocked ones would waste less, but the driver cannot see which they are. ([Since changed](damaged-network.md): no stage is cancelled now.)
 
 `webindex`, 220,000 pages, 3 workers, HDFS:
 
