@@ -6,6 +6,7 @@ import dev.deltaforge.faults.campaign.Wear;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Cluster;
+import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.strike.Network;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,14 @@ final class FullRunsCommand implements Callable<Integer> {
       String servers = String.join(",", cluster.servers());
       Network network = new Network(here, cluster.servers());
       cli.json("submit", servers, crawl);
+      // A link can be damaged only once its executor listens.
+      Clock.await(
+          "all executors",
+          () -> {
+            Http.Answer answer =
+                new Http(null).get(cluster.servers().get(0), "/v1/workers", Http.PATIENT);
+            return answer.isOk() && answer.json().path("workers").size() == workers;
+          });
       boolean held = true;
       for (int round = 0; round < rounds.size(); round++) {
         Damage damage = rounds.get(round);

@@ -20,6 +20,7 @@ class DamagedNetworkIT {
   /**
    * Two of five machines each miss links to two peers, and the damage outlasts the runs. All mail
    * goes between the workers, as in a big run, and every output is replicated across those links.
+   * Speculation is off. It would hide a failed fetch here, but cannot where most tasks have one.
    */
   @Test
   void aBuildAndVerifyGiveTheRightTablesAcrossMissingLinksAndNoTaskFails() {
@@ -40,6 +41,7 @@ class DamagedNetworkIT {
             "--pages=2000",
             "--share=0.4",
             "--period=3600",
+            "--set=spark.speculation=false",
             "--set=spark.deltaforge.exchange.driverBytes=0",
             "--set=spark.deltaforge.exchange.replicateAfter=0s",
             "missing_links");
