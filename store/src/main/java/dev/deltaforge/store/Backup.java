@@ -18,8 +18,9 @@ import java.util.List;
  *
  * <p>A pin keeps the files of versions, but not pending batches or folded ids. So clean-up is
  * halted while those and the logs are copied. One that began earlier deletes only batches that the
- * copied versions reflect. If it folds ids, or the halt lapses, they are copied again, which costs
- * only what is new. The logs get their name last: a copy is whole, or no store.
+ * copied versions reflect. If it folds ids, or the halt lapses, or a rollback arrives, they are
+ * copied again, which costs only what is new. The logs get their name last: a copy is whole, or no
+ * store.
  */
 record Backup(Store store, Ledger ledger, Storage target) {
   private static final int ATTEMPTS = 1000;
@@ -76,7 +77,9 @@ record Backup(Store store, Ledger ledger, Storage target) {
         if (whole && halt.hasHeld() && ledger.upkeep().get().ids().equals(ids)) {
           Version head = Ledger.headOfCopy(target, ASIDE);
           // An entry can be seen, and so copied, before it is durable.
-          if (head.number() <= store.head().number() && head.equals(store.version(head.number()))) {
+          if (head.number() <= store.head().number()
+              && head.equals(store.version(head.number()))
+              && Ledger.copyHoldsItsRollbacks(target, ASIDE)) {
             return head;
           }
         }

@@ -41,7 +41,8 @@ final class Cleaner {
     long keptBefore = Math.max(1, ledger.upkeep().get().oldestKept());
     Version head = ledger.versions().head();
     long wanted = head.number() - keepVersions + 1;
-    Upkeep fenced = ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now));
+    Upkeep fenced =
+        ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now, head.inputVersion()));
     if (!fenced.haltsCleanUp()) {
       sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
     }

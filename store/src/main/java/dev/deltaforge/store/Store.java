@@ -7,6 +7,8 @@ import dev.deltaforge.store.ledger.Charter;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Receipt;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
@@ -84,9 +86,27 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch. */
   public Upload upload() {
-    // A clock that is behind must not put every upload behind the fence.
-    long number = Math.max(clock.millis(), ledger.batches().knownUploadFence());
-    return new Upload(storage, ledger.batches(), number);
+    return new Upload(storage, ledger.batches(), uploadNumber());
+  }
+
+  /**
+   * Accepts a batch that makes all inputs what they were in a kept version, which then stays until
+   * that batch is published. After {@code UNAVAILABLE}, repeat it with the same id.
+   *
+   * @param confirmed whether it may undo pending batches, which no version holds
+   */
+  public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
+    return new RollbackRequest(this, ledger, id, toVersion, confirmed).accept();
+  }
+
+  /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
+  public BatchList listBatches(long before, int limit) {
+    return new BatchHistory(this, ledger).list(0, before - 1, limit);
+  }
+
+  /** A clock that is behind must not put every upload behind the fence. */
+  long uploadNumber() {
+    return Math.max(clock.millis(), ledger.batches().knownUploadFence());
   }
 
   /** Returns the confirmed number of accepted batches. */

@@ -75,8 +75,17 @@ public final class BatchLog implements AutoCloseable {
             .filter(Batch::snapshot)
             .map(it -> KeptSnapshot.write(storage, upload, it));
     return committer
-        .offer(new Offer(batch, upload, adopted, lender, snapshot))
+        .offer(new Offer(batch, upload, adopted, lender, snapshot, Long.MAX_VALUE))
         .orElseThrow(() -> Offer.refusal(batch));
+  }
+
+  /**
+   * As {@link #accept}, for a batch without files that must get a number of at most {@code
+   * lastPlace}. If this returns nothing, the batch was refused and may be offered again.
+   */
+  public Optional<Receipt> acceptBy(long lastPlace, String upload, Batch batch) {
+    return committer.offer(
+        new Offer(batch, upload, Set.of(), Optional.empty(), Optional.empty(), lastPlace));
   }
 
   /** Returns the confirmed receipt of an id. */
@@ -92,6 +101,17 @@ public final class BatchLog implements AutoCloseable {
 
   /** Returns the batches numbered above {@code after}, up to and with {@code upTo}. */
   public List<Batch> between(long after, long upTo) {
+    List<Batch> batches = stillLogged(after, upTo);
+    if (batches.size() < upTo - after) {
+      throw new DeltaForgeException(
+          ErrorCode.EXPIRED,
+          "Batch %d is part of a published version, and has been cleaned up.".formatted(after + 1));
+    }
+    return batches;
+  }
+
+  /** As {@link #between}, but leaves out the batches whose entries have been cleaned up. */
+  public List<Batch> stillLogged(long after, long upTo) {
     NavigableMap<Long, BatchEntry> entries = tail.upTo(log.knownHead());
     if (entries.lastEntry().getValue().accepted() < upTo) {
       entries = entries();
@@ -108,11 +128,6 @@ public final class BatchLog implements AutoCloseable {
         log.read(entry.getKey(), file -> BatchCodec.decode(file.body()))
             .ifPresent(all -> batches.addAll(all.subList((int) from, (int) to)));
       }
-    }
-    if (batches.size() < upTo - after) {
-      throw new DeltaForgeException(
-          ErrorCode.EXPIRED,
-          "Batch %d is part of a published version, and has been cleaned up.".formatted(after + 1));
     }
     return batches;
   }

@@ -98,6 +98,9 @@ final class Committer {
         continue;
       }
       long number = before.accepted() + added.size() + 1;
+      if (number > offer.lastPlace()) {
+        continue;
+      }
       Receipt receipt =
           new Receipt(batch.id(), number, batch.input(), batch.content(), offer.upload());
       receipts.put(batch.id(), receipt);

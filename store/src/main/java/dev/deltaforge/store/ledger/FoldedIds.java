@@ -57,9 +57,37 @@ public record FoldedIds(long slot, List<Segment> segments) {
     if (!set.select(key.bytes(), key.length()).next()) {
       return Optional.empty();
     }
-    RowReader in = new RowReader().reset(set.row(), key.length());
-    return Optional.of(
-        new Receipt(id, in.readLong(), in.readString(), in.readString(), in.readString()));
+    return Optional.of(receiptIn(set, new RowReader()));
+  }
+
+  /**
+   * Returns the receipts numbered above {@code after}, up to and with {@code upTo}, in no order.
+   * Each segment holds consecutive numbers, so only those that overlap the range are read.
+   */
+  public List<Receipt> between(long after, long upTo, FileSystem files) {
+    List<Receipt> found = new ArrayList<>();
+    RowReader in = new RowReader();
+    long before = 0;
+    try (SegmentReader reader = new SegmentReader(files)) {
+      for (Segment segment : segments) {
+        if (before < upTo && after < before + segment.entries()) {
+          for (Cursor rows = reader.cursor(segment); rows.next(); ) {
+            Receipt receipt = receiptIn(rows, in);
+            if (after < receipt.number() && receipt.number() <= upTo) {
+              found.add(receipt);
+            }
+          }
+        }
+        before += segment.entries();
+      }
+    }
+    return found;
+  }
+
+  private static Receipt receiptIn(Cursor rows, RowReader in) {
+    in.reset(rows.row(), Partitions.PREFIX);
+    return new Receipt(
+        in.readString(), in.readLong(), in.readString(), in.readString(), in.readString());
   }
 
   private static RowWriter keyOf(String id) {

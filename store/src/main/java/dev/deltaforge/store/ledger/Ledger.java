@@ -8,6 +8,8 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
@@ -82,6 +84,26 @@ public record Ledger(
   /** Returns the newest version in logs that were {@linkplain #copy copied} to a folder. */
   public static Version headOfCopy(Storage storage, String folder) {
     return new VersionLog(storage, folder + VERSIONS).head();
+  }
+
+  /**
+   * Returns whether logs that were {@linkplain #copy copied} to a folder hold the version of each
+   * of their pending rollbacks. One that was accepted during the copy may lack its hold, or even
+   * its version.
+   */
+  public static boolean copyHoldsItsRollbacks(Storage storage, String folder) {
+    Register<Upkeep> upkeep = new Register<>(storage, folder + UPKEEP, Upkeep.class);
+    long place = headOfCopy(storage, folder).inputVersion();
+    try (BatchLog batches = new BatchLog(storage, folder + BATCHES, upkeep)) {
+      for (Batch batch : batches.between(place, batches.head().accepted())) {
+        place++;
+        if (batch.operation() instanceof Operation.Rollback rollback
+            && !upkeep.get().isHeld(rollback.toVersion(), place)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   private static boolean exists(Storage storage) {

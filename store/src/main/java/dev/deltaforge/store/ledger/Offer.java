@@ -14,13 +14,15 @@ import java.util.Set;
  * @param adopted other uploads whose files it names, which no batch may have named before
  * @param lender the snapshot whose files it names again, which must still be the newest
  * @param snapshot what the log keeps of it, if it is a snapshot
+ * @param lastPlace the highest number that it may get
  */
 record Offer(
     Batch batch,
     String upload,
     Set<String> adopted,
     Optional<KeptSnapshot> lender,
-    Optional<KeptSnapshot> snapshot) {
+    Optional<KeptSnapshot> snapshot,
+    long lastPlace) {
 
   /** Says that clean-up may take files of a batch, which was therefore not accepted. */
   static DeltaForgeException refusal(Batch batch) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Instant;
@@ -12,9 +13,27 @@ import java.util.Map;
  *
  * @param oldestKept the version fence: all versions before it have expired
  * @param pins the leases that readers hold, by a name of their choice
+ * @param holds the versions that rollbacks need, by a name of their choice. They are left out of
+ *     the log when there are none, so version 0.1 can read the record unless it would ignore one.
  */
-public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, FoldedIds ids) {
-  static final Upkeep NEW = new Upkeep(0, Map.of(), new Progress(0, 0, 0), FoldedIds.NONE);
+public record Upkeep(
+    long oldestKept,
+    Map<String, Lease> pins,
+    Progress done,
+    FoldedIds ids,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Hold> holds) {
+  static final Upkeep NEW =
+      new Upkeep(0, Map.of(), new Progress(0, 0, 0), FoldedIds.NONE, Map.of());
+
+  public Upkeep {
+    holds = holds == null ? Map.of() : holds;
+  }
+
+  /**
+   * Keeps a version, and all after it, until the batch numbered {@code lastPlace} is published. The
+   * log accepts its rollback at that place or earlier, or never, so no clock is involved.
+   */
+  public record Hold(long version, long lastPlace) {}
 
   /** Keeps a version, and all after it, for a time. One that halts lets nothing be deleted. */
   public record Lease(long version, Instant until, boolean halts) {}
@@ -38,12 +57,18 @@ public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, Fo
     }
   }
 
-  /** Ends the leases that have run out, and moves the fence as near {@code wanted} as it may go. */
-  public Upkeep expiringBefore(long wanted, Instant now) {
+  /**
+   * Ends the leases that have run out and the holds that a published input version has passed, and
+   * moves the fence as near {@code wanted} as it may go.
+   */
+  public Upkeep expiringBefore(long wanted, Instant now, long publishedInput) {
     Map<String, Lease> live = new HashMap<>(pins);
     live.values().removeIf(lease -> lease.until.isBefore(now));
     long allowed = live.values().stream().mapToLong(Lease::version).reduce(wanted, Math::min);
-    return new Upkeep(Math.max(oldestKept, allowed), live, done, ids);
+    Map<String, Hold> needed = new HashMap<>(holds);
+    needed.values().removeIf(hold -> hold.lastPlace <= publishedInput);
+    allowed = needed.values().stream().mapToLong(Hold::version).reduce(allowed, Math::min);
+    return new Upkeep(Math.max(oldestKept, allowed), live, done, ids, needed);
   }
 
   /** Returns whether a clean-up that finds this record must delete nothing. */
@@ -58,13 +83,34 @@ public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, Fo
     }
     Map<String, Lease> more = new HashMap<>(pins);
     more.put(name, lease);
-    return new Upkeep(oldestKept, more, done, ids);
+    return new Upkeep(oldestKept, more, done, ids, holds);
   }
 
   public Upkeep withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);
-    return new Upkeep(oldestKept, fewer, done, ids);
+    return new Upkeep(oldestKept, fewer, done, ids, holds);
+  }
+
+  /** Adds or replaces a hold, unless its version has expired. */
+  public Upkeep withHold(String name, Hold hold) {
+    if (hold.version < oldestKept) {
+      return this;
+    }
+    Map<String, Hold> more = new HashMap<>(holds);
+    more.put(name, hold);
+    return new Upkeep(oldestKept, pins, done, ids, more);
+  }
+
+  public Upkeep withoutHold(String name) {
+    Map<String, Hold> fewer = new HashMap<>(holds);
+    fewer.remove(name);
+    return new Upkeep(oldestKept, pins, done, ids, fewer);
+  }
+
+  /** Returns whether the version is kept until the batch at this place is published. */
+  boolean isHeld(long version, long place) {
+    return holds.values().stream().anyMatch(it -> it.version == version && it.lastPlace >= place);
   }
 
   /** Records progress, but never takes back another cleaner's. */
@@ -74,11 +120,11 @@ public record Upkeep(long oldestKept, Map<String, Lease> pins, Progress done, Fo
             Math.max(done.oldestKept, made.oldestKept),
             Math.max(done.version, made.version),
             Math.max(done.inputVersion, made.inputVersion));
-    return new Upkeep(oldestKept, pins, both, ids);
+    return new Upkeep(oldestKept, pins, both, ids, holds);
   }
 
   /** Replaces the folded ids, unless another cleaner has since replaced {@code before}. */
   public Upkeep replacing(FoldedIds before, FoldedIds after) {
-    return ids.equals(before) ? new Upkeep(oldestKept, pins, done, after) : this;
+    return ids.equals(before) ? new Upkeep(oldestKept, pins, done, after, holds) : this;
   }
 }

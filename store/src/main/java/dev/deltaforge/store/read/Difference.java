@@ -11,21 +11,22 @@ import java.util.List;
 import java.util.Set;
 
 /** One set minus another. The segments that both name cancel, and are never read. */
-final class Difference {
+public final class Difference {
   private final SetCursor gone;
   private final SetCursor come;
 
-  Difference(SegmentReader reader, List<Segment> before, List<Segment> after) {
+  public Difference(SegmentReader reader, List<Segment> before, List<Segment> after) {
     gone = reader.set(without(before, after));
     come = reader.set(without(after, before));
   }
 
   /** Returns the rows under a prefix. That ends the cursor which was returned before. */
-  Cursor select(byte[] prefix, int length) {
+  public Cursor select(byte[] prefix, int length) {
     return Merge.of(List.of(new Negated(gone.select(prefix, length)), come.select(prefix, length)));
   }
 
-  private static List<Segment> without(List<Segment> segments, List<Segment> others) {
+  /** Returns the segments that are not among the others. */
+  public static List<Segment> without(List<Segment> segments, List<Segment> others) {
     Set<Segment> shared = new HashSet<>(others);
     return segments.stream().filter(segment -> !shared.contains(segment)).toList();
   }

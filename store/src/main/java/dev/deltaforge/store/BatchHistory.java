@@ -1,0 +1,97 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.ledger.BatchEntry;
+import dev.deltaforge.store.ledger.FoldedIds;
+import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Receipt;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.BatchSummary;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Describes accepted batches, from the log while it has them and from their receipts after. */
+record BatchHistory(Store store, Ledger ledger) {
+  /** Lists the newest of the batches numbered above {@code after}, up to and with {@code upTo}. */
+  BatchList list(long after, long upTo, int limit) {
+    Version head = store.head();
+    long last = Math.max(after, Math.min(upTo, store.accepted()));
+    long skipped = Math.max(after, last - limit);
+    Map<String, Batch> logged = new HashMap<>();
+    ledger.batches().stillLogged(skipped, last).forEach(batch -> logged.put(batch.id(), batch));
+    Map<String, Long> versions = versionsByBatch(head, skipped);
+    List<BatchSummary> batches = new ArrayList<>();
+    for (Receipt receipt : receipts(skipped, last).descendingMap().values()) {
+      Optional<Batch> batch = Optional.ofNullable(logged.get(receipt.id()));
+      batches.add(
+          new BatchSummary(
+              receipt.number(),
+              receipt.id(),
+              batch.map(Batch::kind).orElseGet(() -> kindOf(receipt)).toString(),
+              receipt.input().isEmpty() ? null : receipt.input(),
+              RollbackTarget.of(receipt).map(RollbackTarget::version).orElse(null),
+              receipt.number() > head.inputVersion(),
+              versions.get(receipt.id()),
+              batch.map(Batch::received).orElse(null),
+              batch.map(it -> it.parts().stream().mapToLong(Part::lines).sum()).orElse(null)));
+    }
+    return new BatchList(last - after, batches);
+  }
+
+  /** The content of every batch but one of changes starts with its kind. */
+  private static Batch.Kind kindOf(Receipt receipt) {
+    return Stream.of(Batch.Kind.values())
+        .filter(kind -> receipt.content().startsWith(kind + "-"))
+        .findAny()
+        .orElse(Batch.Kind.CHANGES);
+  }
+
+  private Map<String, Long> versionsByBatch(Version head, long after) {
+    Map<String, Long> versions = new HashMap<>();
+    long oldest = store.kept().oldest();
+    for (long number = head.number(); number >= oldest; number--) {
+      Version version = ledger.versions().version(number).orElse(null);
+      if (version == null || version.inputVersion() <= after) {
+        break;
+      }
+      version.batchIds().forEach(id -> versions.put(id, version.number()));
+    }
+    return versions;
+  }
+
+  /** Reads the folded ids second, so that they cover whatever the entries no longer do. */
+  private NavigableMap<Long, Receipt> receipts(long after, long upTo) {
+    NavigableMap<Long, Receipt> receipts = new TreeMap<>();
+    for (BatchEntry entry : ledger.batches().entries().values()) {
+      entry.receipts().forEach(receipt -> receipts.put(receipt.number(), receipt));
+    }
+    long lastFolded = Math.min(upTo, receipts.isEmpty() ? upTo : receipts.firstKey() - 1);
+    if (after < lastFolded) {
+      folded(after, lastFolded).forEach(receipt -> receipts.put(receipt.number(), receipt));
+    }
+    return receipts.subMap(after, false, upTo, true);
+  }
+
+  private List<Receipt> folded(long after, long upTo) {
+    while (true) {
+      FoldedIds ids = ledger.upkeep().get().ids();
+      try {
+        return ids.between(after, upTo, store.storage());
+      } catch (DamagedFileException e) {
+        // A cleaner that folds more deletes the files that it has merged.
+        if (ids.equals(ledger.upkeep().get().ids())) {
+          throw e;
+        }
+      }
+    }
+  }
+}

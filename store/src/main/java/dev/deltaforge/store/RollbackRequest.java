@@ -1,0 +1,147 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Receipt;
+import dev.deltaforge.store.ledger.Upkeep.Hold;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.BatchSummary;
+import dev.deltaforge.store.model.RolledBack;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts a rollback in the batch log, and keeps its version from clean-up until it is published.
+ *
+ * <p>The hold and the batch go to different logs, so they cannot be one commit. For example, with
+ * 41 batches in the log, the request first commits "keep version 7 until batch 42 is published",
+ * and then offers a batch that the log may accept only as number 42 or lower. If the process dies
+ * in between, another batch becomes number 42, and the hold ends when that one is published.
+ *
+ * <p>The same limit enforces confirmation. An unconfirmed rollback may only take the place directly
+ * after a published input version, so no pending batch can come before it.
+ */
+record RollbackRequest(Store store, Ledger ledger, String id, long toVersion, boolean confirmed) {
+  private static final Logger LOG = LoggerFactory.getLogger(RollbackRequest.class);
+  private static final long MOST_ROOM = 1 << 16;
+  private static final int LISTED = 100;
+  private static final int LISTED_IN_A_REFUSAL = 10;
+
+  RolledBack accept() {
+    // Under a stream of other batches, each try leaves more room for those that get in first.
+    for (long room = 1; ; room = Math.min(4 * room, MOST_ROOM)) {
+      String name = Folders.UPLOADS + "/" + Folders.uniqueName(store.uploadNumber());
+      Optional<Receipt> receipt = ledger.batches().receipt(id);
+      if (receipt.isEmpty()) {
+        receipt = tryOnce(name, room);
+      }
+      if (receipt.isPresent()) {
+        return answer(receipt.get(), !receipt.get().upload().equals(name));
+      }
+    }
+  }
+
+  private Optional<Receipt> tryOnce(String name, long room) {
+    RollbackTarget target;
+    long lastPlace;
+    try {
+      target = new RollbackTarget(toVersion, store.version(toVersion).inputVersion());
+      lastPlace = confirmed ? store.accepted() + room : placeAfterPublished(target);
+      Hold hold = new Hold(toVersion, lastPlace);
+      ledger.upkeep().update(upkeep -> upkeep.withHold(name, hold)).checkKept(toVersion);
+    } catch (DeltaForgeException refused) {
+      // An earlier try of this request may have got in meanwhile, and be the very cause.
+      return Optional.of(ledger.batches().receipt(id).orElseThrow(() -> reworded(refused)));
+    }
+    // If this throws, the batch may yet be accepted, and the hold must stay.
+    Optional<Receipt> receipt = ledger.batches().acceptBy(lastPlace, name, target.batch(id));
+    trimHold(name, receipt.filter(it -> it.upload().equals(name)).map(Receipt::number));
+    return receipt;
+  }
+
+  /** Ends the hold at the batch's real place, or now if it got none. */
+  private void trimHold(String name, Optional<Long> place) {
+    try {
+      ledger
+          .upkeep()
+          .update(
+              upkeep ->
+                  place
+                      .map(number -> upkeep.withHold(name, new Hold(toVersion, number)))
+                      .orElseGet(() -> upkeep.withoutHold(name)));
+    } catch (DeltaForgeException e) {
+      LOG.warn("Version {} may be kept for longer than needed: {}", toVersion, e.getMessage());
+    }
+  }
+
+  private long placeAfterPublished(RollbackTarget target) {
+    long accepted = store.accepted();
+    long published = store.head().inputVersion();
+    if (accepted > published) {
+      store.kept().require(toVersion);
+      throw unconfirmed(undone(target, accepted, LISTED_IN_A_REFUSAL), accepted - published);
+    }
+    return published + 1;
+  }
+
+  private RolledBack answer(Receipt receipt, boolean duplicate) {
+    RollbackTarget target =
+        RollbackTarget.of(receipt)
+            .filter(accepted -> accepted.version() == toVersion)
+            .orElseThrow(() -> idReused(receipt));
+    BatchList undone = undone(target, receipt.number() - 1, LISTED);
+    return new RolledBack(id, receipt.number(), duplicate, toVersion, undone);
+  }
+
+  private BatchList undone(RollbackTarget target, long upTo, int limit) {
+    return new BatchHistory(store, ledger).list(target.inputVersion(), upTo, limit);
+  }
+
+  private DeltaForgeException unconfirmed(BatchList undone, long pending) {
+    StringBuilder list = new StringBuilder();
+    for (BatchSummary batch : undone.batches()) {
+      list.append(
+          "  %d: %s '%s', %s\n"
+              .formatted(
+                  batch.inputVersion(),
+                  batch.kind(),
+                  batch.id().replaceAll("\\p{Cc}", "?"),
+                  batch.pending() ? "pending" : "published"));
+    }
+    long unlisted = undone.total() - undone.batches().size();
+    list.append(unlisted > 0 ? "  and %d earlier\n".formatted(unlisted) : "");
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        """
+        A rollback to version %d would undo these batches, %d of them still pending:
+        %sNo version holds a pending batch, so a later rollback cannot bring it back. Nothing was \
+        accepted. If that is what you want, repeat it with --confirm."""
+            .formatted(toVersion, pending, list));
+  }
+
+  private DeltaForgeException reworded(DeltaForgeException refused) {
+    if (refused.code() != ErrorCode.EXPIRED) {
+      return refused;
+    }
+    return new DeltaForgeException(
+        ErrorCode.EXPIRED,
+        """
+        Cannot roll back to version %d: it has expired and been cleaned up, and the oldest kept is \
+        %d. Nothing was accepted. Choose a kept version, or run `export --input` on a backup and \
+        submit that as a snapshot."""
+            .formatted(toVersion, store.kept().oldest()),
+        refused);
+  }
+
+  private DeltaForgeException idReused(Receipt receipt) {
+    return new DeltaForgeException(
+        ErrorCode.ID_REUSED,
+        """
+        Cannot roll back under the id '%s': it names another batch, input version %d. Nothing was \
+        accepted. Use a new id."""
+            .formatted(id, receipt.number()));
+  }
+}
