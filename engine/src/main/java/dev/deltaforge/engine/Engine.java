@@ -10,7 +10,6 @@ import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Explainer;
 import dev.deltaforge.engine.run.Outcome;
-import dev.deltaforge.engine.run.Pending;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.task.Runner;
@@ -106,7 +105,7 @@ public final class Engine {
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;
-      Outcome outcome = next.compute(run, Pending.of(batches), choice);
+      Outcome outcome = next.compute(run, batches, choice);
       RunReport report = next.commit(run.job(), batches, outcome, startNanos);
       mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
       return report;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.rollback.Restorer;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Outcome;
 import dev.deltaforge.engine.run.Pending;
@@ -30,6 +31,7 @@ import java.util.Optional;
 final class NextVersion implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  private final Store store;
   private final Version base;
   private final Draft draft;
   private State state;
@@ -38,6 +40,7 @@ final class NextVersion implements AutoCloseable {
   private boolean claimed;
 
   NextVersion(Store store, Version base) {
+    this.store = store;
     this.base = base;
     this.state = store.state(base.number());
     this.draft = store.draft(base);
@@ -77,13 +80,18 @@ final class NextVersion implements AutoCloseable {
   }
 
   /** Damaged state turns the run into a rebuild. Damaged input stops it. */
-  Outcome compute(Run run, Pending pending, Choice choice) {
+  Outcome compute(Run run, List<Batch> pending, Choice choice) {
     try {
       if (!choice.isFull()) {
         checkUndamaged();
       }
-      return run.compute(state(), pending, choice, destination())
-          .withOverdueMerges(run.merger(), destination());
+      Restorer.Start start =
+          new Restorer(store, run.runner(), run.job(), run.progress())
+              .start(base, state(), pending, destination());
+      Outcome outcome =
+          run.compute(start.state(), Pending.of(start.batches()), choice, destination());
+      start.audit(outcome.state());
+      return outcome.withOverdueMerges(run.merger(), destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {

@@ -2,20 +2,23 @@ package dev.deltaforge.engine.ingest;
 
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Rewind;
 import java.util.List;
 import java.util.function.Function;
 
-/** The batches of one input that are accepted, but not yet in the version {@code head}. */
+/**
+ * What one input will be once all accepted batches are published: its records in the version {@code
+ * head}, and then these batches. While a rollback is pending, that is the version it returns to.
+ */
 record Backlog(long head, List<Batch> batches) {
   /** Runs {@code reader}, and again if it failed while a run and clean-up took the files away. */
   static <T> T read(Store store, String input, Function<Backlog, T> reader) {
     return store.atHead(
         head -> {
+          Rewind pending = Rewind.of(store.batches(head.inputVersion(), store.accepted()));
           List<Batch> batches =
-              store.batches(head.inputVersion(), store.accepted()).stream()
-                  .filter(batch -> batch.input().equals(input))
-                  .toList();
-          return reader.apply(new Backlog(head.number(), batches));
+              pending.later().stream().filter(batch -> batch.input().equals(input)).toList();
+          return reader.apply(new Backlog(pending.toVersion().orElse(head.number()), batches));
         });
   }
 

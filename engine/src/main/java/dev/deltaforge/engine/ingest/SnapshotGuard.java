@@ -84,7 +84,9 @@ final class SnapshotGuard {
     bound = Math.max(1, (long) Partitions.MAX * SAMPLED_KEYS / Math.max(SAMPLED_KEYS, keys));
     Set<ByteBuffer> sample;
     try {
-      sample = kept(state.segments(Sets.fingerprints(input.name())));
+      // A version whose job did not declare the input has its records, but no fingerprints.
+      List<Segment> fingerprints = state.segments(Sets.fingerprints(input.name()));
+      sample = kept(fingerprints.isEmpty() ? state.segments(records) : fingerprints);
     } catch (DamagedFileException e) {
       // The records start with their keys too. They are only dearer to read.
       sample = kept(state.segments(records));

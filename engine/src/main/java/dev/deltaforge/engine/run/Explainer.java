@@ -10,6 +10,7 @@ import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Segment;
@@ -38,6 +39,11 @@ public final class Explainer {
 
   public Explanation explain(List<Batch> pending) {
     Choice next = Choice.before(version, pending, job, Mode.AUTO);
+    Rewind rewind = Rewind.of(pending);
+    String reason = next.reason();
+    if (rewind.toVersion().isPresent()) {
+      reason += "; it first rolls the inputs back to version " + rewind.toVersion().getAsLong();
+    }
     return new Explanation(
         version.number(),
         partitions,
@@ -45,7 +51,7 @@ public final class Explainer {
         hotKeys(),
         learned(),
         new Explanation.Next(
-            next.mode(), next.reason(), pending.size(), Pending.of(pending).lines()));
+            next.mode(), reason, pending.size(), Pending.of(rewind.later()).lines()));
   }
 
   private List<Explanation.Step> steps() {

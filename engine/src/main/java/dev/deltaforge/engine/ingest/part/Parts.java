@@ -28,7 +28,7 @@ public final class Parts {
   private Parts() {}
 
   /** Replaces what {@code row} holds with the header of a line. */
-  static void start(RowWriter row, int line) {
+  public static void start(RowWriter row, int line) {
     row.truncate(0).writeFixed(line, HEADER);
   }
 

@@ -1,0 +1,103 @@
+package dev.deltaforge.engine.rollback;
+
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.engine.state.TaskFiles;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.read.Difference;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * Writes one lane's share of what a rollback changes. A declared input's share becomes parts, which
+ * the run reads like any batch's. Any other kept set gets a segment that is simply added to it.
+ */
+record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Destination destination)
+    implements Task<ArrayList<RestoreTask.Written>> {
+  /**
+   * What was written for one set.
+   *
+   * @param read the digest of the difference that it stands for
+   */
+  record Written(String set, Digest read, List<Part> parts, List<Segment> segments)
+      implements Serializable {
+    static Written sum(String set, List<Written> all) {
+      List<Written> own = all.stream().filter(written -> written.set.equals(set)).toList();
+      return new Written(
+          set,
+          own.stream().map(Written::read).reduce(Digest.EMPTY, Digest::plus),
+          own.stream().flatMap(written -> written.parts.stream()).toList(),
+          own.stream().flatMap(written -> written.segments.stream()).toList());
+    }
+  }
+
+  static RestoreTask of(int lane, Lanes lanes, List<SetDifference> all, Destination destination) {
+    List<SetDifference> own =
+        all.stream()
+            .map(difference -> difference.within(lanes.first(lane), lanes.last(lane)))
+            .filter(difference -> difference.bytes() > 0)
+            .toList();
+    return new RestoreTask(lane, lanes, own, destination);
+  }
+
+  @Override
+  public ArrayList<Written> run(TaskContext context) {
+    // No version names this file, so the clean-up after the run deletes it.
+    String path = destination.stateFolder() + "/restore-" + lane + "-" + UUID.randomUUID() + ".seg";
+    try (TaskFiles kept = new TaskFiles(context.files(), destination, lane);
+        SegmentFile parts = new SegmentFile(context.files(), path)) {
+      ArrayList<Written> written = new ArrayList<>();
+      for (SetDifference difference : differences) {
+        written.add(
+            difference.input() == null
+                ? copy(difference, kept.writer(difference.set()), context)
+                : toParts(difference, new RestoredParts(parts, difference.key()), context));
+      }
+      kept.finish();
+      parts.finish();
+      return written;
+    }
+  }
+
+  private Written copy(SetDifference difference, SetWriter writer, TaskContext context) {
+    forEachPartition(
+        difference,
+        context,
+        rows -> {
+          while (rows.next()) {
+            writer.add(rows);
+          }
+        });
+    List<Segment> segments = writer.finish();
+    return new Written(difference.set(), Segment.digestOf(segments), List.of(), segments);
+  }
+
+  private Written toParts(SetDifference difference, RestoredParts parts, TaskContext context) {
+    forEachPartition(difference, context, parts::add);
+    return new Written(difference.set(), parts.read(), parts.finish(), List.of());
+  }
+
+  private void forEachPartition(SetDifference of, TaskContext context, Consumer<Cursor> visit) {
+    byte[] prefix = new byte[Partitions.PREFIX];
+    try (SegmentReader reader = new SegmentReader(context.files())) {
+      Difference rows = new Difference(reader, of.from(), of.to());
+      for (int partition = lanes.first(lane); partition <= lanes.last(lane); partition++) {
+        context.checkWanted();
+        Partitions.set(prefix, partition);
+        visit.accept(rows.select(prefix, prefix.length));
+      }
+    }
+  }
+}

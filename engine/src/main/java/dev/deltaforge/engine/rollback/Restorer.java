@@ -1,0 +1,133 @@
+package dev.deltaforge.engine.rollback;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Rewind;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Digest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Rewrites pending batches that include a rollback as batches that do not, in one parallel stage.
+ *
+ * <p>For example, the head has the records a and b', and version 7 had b and c. Then "roll back to
+ * 7, upsert d" becomes "delete a, upsert b, upsert c, upsert d". Segments that both versions name
+ * cancel and are not read.
+ *
+ * <p>A version may name no file that the one before it has dropped, so the old segments are copied
+ * from and never adopted.
+ */
+public record Restorer(Store store, Runner runner, JobCode job, Progress progress) {
+  /** About how much larger records are than their compressed segments. */
+  private static final int EXPANSION = 4;
+
+  /**
+   * What a run is to start from.
+   *
+   * @param expected the digests that kept sets must end with, where no later batch changes them
+   */
+  public record Start(State state, List<Batch> batches, Map<String, Digest> expected) {
+    /** Refuses a run that did not bring back exactly what the earlier version kept. */
+    public void audit(State next) {
+      expected.forEach((set, digest) -> check(set, digest, next.digest(set)));
+    }
+  }
+
+  /**
+   * Writes the difference to the draft's folders, if there is a rollback among the batches.
+   *
+   * @param state the head's sets, perhaps compacted since it was published
+   */
+  public Start start(Version head, State state, List<Batch> pending, Destination destination) {
+    Rewind rewind = Rewind.of(pending);
+    if (rewind.toVersion().isEmpty()) {
+      return new Start(state, pending, Map.of());
+    }
+    long version = rewind.toVersion().getAsLong();
+    // The head as it was published shares more segments with its past than a compacted one does.
+    State from = store.state(head.number());
+    State to = store.state(version);
+    List<SetDifference> differences = differences(from, to);
+    List<RestoreTask.Written> written = write(differences, version, destination);
+    StateEdit edit = new StateEdit(state);
+    List<Batch> batches = new ArrayList<>();
+    Map<String, Digest> expected = new HashMap<>();
+    for (SetDifference difference : differences) {
+      String set = difference.set();
+      RestoreTask.Written all = RestoreTask.Written.sum(set, written);
+      check(set, to.digest(set), from.digest(set).plus(all.read()));
+      edit.add(set, all.segments());
+      if (difference.input() != null) {
+        batches.add(new Batch("", difference.input(), "", false, Instant.EPOCH, all.parts()));
+      }
+      if (rewind.later().stream().noneMatch(batch -> set.endsWith("/" + batch.input()))) {
+        expected.put(set, to.digest(set));
+      }
+    }
+    batches.addAll(rewind.later());
+    return new Start(edit.finish(), batches, expected);
+  }
+
+  private List<SetDifference> differences(State from, State to) {
+    Map<String, Input<?>> declared = new HashMap<>();
+    job.graph().inputs().forEach(input -> declared.put(Sets.records(input.name()), input));
+    return Stream.concat(from.sets().keySet().stream(), to.sets().keySet().stream())
+        .filter(Sets::isPrecious)
+        .distinct()
+        .sorted()
+        .map(set -> SetDifference.of(set, declared.get(set), from, to))
+        .toList();
+  }
+
+  private List<RestoreTask.Written> write(
+      List<SetDifference> differences, long version, Destination destination) {
+    long bytes = differences.stream().mapToLong(SetDifference::bytes).sum();
+    if (bytes == 0) {
+      return List.of();
+    }
+    Lanes lanes =
+        new Lanes(runner.lanes(bytes * EXPANSION, store.partitions()), store.partitions());
+    List<RestoreTask> tasks =
+        IntStream.range(0, lanes.count())
+            .mapToObj(lane -> RestoreTask.of(lane, lanes, differences, destination))
+            .filter(task -> !task.differences().isEmpty())
+            .toList();
+    String name = "restore version " + version;
+    progress.stageBegins(0, 1, name);
+    try (Workflow workflow = runner.open(job, lanes.count())) {
+      return workflow.run(new Stage<>(0, name, List.of(), tasks)).stream()
+          .flatMap(List::stream)
+          .toList();
+    }
+  }
+
+  private static void check(String set, Digest expected, Digest found) {
+    if (!found.equals(expected)) {
+      throw new DeltaForgeException(
+          ErrorCode.AUDIT_FAILED,
+          """
+          The audit refused the run: the rollback should make %s %s, but makes it %s. Nothing was \
+          published, and the batches stay pending."""
+              .formatted(set, expected, found));
+    }
+  }
+}

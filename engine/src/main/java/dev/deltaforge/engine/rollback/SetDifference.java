@@ -1,0 +1,43 @@
+package dev.deltaforge.engine.rollback;
+
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.read.Difference;
+import dev.deltaforge.store.sorted.Segment;
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * The segments of one kept set that two versions do not share.
+ *
+ * @param input the declared input whose records the set holds. It is null, as is {@code key}, for a
+ *     set that no step maps, such as the records of an input that the job has dropped.
+ * @param from those that only the head names
+ * @param to those that only the earlier version names
+ */
+record SetDifference(String set, String input, Shape key, List<Segment> from, List<Segment> to)
+    implements Serializable {
+  static SetDifference of(String set, Input<?> input, State from, State to) {
+    return new SetDifference(
+        set,
+        input == null ? null : input.name(),
+        input == null ? null : input.keyShape(),
+        Difference.without(from.segments(set), to.segments(set)),
+        Difference.without(to.segments(set), from.segments(set)));
+  }
+
+  /** Returns the share of the partitions from {@code first} to {@code last}. */
+  SetDifference within(int first, int last) {
+    return new SetDifference(
+        set,
+        input,
+        key,
+        from.stream().filter(segment -> segment.overlaps(first, last)).toList(),
+        to.stream().filter(segment -> segment.overlaps(first, last)).toList());
+  }
+
+  long bytes() {
+    return Segment.bytesOf(from) + Segment.bytesOf(to);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.deltaforge.engine.state;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Partitions;
+
+/**
+ * Reads whole records from an input's kept set, for work outside a run's own stages: exports and
+ * rollbacks. A kept row is its partition, key, fingerprint and other fields. For one thread.
+ */
+public final class KeptRecords {
+  private final Shape key;
+  private final RowReader in = new RowReader();
+
+  public KeptRecords(Shape key) {
+    this.key = key;
+  }
+
+  /** Appends a kept row's key, fingerprint and other fields, as a batch's part holds them. */
+  public void writeBody(Cursor kept, RowWriter out) {
+    out.writeBytes(kept.row(), Partitions.PREFIX, kept.length());
+  }
+
+  /** Makes {@code out} the row's partition and all the record's fields, as a table's row is. */
+  public RowWriter asTableRow(Cursor kept, RowWriter out) {
+    key.skip(in.reset(kept.row(), Partitions.PREFIX));
+    out.truncate(0).writeBytes(kept.row(), 0, in.position());
+    out.writeBytes(kept.row(), in.position() + Parts.FINGERPRINT, kept.length());
+    return out;
+  }
+}
