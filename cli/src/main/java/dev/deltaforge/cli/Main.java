@@ -9,8 +9,10 @@ import dev.deltaforge.cli.command.operate.DeployCommand;
 import dev.deltaforge.cli.command.operate.InitCommand;
 import dev.deltaforge.cli.command.operate.PinCommand;
 import dev.deltaforge.cli.command.operate.ServeCommand;
+import dev.deltaforge.cli.command.publish.RollbackCommand;
 import dev.deltaforge.cli.command.publish.RunCommand;
 import dev.deltaforge.cli.command.publish.SubmitCommand;
+import dev.deltaforge.cli.command.read.BatchesCommand;
 import dev.deltaforge.cli.command.read.ChangesCommand;
 import dev.deltaforge.cli.command.read.ExplainCommand;
 import dev.deltaforge.cli.command.read.ExportCommand;
@@ -45,6 +47,8 @@ public final class Main {
           RunCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
+          BatchesCommand.class,
+          RollbackCommand.class,
           GetCommand.class,
           ChangesCommand.class,
           ExportCommand.class,

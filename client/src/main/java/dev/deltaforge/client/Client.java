@@ -2,6 +2,8 @@ package dev.deltaforge.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -110,6 +112,29 @@ public final class Client {
     return servers.ask(new Request("GET", "/v1/versions").with("limit", limit), JsonNode.class);
   }
 
+  /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
+  public BatchList batches(long before, int limit) {
+    return servers.ask(
+        new Request("GET", "/v1/batches").with("before", before).with("limit", limit),
+        BatchList.class);
+  }
+
+  /**
+   * Accepts a batch that makes all inputs what they were in a kept version. The next run publishes
+   * it. However often it is sent under one id, it is accepted at most once.
+   *
+   * @param confirmed whether it may undo pending batches, which no version holds
+   */
+  public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
+    var request = new Request("PUT", "/v1/rollbacks/%s", id);
+    return servers.ask(request.with("to", toVersion).with("confirm", confirmed), RolledBack.class);
+  }
+
+  /** Lists the job's inputs under {@code inputs}, with how many records a version keeps of each. */
+  public JsonNode keptInputs(long version) {
+    return servers.ask(new Request("GET", "/v1/versions/%s/inputs", version), JsonNode.class);
+  }
+
   /** Returns the names of the job's inputs. */
   public List<String> inputs() {
     return servers.ask(new Request("GET", "/v1/inputs"), JsonNode.class).findValuesAsText("name");
@@ -180,6 +205,19 @@ public final class Client {
       String table, long version, String format, int shard, int shards, Path file) {
     var request = new Request("GET", "/v1/tables/%s/shards/%s", table, shard).with("of", shards);
     servers.download(request.with("version", version).with("format", format), file, shard);
+  }
+
+  /** Saves one of {@code shards} disjoint parts of an input, as lines that a batch may hold. */
+  public void downloadInputShard(String input, long version, int shard, int shards, Path file) {
+    var request = new Request("GET", "/v1/inputs/%s/shards/%s", input, shard).with("of", shards);
+    servers.download(request.with("version", version), file, shard);
+  }
+
+  /** Has the cluster write the kept records of inputs to a folder that the servers allow. */
+  public JsonNode exportInputs(long version, List<String> inputs, String folder) {
+    var request = new Request("POST", "/v1/versions/%s/exports", version);
+    inputs.forEach(input -> request.with("input", input));
+    return servers.ask(request.with("out", folder), JsonNode.class);
   }
 
   /** Has the cluster write tables (all, if none is named) to a folder that the servers allow. */

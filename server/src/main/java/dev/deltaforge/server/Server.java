@@ -12,6 +12,7 @@ import dev.deltaforge.server.routes.Gates;
 import dev.deltaforge.server.routes.Head;
 import dev.deltaforge.server.routes.OrderRoutes;
 import dev.deltaforge.server.routes.PageRoutes;
+import dev.deltaforge.server.routes.RecoveryRoutes;
 import dev.deltaforge.server.routes.StatusRoutes;
 import dev.deltaforge.server.routes.TableRoutes;
 import dev.deltaforge.server.routes.VersionRoutes;
@@ -70,6 +71,7 @@ public final class Server implements AutoCloseable {
                 new VersionRoutes(store, settings.keepVersions()).routes(gates),
                 new StatusRoutes(head, council, settings.schedule(), metrics).routes(gates),
                 tables.routes(gates),
+                new RecoveryRoutes(store, backend.job(), tables, council::arrived).routes(gates),
                 PageRoutes.routes(gates))
             .flatMap(List::stream)
             .toList();

@@ -23,22 +23,37 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** An export from servers to a local folder: shards, fetched side by side from all of them. */
-record Download(Client client, long version, Format format) {
-  private static final long ROWS_A_SHARD = 2_000_000;
+record Download(Client client, long version, Format format, Source source) {
   private static final int MOST_SHARDS = 2_000;
   private static final int AT_ONCE = 8;
 
   /** A pin made through a server cannot be ended early, so its lease is short. */
   private static final Duration LEASE = Duration.ofHours(1);
 
+  /** What is exported. An input's records tend to be far larger than a table's rows. */
+  enum Source {
+    TABLES("table", 2_000_000),
+    INPUTS("input", 100_000);
+
+    private final String noun;
+    private final long rowsAShard;
+
+    Source(String noun, long rowsAShard) {
+      this.noun = noun;
+      this.rowsAShard = rowsAShard;
+    }
+  }
+
   private record Fetched(String table, String file, long rows) {}
 
   Export to(String out, List<String> names) {
     JsonNode described = client.version(version);
     Map<String, Long> rows = new LinkedHashMap<>();
-    described
-        .path("tables")
-        .forEach(t -> rows.put(t.path("name").asText(), t.path("rows").asLong()));
+    JsonNode listed =
+        source == Source.TABLES
+            ? described.path("tables")
+            : client.keptInputs(version).path("inputs");
+    listed.forEach(t -> rows.put(t.path("name").asText(), t.path("rows").asLong()));
     List<String> all = List.copyOf(rows.keySet());
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
     List<Export.Written> tables = chosen.stream().map(name -> find(name, rows)).toList();
@@ -55,8 +70,8 @@ record Download(Client client, long version, Format format) {
     if (!rows.containsKey(name)) {
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND,
-          "Version %d has no table '%s'. %s"
-              .formatted(version, name, Names.hint(name, rows.keySet())));
+          "Version %d has no %s '%s'. %s"
+              .formatted(version, source.noun, name, Names.hint(name, rows.keySet())));
     }
     return new Export.Written(name, rows.get(name));
   }
@@ -64,7 +79,7 @@ record Download(Client client, long version, Format format) {
   private Set<String> fetch(List<Export.Written> tables, Staging staging) {
     List<Supplier<Fetched>> shards = new ArrayList<>();
     for (Export.Written table : tables) {
-      int count = (int) Math.min(MOST_SHARDS, 1 + table.rows() / ROWS_A_SHARD);
+      int count = (int) Math.min(MOST_SHARDS, 1 + table.rows() / source.rowsAShard);
       IntStream.range(0, count)
           .forEach(shard -> shards.add(() -> fetch(table.name(), shard, count, staging)));
     }
@@ -76,7 +91,11 @@ record Download(Client client, long version, Format format) {
   private Fetched fetch(String table, int shard, int shards, Staging staging) {
     String file = staging.newFile(table, shard);
     Path path = Path.of(staging.location(), file);
-    client.downloadShard(table, version, format.toString(), shard, shards, path);
+    if (source == Source.TABLES) {
+      client.downloadShard(table, version, format.toString(), shard, shards, path);
+    } else {
+      client.downloadInputShard(table, version, shard, shards, path);
+    }
     try {
       return new Fetched(table, file, format.rowsIn(path));
     } catch (IOException e) {
@@ -84,7 +103,7 @@ record Download(Client client, long version, Format format) {
     }
   }
 
-  private static void checkWhole(Export.Written table, List<Fetched> files) {
+  private void checkWhole(Export.Written table, List<Fetched> files) {
     long rows =
         files.stream().filter(it -> it.table.equals(table.name())).mapToLong(Fetched::rows).sum();
     if (rows != table.rows()) {
@@ -92,10 +111,10 @@ record Download(Client client, long version, Format format) {
     }
   }
 
-  private static DeltaForgeException incomplete(String table, String problem) {
+  private DeltaForgeException incomplete(String table, String problem) {
     return new DeltaForgeException(
         ErrorCode.UNAVAILABLE,
-        "The download of table '%s' is not whole: %s. Nothing was exported. Try again."
-            .formatted(table, problem));
+        "The download of %s '%s' is not whole: %s. Nothing was exported. Try again."
+            .formatted(source.noun, table, problem));
   }
 }

@@ -22,6 +22,8 @@ import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.store.CleanUp;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -78,7 +80,24 @@ record ServerTarget(Client client) implements Target {
   public Export export(long version, List<String> tables, Format format, String out) {
     return out.contains("://")
         ? WIRE.read(client.export(version, tables, format.toString(), out), Export.class)
-        : new Download(client, version, format).to(out, tables);
+        : new Download(client, version, format, Download.Source.TABLES).to(out, tables);
+  }
+
+  @Override
+  public Export exportInputs(long version, List<String> inputs, String out) {
+    return out.contains("://")
+        ? WIRE.read(client.exportInputs(version, inputs, out), Export.class)
+        : new Download(client, version, Format.JSONL, Download.Source.INPUTS).to(out, inputs);
+  }
+
+  @Override
+  public BatchList batches(long before, int limit) {
+    return client.batches(before, limit);
+  }
+
+  @Override
+  public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
+    return client.rollBack(id, toVersion, confirmed);
   }
 
   @Override

@@ -30,6 +30,8 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
@@ -40,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -117,14 +120,33 @@ final class StoreTarget implements Target {
 
   @Override
   public Export export(long version, List<String> names, Format format, String out) {
+    return export(out, exporter -> exporter.export(version, names, format, out));
+  }
+
+  private Export export(String out, Function<Exporter, Export> work) {
     if (sparkUrl.isPresent() && !out.contains("://")) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "A cluster cannot write to a local folder. Export to hdfs://…, or leave out --spark.");
     }
     try (Runner runner = runner()) {
-      return new Exporter(store, runner, Jobs.current(store)).export(version, names, format, out);
+      return work.apply(new Exporter(store, runner, Jobs.current(store)));
     }
+  }
+
+  @Override
+  public Export exportInputs(long version, List<String> inputs, String out) {
+    return export(out, exporter -> exporter.exportInputs(version, inputs, out));
+  }
+
+  @Override
+  public BatchList batches(long before, int limit) {
+    return store.listBatches(before, limit);
+  }
+
+  @Override
+  public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
+    return store.rollBack(id, toVersion, confirmed);
   }
 
   @Override

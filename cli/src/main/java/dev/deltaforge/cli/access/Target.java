@@ -17,6 +17,8 @@ import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.store.CleanUp;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -58,6 +60,15 @@ public interface Target extends AutoCloseable {
 
   /** Exports the named tables, or all if none is named. */
   Export export(long version, List<String> tables, Format format, String out);
+
+  /** Exports the records that a version keeps of these inputs, as JSON Lines. */
+  Export exportInputs(long version, List<String> inputs, String out);
+
+  /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
+  BatchList batches(long before, int limit);
+
+  /** Accepts a batch that makes all inputs what they were in a kept version. */
+  RolledBack rollBack(String id, long toVersion, boolean confirmed);
 
   Verification verify(long version);
 

@@ -52,11 +52,12 @@ public final class ReportText {
             next(job.next()));
   }
 
-  public static String of(Export export) {
-    TextTable tables = new TextTable("table", ">rows");
+  /** Describes an export of things that are each called {@code noun}. */
+  public static String of(Export export, String noun) {
+    TextTable tables = new TextTable(noun, ">rows");
     export.tables().forEach(table -> tables.add(table.name(), table.rows()));
-    return "Exported version %s to %s/<table>/*.%s\n%s"
-        .formatted(export.version(), export.out(), export.format(), tables);
+    return "Exported version %s to %s/<%s>/*.%s\n%s"
+        .formatted(export.version(), export.out(), noun, export.format(), tables);
   }
 
   private static String hotKeys(Explanation job) {

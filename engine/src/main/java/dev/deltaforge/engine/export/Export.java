@@ -13,6 +13,6 @@ import java.util.List;
 public record Export(
     long version, long inputVersion, Format format, String out, List<Written> tables) {
 
-  /** One table. */
+  /** One table, or one input. */
   public record Written(String name, long rows) {}
 }

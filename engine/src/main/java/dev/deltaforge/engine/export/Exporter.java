@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.export;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.export.ExportTask.ShardFile;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
@@ -8,7 +9,6 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
@@ -38,29 +38,43 @@ public final class Exporter {
     Version version = store.version(number);
     List<String> all = version.tables().stream().map(Table::name).toList();
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
-    List<Table> tables = chosen.stream().map(version::table).toList();
+    List<Shard> tables = chosen.stream().map(name -> Shard.of(store, number, name, 0, 1)).toList();
+    return export(version, all, tables, format, out);
+  }
+
+  /** Writes the records that a version keeps of these inputs, as lines that a batch may hold. */
+  public Export exportInputs(long number, List<String> names, String out) {
+    List<String> all = job.graph().inputs().stream().map(Input::name).toList();
+    List<Shard> inputs =
+        names.stream()
+            .distinct()
+            .map(name -> Shard.ofInput(store, number, job.graph(), name, 0, 1))
+            .toList();
+    return export(store.version(number), all, inputs, Format.JSONL, out);
+  }
+
+  private Export export(
+      Version version, List<String> all, List<Shard> wholes, Format format, String out) {
+    long number = version.number();
+    List<Table> tables = wholes.stream().map(Shard::table).toList();
+    List<String> chosen = tables.stream().map(Table::name).toList();
     try (ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
       Staging staging = folder.begin();
-      List<ShardFile> files = store.kept().holding(number, () -> write(chosen, staging));
+      List<ShardFile> files = store.kept().holding(number, () -> write(wholes, staging));
       List<Export.Written> audited = tables.stream().map(table -> audit(table, files)).toList();
       folder.publish(files.stream().map(ShardFile::path).collect(Collectors.toSet()));
       return new Export(number, version.inputVersion(), format, staging.location(), audited);
     }
   }
 
-  private List<ShardFile> write(List<String> tables, Staging staging) {
-    State state = store.state(staging.version());
-    long bytes =
-        tables.stream()
-            .flatMap(table -> state.segments(Table.setOf(table)).stream())
-            .mapToLong(Segment::bytes)
-            .sum();
+  private List<ShardFile> write(List<Shard> wholes, Staging staging) {
+    long bytes = wholes.stream().map(Shard::segments).mapToLong(Segment::bytesOf).sum();
     int lanes = runner.lanes(bytes * EXPANSION, store.partitions());
     List<ExportTask> tasks = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {
       List<Shard> shards = new ArrayList<>();
-      for (String table : tables) {
-        shards.add(Shard.of(store, staging.version(), table, lane, lanes));
+      for (Shard whole : wholes) {
+        shards.add(whole.cut(lane, lanes));
       }
       tasks.add(new ExportTask(lane, shards, staging));
     }
@@ -80,7 +94,7 @@ public final class Exporter {
     if (!written.equals(table.digest())) {
       throw new DeltaForgeException(
           ErrorCode.AUDIT_FAILED,
-          "The rows read from table '%s' do not add up to its digest. Nothing was exported. Run verify."
+          "The rows read from '%s' do not add up to its digest. Nothing was exported. Run verify."
               .formatted(table.name()));
     }
     return new Export.Written(table.name(), written.rows());

@@ -1,9 +1,15 @@
 package dev.deltaforge.engine.export;
 
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.state.KeptRecords;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.read.TableFiles;
@@ -17,27 +23,52 @@ import java.io.Serializable;
 import java.util.List;
 
 /**
- * The rows of a table in some consecutive partitions.
+ * The rows of a table, or the records of an input, in some consecutive partitions.
  *
+ * @param table for an input, a table with its name, fields and digest
  * @param end the partition after its last
  */
-public record Shard(Table table, List<Segment> segments, int first, int end)
+public record Shard(Table table, List<Segment> segments, int first, int end, boolean isInput)
     implements Serializable {
 
   /** Returns one of {@code count} shards that together hold each row of a version's table once. */
   public static Shard of(Store store, long version, String name, int number, int count) {
+    Table table = store.version(version).table(name);
+    List<Segment> segments = store.state(version).segments(Table.setOf(name));
+    return new Shard(table, segments, 0, store.partitions(), false).cut(number, count);
+  }
+
+  /** As {@link #of}, for the records that a version keeps of one of the job's inputs. */
+  public static Shard ofInput(
+      Store store, long version, Graph job, String name, int number, int count) {
+    Input<?> input = inputOf(job, name);
+    List<Segment> segments = store.state(version).segments(Sets.records(name));
+    Table table = new Table(name, input.shape(), input.keyFields(), Segment.digestOf(segments));
+    return new Shard(table, segments, 0, store.partitions(), true).cut(number, count);
+  }
+
+  private static Input<?> inputOf(Graph job, String name) {
+    List<String> names = job.inputs().stream().map(Input::name).toList();
+    if (!names.contains(name)) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND,
+          "The job has no input '%s'. %s".formatted(name, Names.hint(name, names)));
+    }
+    return job.inputs().get(names.indexOf(name));
+  }
+
+  /** Returns one of {@code count} parts of a shard that has all partitions. */
+  Shard cut(int number, int count) {
     if (number < 0 || number >= count) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "There is no shard %d of %d. Count from 0.".formatted(number, count));
     }
-    Table table = store.version(version).table(name);
     // Cut as a run's lanes are, so that a task finds its files where that lane left them.
-    int first = Lanes.first(number, count, store.partitions());
-    int end = Lanes.first(number + 1, count, store.partitions());
-    List<Segment> segments = store.state(version).segments(Table.setOf(name));
-    return new Shard(
-        table, segments.stream().filter(s -> s.overlaps(first, end - 1)).toList(), first, end);
+    int from = Lanes.first(number, count, end);
+    int to = Lanes.first(number + 1, count, end);
+    List<Segment> own = segments.stream().filter(s -> s.overlaps(from, to - 1)).toList();
+    return new Shard(table, own, from, to, isInput);
   }
 
   /**
@@ -47,12 +78,14 @@ public record Shard(Table table, List<Segment> segments, int first, int end)
   public Digest writeTo(OutputStream out, Format format, FileSystem files) throws IOException {
     Digest.Sum written = new Digest.Sum();
     RowSink sink = format.sink(table, out);
+    KeptRecords records = new KeptRecords(table.shape().first(table.keyFields()));
+    RowWriter record = new RowWriter();
     try (SegmentReader reader = new SegmentReader(files)) {
       SetCursor rows = reader.set(segments);
       for (int partition = first; partition < end; partition++) {
         for (rows.selectPartition(partition); rows.next(); ) {
           for (long left = TableFiles.occurrences(table, rows); left > 0; left--) {
-            sink.add(rows.row());
+            sink.add(isInput ? records.asTableRow(rows, record).bytes() : rows.row());
           }
           written.add(rows.row(), rows.length(), rows.weight());
         }

@@ -17,7 +17,8 @@ import java.util.List;
   @Type(Order.Explain.class),
   @Type(Order.ListWorkers.class),
   @Type(Order.Verify.class),
-  @Type(Order.Export.class)
+  @Type(Order.Export.class),
+  @Type(Order.ExportInputs.class)
 })
 public sealed interface Order {
   record Run(Mode mode) implements Order {}
@@ -34,4 +35,6 @@ public sealed interface Order {
   record Verify(long version) implements Order {}
 
   record Export(long version, List<String> tables, Format format, String folder) implements Order {}
+
+  record ExportInputs(long version, List<String> inputs, String folder) implements Order {}
 }

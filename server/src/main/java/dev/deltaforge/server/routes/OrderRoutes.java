@@ -13,6 +13,7 @@ import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.io.Folders;
+import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
@@ -96,10 +97,13 @@ public final class OrderRoutes {
       throw new ForbiddenResponse(
           "An export must go to a plainly named folder under " + root + ".");
     }
-    return new Order.Export(
-        given.pathNumber("version", Long.MAX_VALUE),
-        given.all("table"),
-        given.choice("format", Format.values()),
-        folder);
+    long version = given.pathNumber("version", Long.MAX_VALUE);
+    Format format = given.choice("format", Format.values());
+    if (given.all("input").isEmpty()) {
+      return new Order.Export(version, given.all("table"), format, folder);
+    } else if (format != Format.JSONL || !given.all("table").isEmpty()) {
+      throw new BadRequestResponse("Inputs are exported as jsonl, and without any 'table'.");
+    }
+    return new Order.ExportInputs(version, given.all("input"), folder);
   }
 }

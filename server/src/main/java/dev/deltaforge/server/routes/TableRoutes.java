@@ -30,7 +30,7 @@ public final class TableRoutes implements AutoCloseable {
   private static final String LINES = "application/x-ndjson";
   private static final String PARQUET = "application/vnd.apache.parquet";
   private static final int USUAL_ROWS = 1000;
-  private static final int MOST_SHARDS = 1 << 16;
+  static final int MOST_SHARDS = 1 << 16;
 
   private final Store store;
   private final FileSystem files;
@@ -110,6 +110,11 @@ public final class TableRoutes implements AutoCloseable {
     Shard shard =
         Shard.of(
             store, version, request.pathParam("table"), number, given.count("of", 1, MOST_SHARDS));
+    send(request, shard, version, format);
+  }
+
+  /** Streams a shard, and blames a failure on the version's expiry if it has expired. */
+  void send(Context request, Shard shard, long version, Format format) throws IOException {
     OutputStream body = Answers.stream(request, format == Format.JSONL ? LINES : PARQUET);
     try {
       shard.writeTo(body, format, files);

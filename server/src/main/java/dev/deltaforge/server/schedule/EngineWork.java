@@ -114,6 +114,9 @@ public final class EngineWork implements Work {
     } else if (order instanceof Order.Export export) {
       return new Exporter(store, connected().runner(), job.get())
           .export(export.version(), export.tables(), export.format(), export.folder());
+    } else if (order instanceof Order.ExportInputs export) {
+      return new Exporter(store, connected().runner(), job.get())
+          .exportInputs(export.version(), export.inputs(), export.folder());
     }
     return connected().engine().explain(job.get());
   }

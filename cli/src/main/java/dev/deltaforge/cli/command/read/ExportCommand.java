@@ -13,8 +13,8 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "export",
-    header = "Write the tables of one version as files.",
-    description = "Each table gets a folder, which replaces that of an earlier export.")
+    header = "Write the tables or the inputs of one version as files.",
+    description = "Each table or input gets a folder, which replaces that of an earlier export.")
 public final class ExportCommand extends WorkCommand {
   @Option(
       names = "--out",
@@ -26,6 +26,12 @@ public final class ExportCommand extends WorkCommand {
   @Option(names = "--table", paramLabel = "T", description = "May be repeated. Default: all.")
   List<String> tables = new ArrayList<>();
 
+  @Option(
+      names = "--input",
+      paramLabel = "NAME",
+      description = "Write this input's records instead, as lines for submit. May be repeated.")
+  List<String> inputs = new ArrayList<>();
+
   @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
   Long version;
 
@@ -34,12 +40,18 @@ public final class ExportCommand extends WorkCommand {
 
   @Override
   protected int call(Target target) {
+    require(
+        inputs.isEmpty() || (tables.isEmpty() && format == Format.JSONL),
+        "--input writes JSON Lines, and goes with neither --table nor another --format.");
     long number = orNewest(version, target);
     Export export;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Exporting version " + number);
-      export = target.export(number, tables, format, folder);
+      export =
+          inputs.isEmpty()
+              ? target.export(number, tables, format, folder)
+              : target.exportInputs(number, inputs, folder);
     }
-    return report(export, () -> ReportText.of(export));
+    return report(export, () -> ReportText.of(export, inputs.isEmpty() ? "table" : "input"));
   }
 }

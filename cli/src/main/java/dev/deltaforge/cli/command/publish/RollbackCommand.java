@@ -1,0 +1,48 @@
+package dev.deltaforge.cli.command.publish;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.TargetCommand;
+import dev.deltaforge.cli.text.BatchText;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.RolledBack;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "rollback",
+    header = "Accept a batch that makes all inputs what they were in an earlier version.",
+    description =
+        "Nothing leaves the log: the next run publishes a new version, with the present job. "
+            + "The earlier version must still be kept, and is pinned until then.")
+public final class RollbackCommand extends TargetCommand {
+  @Option(names = "--to", paramLabel = "N", required = true, description = "See `history`.")
+  long version;
+
+  @Option(names = "--confirm", description = "Also undo pending batches, which no version holds.")
+  boolean confirmed;
+
+  @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "Makes it safe to repeat: the same id and version change nothing.")
+  String id;
+
+  @Override
+  protected int call(Target target) {
+    require(version >= 0, "--to must be the number of a version.");
+    Submission batch = id == null ? Submission.fresh() : Submission.fresh().withId(id);
+    RolledBack accepted;
+    try {
+      accepted = target.rollBack(batch.id(), version, confirmed);
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() == ErrorCode.Blame.CALLER) {
+        throw e;
+      }
+      String advice = "\nThe rollback may have been accepted. Repeat it with --id " + batch.id();
+      throw new DeltaForgeException(e.code(), e.getMessage() + advice, e);
+    }
+    return report(accepted, () -> BatchText.of(accepted));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.deltaforge.cli.command.read;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.TargetCommand;
+import dev.deltaforge.cli.text.BatchText;
+import dev.deltaforge.store.model.BatchList;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "batches", header = "List the accepted batches, pending or published.")
+public final class BatchesCommand extends TargetCommand {
+  private static final int MOST_BATCHES = 10_000;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Show the newest N. Default: ${DEFAULT-VALUE}.")
+  int limit = 100;
+
+  @Option(
+      names = "--before",
+      paramLabel = "N",
+      description = "Show only batches whose input version is below N.")
+  long before = Long.MAX_VALUE;
+
+  @Override
+  protected int call(Target target) {
+    require(
+        1 <= limit && limit <= MOST_BATCHES,
+        "--limit must be from 1 to 10,000. Use --before to page through more.");
+    require(before >= 1, "--before must be at least 1.");
+    BatchList list = target.batches(before, limit);
+    return report(list, () -> list.total() == 0 ? "There are no batches." : BatchText.of(list));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.deltaforge.server.routes;
+
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.PUT;
+
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.export.Shard;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.server.http.Parameters;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.RolledBack;
+import dev.deltaforge.store.model.State;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Lets an operator see the batches, undo them, and take the kept input out of the store. */
+public record RecoveryRoutes(
+    Store store, Supplier<JobCode> job, TableRoutes tables, Runnable arrivals) {
+  private static final int USUAL_BATCHES = 100;
+  private static final int MOST_BATCHES = 10_000;
+
+  private record KeptInput(String name, long rows) {}
+
+  public List<Route> routes(Gates gates) {
+    return List.of(
+        new Route(GET, "/v1/batches", Role.READ, gates.streams(), this::batches),
+        new Route(PUT, "/v1/rollbacks/{id}", Role.ADMIN, gates.uploads(), this::rollBack),
+        new Route(GET, "/v1/versions/{version}/inputs", Role.READ, gates.reads(), this::inputs),
+        // An input has fields that no table publishes, so a reader's token is not enough.
+        new Route(
+            GET, "/v1/inputs/{input}/shards/{shard}", Role.ADMIN, gates.streams(), this::shard));
+  }
+
+  private void batches(Context request) throws IOException {
+    var given = new Parameters(request);
+    int limit = Math.min(MOST_BATCHES, given.count("limit", USUAL_BATCHES, Integer.MAX_VALUE));
+    Answers.json(request, store.listBatches(given.number("before").orElse(Long.MAX_VALUE), limit));
+  }
+
+  private void rollBack(Context request) throws IOException {
+    var given = new Parameters(request);
+    String id = Submission.fresh().withId(request.pathParam("id")).id();
+    RolledBack accepted = store.rollBack(id, given.requiredNumber("to"), given.flag("confirm"));
+    arrivals.run();
+    Answers.json(request, accepted);
+  }
+
+  private void inputs(Context request) throws IOException {
+    State state = store.state(new Parameters(request).pathNumber("version", Long.MAX_VALUE));
+    List<KeptInput> inputs =
+        job.get().graph().inputs().stream()
+            .map(it -> new KeptInput(it.name(), state.digest(Sets.records(it.name())).rows()))
+            .toList();
+    Answers.json(request, Map.of("inputs", inputs));
+  }
+
+  private void shard(Context request) throws IOException {
+    var given = new Parameters(request);
+    long version = given.requiredNumber("version");
+    Shard shard =
+        Shard.ofInput(
+            store,
+            version,
+            job.get().graph(),
+            request.pathParam("input"),
+            (int) given.pathNumber("shard", TableRoutes.MOST_SHARDS),
+            given.count("of", 1, TableRoutes.MOST_SHARDS));
+    tables.send(request, shard, version, Format.JSONL);
+  }
+}
