@@ -176,6 +176,55 @@ abstract class TargetContract {
     run("changes", target, "words", "--from", 2, "--to", 4).failed(2, "ersion 2");
   }
 
+  @Test
+  void undoesAMistakenSnapshotWhetherItIsPendingOrPublished() throws IOException {
+    publish(book.batch("a", "red fox", "b", "red hen"));
+    Path wrong = book.file("{\"id\": \"z\", \"text\": \"oops\"}");
+    json("submit", target, wrong, "--snapshot", "--confirm", "--id", "mistake");
+
+    run("rollback", target, "--to", 1).failed(2, "snapshot 'mistake', pending", "--confirm");
+    assertThat(run("rollback", target, "--to", 1, "--confirm", "--id", "undo").succeeded().out())
+        .contains("undoes 1 batch", "mistake");
+    assertThat(json("run", target).get("changed_records").asInt()).isZero();
+    json("submit", target, wrong, "--snapshot", "--confirm", "--id", "again");
+    json("run", target);
+    assertThat(json("rollback", target, "--to", 2).at("/undone/batches/0/id").asText())
+        .isEqualTo("again");
+    assertThat(run("explain", target).out()).contains("back to version 2");
+    assertThat(json("clean", target, "--keep", 1).get("oldest_kept").asInt()).isEqualTo(2);
+    assertThat(publish(book.batch("b", "grey hen")).get("version").asInt()).isEqualTo(4);
+
+    book.assertExact();
+    assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
+    json("clean", target, "--keep", 1);
+    run("rollback", target, "--to", 2).failed(2, "version 2", "expired");
+    assertThat(json("rollback", target, "--to", 1, "--id", "undo").get("duplicate").asBoolean())
+        .isTrue();
+    assertThat(json("batches", target).findValuesAsText("kind"))
+        .containsExactly("changes", "rollback", "snapshot", "rollback", "snapshot", "changes");
+    assertThat(run("batches", target, "--limit", 2).out())
+        .contains("rollback to version 2", "published in version 4", "--before 5");
+  }
+
+  @Test
+  void exportsAnInputAsLinesThatItTakesBack() throws IOException {
+    Path out = folder.resolve("out");
+    publish(book.randomBatch(300, 200));
+    JsonNode tables = json("history", target).at("/versions/0/tables");
+    json("rollback", target, "--to", 0);
+    json("run", target);
+
+    assertThat(json("export", target, "--input", "notes", "--out", out).at("/tables/0/rows"))
+        .hasToString("0");
+    json("export", target, "--input", "notes", "--out", out, "--version", 1);
+    publish(out.resolve("notes"));
+
+    assertThat(json("history", target).at("/versions/0/tables")).isNotEmpty().isEqualTo(tables);
+    run("export", target, "--input", "note", "--out", out).failed(2, "Did you mean 'notes'?");
+    run("export", target, "--input", "notes", "--table", "words", "--out", out)
+        .failed(2, "--table");
+  }
+
   private JsonNode publish(Path batch) {
     json("submit", target, batch);
     return json("run", target, "--mode", "incremental");

@@ -153,6 +153,10 @@ class RunsTest extends ServerCase {
     client.export(1, List.of(), "jsonl", root + "/today");
 
     assertThat(Path.of(root, "today", "words")).isDirectoryContaining("glob:**.jsonl");
+    List<String> inputs = client.inputs();
+    assertRefused(ErrorCode.BAD_USAGE, () -> client.exportInputs(1, inputs, root + "/../store"));
+    client.exportInputs(1, inputs, root + "/kept");
+    assertThat(Path.of(root, "kept", inputs.get(0))).isDirectoryContaining("glob:**.jsonl");
   }
 
   @Test

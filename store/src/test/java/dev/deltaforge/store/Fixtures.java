@@ -10,6 +10,7 @@ import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
@@ -33,12 +34,16 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /**
  * The smallest writers and engine that use a store in earnest. A batch is one word, its id. A
- * version keeps the words of all its batches in order, and their count as derived state.
+ * version keeps the words of all its batches in order, and their count as derived state. A rollback
+ * is a word too, but its run must be able to read the version that it names.
  */
 public final class Fixtures {
   static final String INPUT = "pages";
   static final String WORDS = "words";
   static final String COUNT = "count";
+
+  /** Begins the id of a rollback that was not confirmed. */
+  static final String UNCONFIRMED = "unconfirmed";
 
   /** A version merges the kept words once they are in so many files. */
   private static final int MERGE_AT = 4;
@@ -67,6 +72,9 @@ public final class Fixtures {
       }
       Version next = after(base, batches.stream().map(Batch::id).toList());
       draft.commit(next, state);
+      Assertions.assertThat(next.batchIds().stream().skip(1))
+          .as("rollbacks that undid a pending batch")
+          .noneMatch(id -> id.startsWith(UNCONFIRMED));
       return next;
     }
   }
@@ -166,12 +174,28 @@ public final class Fixtures {
       words.addAll(read(store, kept));
       kept.clear();
     }
-    batches.forEach(batch -> words.addAll(read(store, batch)));
+    for (Batch batch : batches) {
+      words.addAll(read(store, batch));
+      if (batch.operation() instanceof Operation.Rollback rollback) {
+        readHeldVersion(store, draft, rollback.toVersion());
+        words.add(batch.id());
+      }
+    }
     kept.add(write(store.storage(), draft.inputFolder() + "/words", String.join(" ", words)));
     write(store.storage(), draft.stateFolder() + "/failed", "never named");
     String total = Integer.toString(read(store, kept).size());
     Segment count = write(store.storage(), draft.stateFolder() + "/count", total);
     return new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of());
+  }
+
+  private static void readHeldVersion(Store store, Draft draft, long version) {
+    try {
+      wordsOf(store, version);
+    } catch (DeltaForgeException e) {
+      draft.checkNotOvertaken();
+      Assertions.assertThat(e.code()).as(e.getMessage()).isEqualTo(ErrorCode.UNAVAILABLE);
+      throw e;
+    }
   }
 
   private static List<String> read(Store store, List<Segment> segments) {

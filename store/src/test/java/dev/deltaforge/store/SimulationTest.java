@@ -12,6 +12,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.hostile.Crash;
 import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.model.RolledBack;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,11 +41,22 @@ class SimulationTest {
   private Set<Integer> paused;
   private long newestSeen;
   private int ids;
+  private boolean rollsBack;
 
   private record Server(HostileStorage storage, Store store) {}
 
   @Property(tries = 40, shrinking = ShrinkingMode.OFF)
   void allThatAnybodyWasToldStaysTrue(@ForAll long seed) {
+    simulate(seed);
+  }
+
+  @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+  void alsoAmidRollbacks(@ForAll long seed) {
+    rollsBack = true;
+    simulate(seed);
+  }
+
+  private void simulate(long seed) {
     random = new Random(seed);
     disk = new Disk(seed);
     servers = new Server[SERVERS];
@@ -100,6 +112,9 @@ class SimulationTest {
               .pauseAt(random.nextInt(40), () -> act(paused.size() == 1 ? 60 : 8));
       default -> {}
     }
+    if (rollsBack && random.nextInt(4) == 0) {
+      rollBack(server.store);
+    }
     switch (random.nextInt(8)) {
       case 0, 1, 2 -> write(server.store, "b" + ids++);
       case 3 -> write(server.store, "b" + random.nextInt(ids + 1));
@@ -115,6 +130,27 @@ class SimulationTest {
   private void write(Store store, String id) {
     boolean known = places.containsKey(id);
     Accepted accepted = submit(store, id);
+    assertThat(accepted.duplicate() || !known).isTrue();
+    assertThat(places.computeIfAbsent(id, first -> accepted.inputVersion()))
+        .isEqualTo(accepted.inputVersion());
+  }
+
+  /** The id tells the request, so one that is drawn again is a repeat. */
+  private void rollBack(Store store) {
+    long version = Math.max(0, store.head().number() - random.nextInt(4));
+    boolean confirmed = random.nextBoolean();
+    String id = (confirmed ? "confirmed" : Fixtures.UNCONFIRMED) + version;
+    boolean known = places.containsKey(id);
+    RolledBack accepted;
+    try {
+      accepted = store.rollBack(id, version, confirmed);
+    } catch (DeltaForgeException e) {
+      assertThat(!known || e.code() == ErrorCode.UNAVAILABLE).as(e.getMessage()).isTrue();
+      if (confirmed || e.code() != ErrorCode.BAD_USAGE) {
+        throw e;
+      }
+      return;
+    }
     assertThat(accepted.duplicate() || !known).isTrue();
     assertThat(places.computeIfAbsent(id, first -> accepted.inputVersion()))
         .isEqualTo(accepted.inputVersion());

@@ -38,11 +38,15 @@ public final class JobDriver implements AutoCloseable {
   private Ingest ingest;
   private final Map<String, Map<ByteBuffer, Record>> inputs = new HashMap<>();
 
+  /** What the inputs held in each version, for a rollback to return to. */
+  private final Map<Long, Map<String, Map<ByteBuffer, Record>>> inputsByVersion = new HashMap<>();
+
   /** Starts a job on a new store and a runner, and closes both when it is closed. */
   public JobDriver(Job job, Store store, Runner runner) {
     this.job = JobCode.of("under-test", job);
     attach(store, runner);
     this.job.graph().inputs().forEach(input -> inputs.put(input.name(), new HashMap<>()));
+    remember(0);
   }
 
   /** Starts a job on a store in a temporary folder, which is deleted on closing. */
@@ -70,6 +74,16 @@ public final class JobDriver implements AutoCloseable {
     submit(input, changes, Submission.Kind.CONFIRMED_SNAPSHOT);
   }
 
+  /** Submits a batch that makes all inputs what they were in a version that {@link #run} made. */
+  public void rollBack(long version) {
+    var then = inputsByVersion.get(version);
+    if (then == null) {
+      throw new IllegalArgumentException("This driver did not run version " + version + ".");
+    }
+    store.rollBack(Submission.fresh().id(), version, true);
+    then.forEach((input, records) -> inputs.put(input, new HashMap<>(records)));
+  }
+
   /** Publishes what is pending, incrementally unless this is the first run. */
   public RunReport run() {
     return run(Mode.INCREMENTAL);
@@ -77,7 +91,9 @@ public final class JobDriver implements AutoCloseable {
 
   /** Publishes what is pending. */
   public RunReport run(Mode mode) {
-    return engine.run(job, mode);
+    RunReport report = engine.run(job, mode);
+    remember(report.version());
+    return report;
   }
 
   /** Returns the latest version's rows of a table, in order. */
@@ -108,6 +124,12 @@ public final class JobDriver implements AutoCloseable {
   public void close() {
     detach();
     temporary.ifPresent(JobDriver::delete);
+  }
+
+  private void remember(long version) {
+    Map<String, Map<ByteBuffer, Record>> copy = new HashMap<>();
+    inputs.forEach((input, records) -> copy.put(input, new HashMap<>(records)));
+    inputsByVersion.put(version, copy);
   }
 
   private static void delete(File file) {

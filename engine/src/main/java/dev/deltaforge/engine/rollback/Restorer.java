@@ -79,12 +79,17 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
       if (difference.input() != null) {
         batches.add(new Batch("", difference.input(), "", false, Instant.EPOCH, all.parts()));
       }
-      if (rewind.later().stream().noneMatch(batch -> set.endsWith("/" + batch.input()))) {
+      if (rewind.later().stream().noneMatch(batch -> isOf(batch.input(), set))) {
         expected.put(set, to.digest(set));
       }
     }
     batches.addAll(rewind.later());
     return new Start(edit.finish(), batches, expected);
+  }
+
+  /** Returns whether the set holds the input's records, or others that are kept beside them. */
+  private static boolean isOf(String input, String set) {
+    return (set + "/").startsWith(Sets.records(input) + "/");
   }
 
   private List<SetDifference> differences(State from, State to) {

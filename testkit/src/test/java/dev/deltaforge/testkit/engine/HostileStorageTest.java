@@ -21,6 +21,7 @@ class HostileStorageTest {
   private Disk disk;
   private HostileStorage storage;
   private Store store;
+  private boolean rollsBack;
 
   static LongStream seeds() {
     return Drivers.seeds(16);
@@ -38,6 +39,13 @@ class HostileStorageTest {
     strike(seed, true);
   }
 
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void soDoesOneThatRollsBack(long seed) {
+    rollsBack = true;
+    strike(seed, seed % 2 == 0);
+  }
+
   private void strike(long seed, boolean quiet) {
     Random random = new Random(~seed);
     disk = new Disk(seed);
@@ -49,6 +57,9 @@ class HostileStorageTest {
       long struck = 0;
       for (int round = 0; round < 25; round++) {
         RandomPipelinesTest.submitSome(driver, random);
+        if (rollsBack && random.nextBoolean()) {
+          driver.rollBack(random.nextLong(store.kept().oldest(), store.head().number() + 1));
+        }
         long confirmed = runUnderFaults(driver, random, quiet);
         struck += storage.faults().struck();
         disk.losePower();
@@ -76,7 +87,7 @@ class HostileStorageTest {
         driver.engine().prepare(driver.job());
       }
       confirmed = driver.run(Mode.INCREMENTAL).version();
-      store.clean(1);
+      store.clean(rollsBack ? 4 : 1);
     } catch (Crash expected) {
       // The process is dead, and whatever it had not synced is about to be lost.
     } catch (DeltaForgeException e) {

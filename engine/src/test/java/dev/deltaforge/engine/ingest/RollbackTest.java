@@ -1,0 +1,141 @@
+package dev.deltaforge.engine.ingest;
+
+import static dev.deltaforge.engine.ingest.Site.page;
+import static dev.deltaforge.engine.ingest.Site.pages;
+import static dev.deltaforge.store.error.ErrorCode.BAD_USAGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.ingest.Submission.Kind;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.rollback.Restorer;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.store.Draft;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Segment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RollbackTest extends SiteTest {
+  private static final Input<Site.Page> OTHERS = Input.of("others", Site.Page.class, "url");
+
+  @Test
+  void theSnapshotGuardJudgesByWhatAPendingRollbackBringsBack() throws IOException {
+    site.file("two", pages(0, 2, ""));
+    site.file("ten", pages(0, 10, ""));
+    site.submit("ten");
+    run(site.job);
+    site.submit(Submission.fresh().withKind(Kind.CONFIRMED_SNAPSHOT), "two");
+    run(site.job);
+
+    site.store.rollBack("to ten", 1, false);
+    assertRefused(() -> snapshot("two"), BAD_USAGE, "80% of the 10 ");
+    run(site.job);
+    site.store.rollBack("to two", 2, false);
+    snapshot("two");
+
+    assertThat(site.publish()).containsOnlyKeys("0", "1");
+  }
+
+  @Test
+  void aSnapshotThatWasUndoneStillLendsItsParsedFiles() throws IOException {
+    site.file("right", page("a", "right") + page("b", "right"));
+    site.file("wrong", page("a", "wrong"));
+    site.submit("right");
+    site.publish();
+    snapshot("wrong");
+    List<Part> undone = site.lastBatch().parts();
+    site.store.rollBack("back", 1, true);
+    assertThat(site.publish()).isEqualTo(Map.of("a", "right", "b", "right"));
+
+    snapshot("wrong");
+
+    assertThat(site.lastBatch().parts()).isEqualTo(undone);
+    assertThat(site.publish()).isEqualTo(Map.of("a", "wrong"));
+  }
+
+  @Test
+  void anInputThatTheJobHasDroppedIsRolledBackToo() throws IOException {
+    JobCode both =
+        JobCode.of(
+            "both",
+            pipeline -> {
+              pipeline.output("copy", pipeline.input(Site.PAGES), "url");
+              pipeline.output("other", pipeline.input(OTHERS), "url");
+            });
+    try (Ingest ingest = new Ingest(site.store, both, 1)) {
+      for (String html : List.of("old", "new")) {
+        Path file = site.file(html, page("a", html) + page(html, html));
+        ingest.submit(Submission.fresh().withInput("pages"), List.of(file));
+        ingest.submit(Submission.fresh().withInput("others"), List.of(file));
+        run(both);
+      }
+    }
+    List<Table> first = site.store.version(1).tables();
+    run(site.job);
+
+    site.store.rollBack("back", 1, false);
+
+    assertThat(site.publish()).isEqualTo(Map.of("a", "old", "old", "old"));
+    assertThat(site.store.version(run(both).version()).tables()).isEqualTo(first);
+  }
+
+  @Test
+  void readsNoSegmentThatBothVersionsShare() throws IOException {
+    site.file("all", pages(0, 1000, "old"));
+    site.file("one", page("new", "new"));
+    site.submit("all");
+    run(site.job);
+    site.submit("one");
+    run(site.job);
+    site.store.rollBack("back", 1, false);
+    List<Segment> shared = site.store.state(1).segments(Sets.records("pages"));
+    site.store.storage().delete(shared.stream().map(Segment::file).distinct().toList());
+    Version head = site.store.head();
+
+    try (Draft draft = site.store.draft(head)) {
+      Restorer.Start start =
+          new Restorer(site.store, site.runner, site.job, Progress.IGNORED)
+              .start(
+                  head,
+                  site.store.state(2),
+                  site.store.batches(2, 3),
+                  new Destination(draft.inputFolder(), draft.stateFolder()));
+
+      assertThat(start.batches().get(0).parts()).extracting(Part::lines).containsExactly(1L);
+    }
+  }
+
+  @Test
+  void bringsBackMoreThanFitsOnePart() throws IOException {
+    site.file("all", pages(0, 64, "x".repeat(1 << 20)));
+    site.file("none", "");
+    site.submit("all");
+    run(site.job);
+    site.submit(Submission.fresh().withKind(Kind.CONFIRMED_SNAPSHOT), "none");
+    run(site.job);
+
+    site.store.rollBack("back", 1, false);
+
+    assertThat(run(site.job).changedRecords()).isEqualTo(64);
+    assertThat(site.store.head().tables()).isEqualTo(site.store.version(1).tables());
+  }
+
+  private RunReport run(JobCode job) {
+    return new Engine(site.store, site.runner).run(job, Mode.INCREMENTAL);
+  }
+
+  private void snapshot(String name) {
+    site.submit(Submission.fresh().withKind(Kind.SNAPSHOT), name);
+  }
+}

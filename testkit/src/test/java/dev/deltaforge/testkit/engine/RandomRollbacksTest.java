@@ -1,0 +1,52 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random histories with rollbacks anywhere among the batches. The driver's model of a rollback is a
+ * copy of plain maps, and shares nothing with the engine's.
+ */
+class RandomRollbacksTest {
+  static LongStream seeds() {
+    return Drivers.seeds(24);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    try (JobDriver driver = Drivers.anyShape(new RandomJob(seed), folder, random, same -> same);
+        Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
+      for (int head = 0; head < 12; head++) {
+        for (int acts = 1 + random.nextInt(3); acts > 0; acts--) {
+          if (random.nextInt(5) < 2) {
+            driver.rollBack(random.nextLong(store.kept().oldest(), head + 1));
+          } else {
+            RandomPipelinesTest.submitSome(driver, random);
+          }
+          if (random.nextInt(6) == 0) {
+            store.clean(1 + random.nextInt(6));
+          }
+        }
+        Mode mode = head == 0 || random.nextInt(6) == 0 ? Mode.FULL : Mode.INCREMENTAL;
+        assertThat(driver.run(mode).mode()).isEqualTo(mode);
+        driver.checkAgainstRerun();
+        if (random.nextBoolean()) {
+          driver.engine().prepare(driver.job());
+        }
+      }
+      assertThat(driver.engine().verify(driver.job(), 12).ok()).isTrue();
+    }
+  }
+}
