@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RollbackTest {
   private final Disk disk = new Disk(0);
@@ -70,18 +72,19 @@ class RollbackTest {
     assertThat(store.accepted()).isEqualTo(74);
   }
 
-  @Test
-  void aConfirmedRollbackGetsInThoughOtherBatchesNeverPause() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aConfirmedRollbackGetsInThoughOtherBatchesNeverPause(int seed) {
     advance(store, "b", 3);
     HostileStorage storage = disk.connect();
     Store operator = Store.open(storage);
     // Gaps in which an ordinary commit sometimes fits, but not a hold and then a commit.
-    Random gaps = new Random(1);
-    for (int step = 0; step < 2_000; step += 1 + gaps.nextInt(24)) {
+    Random gaps = new Random(seed);
+    for (int step = 0; step < 800; step += 1 + gaps.nextInt(24)) {
       String id = "other" + step;
       storage.faults().pauseAt(step, () -> submit(store, id));
     }
-    storage.faults().crashAt(2_001);
+    storage.faults().crashAt(800);
 
     long place = operator.rollBack("back", 1, true).inputVersion();
 
