@@ -90,8 +90,7 @@ final class NextVersion implements AutoCloseable {
               .start(base, state(), pending, destination());
       Outcome outcome =
           run.compute(start.state(), Pending.of(start.batches()), choice, destination());
-      start.audit(outcome.state());
-      return outcome.withOverdueMerges(run.merger(), destination());
+      return start.finish(outcome).withOverdueMerges(run.merger(), destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {

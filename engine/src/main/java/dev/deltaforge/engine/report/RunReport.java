@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.deltaforge.engine.task.TaskCounts;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The account of one run.
@@ -59,7 +60,26 @@ public record RunReport(
       int tasks,
       double medianTaskS,
       double slowestTaskS,
-      List<StepReport> steps) {}
+      List<StepReport> steps) {
+    /** Summarizes a stage of at least one task. */
+    public static StageReport of(
+        String name, long wallNanos, long cpuNanos, LongStream taskNanos, List<StepReport> steps) {
+      long[] times = taskNanos.sorted().toArray();
+      return new StageReport(
+          name,
+          seconds(wallNanos),
+          seconds(cpuNanos),
+          times.length,
+          seconds(times[times.length / 2]),
+          seconds(times[times.length - 1]),
+          steps);
+    }
+  }
+
+  /** Converts to seconds, rounded to a tenth of a millisecond. */
+  public static double seconds(long nanos) {
+    return Math.round(nanos / 1e5) / 1e4;
+  }
 
   /**
    * One operator, over all lanes.

@@ -15,6 +15,7 @@ import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.io.Serializable;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -25,7 +26,10 @@ import java.util.function.Consumer;
  * the run reads like any batch's. Any other kept set gets a segment that is simply added to it.
  */
 record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Destination destination)
-    implements Task<ArrayList<RestoreTask.Written>> {
+    implements Task<RestoreTask.Result> {
+  record Result(List<Written> written, long bytesRead, long cpuNanos, long wallNanos)
+      implements Serializable {}
+
   /**
    * What was written for one set.
    *
@@ -33,6 +37,11 @@ record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Desti
    */
   record Written(String set, Digest read, List<Part> parts, List<Segment> segments)
       implements Serializable {
+    long bytes() {
+      return Segment.bytesOf(segments)
+          + parts.stream().mapToLong(part -> part.index().bytes() + part.bodies().bytes()).sum();
+    }
+
     static Written sum(String set, List<Written> all) {
       List<Written> own = all.stream().filter(written -> written.set.equals(set)).toList();
       return new Written(
@@ -53,25 +62,31 @@ record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Desti
   }
 
   @Override
-  public ArrayList<Written> run(TaskContext context) {
+  public Result run(TaskContext context) {
+    long wallStart = System.nanoTime();
+    long cpuStart = cpuNanos();
     // No version names this file, so the clean-up after the run deletes it.
     String path = destination.stateFolder() + "/restore-" + lane + "-" + UUID.randomUUID() + ".seg";
-    try (TaskFiles kept = new TaskFiles(context.files(), destination, lane);
+    try (SegmentReader reader = new SegmentReader(context.files());
+        TaskFiles kept = new TaskFiles(context.files(), destination, lane);
         SegmentFile parts = new SegmentFile(context.files(), path)) {
-      ArrayList<Written> written = new ArrayList<>();
+      List<Written> written = new ArrayList<>();
       for (SetDifference difference : differences) {
+        Difference rows = new Difference(reader, difference.from(), difference.to());
         written.add(
             difference.input() == null
-                ? copy(difference, kept.writer(difference.set()), context)
-                : toParts(difference, new RestoredParts(parts, difference.key()), context));
+                ? copy(difference.set(), rows, kept.writer(difference.set()), context)
+                : toParts(
+                    difference.set(), rows, new RestoredParts(parts, difference.key()), context));
       }
       kept.finish();
       parts.finish();
-      return written;
+      return new Result(
+          written, reader.bytesRead(), cpuNanos() - cpuStart, System.nanoTime() - wallStart);
     }
   }
 
-  private Written copy(SetDifference difference, SetWriter writer, TaskContext context) {
+  private Written copy(String set, Difference difference, SetWriter writer, TaskContext context) {
     forEachPartition(
         difference,
         context,
@@ -81,23 +96,26 @@ record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Desti
           }
         });
     List<Segment> segments = writer.finish();
-    return new Written(difference.set(), Segment.digestOf(segments), List.of(), segments);
+    return new Written(set, Segment.digestOf(segments), List.of(), segments);
   }
 
-  private Written toParts(SetDifference difference, RestoredParts parts, TaskContext context) {
+  private Written toParts(
+      String set, Difference difference, RestoredParts parts, TaskContext context) {
     forEachPartition(difference, context, parts::add);
-    return new Written(difference.set(), parts.read(), parts.finish(), List.of());
+    return new Written(set, parts.read(), parts.finish(), List.of());
   }
 
-  private void forEachPartition(SetDifference of, TaskContext context, Consumer<Cursor> visit) {
+  private void forEachPartition(Difference rows, TaskContext context, Consumer<Cursor> visit) {
     byte[] prefix = new byte[Partitions.PREFIX];
-    try (SegmentReader reader = new SegmentReader(context.files())) {
-      Difference rows = new Difference(reader, of.from(), of.to());
-      for (int partition = lanes.first(lane); partition <= lanes.last(lane); partition++) {
-        context.checkWanted();
-        Partitions.set(prefix, partition);
-        visit.accept(rows.select(prefix, prefix.length));
-      }
+
+    for (int partition = lanes.first(lane); partition <= lanes.last(lane); partition++) {
+      context.checkWanted();
+      Partitions.set(prefix, partition);
+      visit.accept(rows.select(prefix, prefix.length));
     }
+  }
+
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 }

@@ -4,6 +4,8 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.run.Outcome;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.state.StateEdit;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,13 +47,24 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
    * What a run is to start from.
    *
    * @param expected the digests that kept sets must end with, where no later batch changes them
+   * @param cost that of the stage which wrote the difference, if there was one
    */
-  public record Start(State state, List<Batch> batches, Map<String, Digest> expected) {
-    /** Refuses a run that did not bring back exactly what the earlier version kept. */
-    public void audit(State next) {
-      expected.forEach((set, digest) -> check(set, digest, next.digest(set)));
+  public record Start(
+      State state,
+      List<Batch> batches,
+      Map<String, Digest> expected,
+      Optional<Outcome.Prelude> cost) {
+    /**
+     * Returns the run's outcome with the rollback's cost in it. Refuses one that did not bring back
+     * exactly what the earlier version kept.
+     */
+    public Outcome finish(Outcome outcome) {
+      expected.forEach((set, digest) -> check(set, digest, outcome.state().digest(set)));
+      return cost.map(outcome::after).orElse(outcome);
     }
   }
+
+  private record Restored(List<RestoreTask.Written> written, Optional<Outcome.Prelude> cost) {}
 
   /**
    * Writes the difference to the draft's folders, if there is a rollback among the batches.
@@ -60,20 +74,20 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
   public Start start(Version head, State state, List<Batch> pending, Destination destination) {
     Rewind rewind = Rewind.of(pending);
     if (rewind.toVersion().isEmpty()) {
-      return new Start(state, pending, Map.of());
+      return new Start(state, pending, Map.of(), Optional.empty());
     }
     long version = rewind.toVersion().getAsLong();
     // The head as it was published shares more segments with its past than a compacted one does.
     State from = store.state(head.number());
     State to = store.state(version);
     List<SetDifference> differences = differences(from, to);
-    List<RestoreTask.Written> written = write(differences, version, destination);
+    Restored restored = write(differences, version, destination);
     StateEdit edit = new StateEdit(state);
     List<Batch> batches = new ArrayList<>();
     Map<String, Digest> expected = new HashMap<>();
     for (SetDifference difference : differences) {
       String set = difference.set();
-      RestoreTask.Written all = RestoreTask.Written.sum(set, written);
+      RestoreTask.Written all = RestoreTask.Written.sum(set, restored.written());
       check(set, to.digest(set), from.digest(set).plus(all.read()));
       edit.add(set, all.segments());
       if (difference.input() != null) {
@@ -84,7 +98,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
       }
     }
     batches.addAll(rewind.later());
-    return new Start(edit.finish(), batches, expected);
+    return new Start(edit.finish(), batches, expected, restored.cost());
   }
 
   /** Returns whether the set holds the input's records, or others that are kept beside them. */
@@ -103,11 +117,10 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
         .toList();
   }
 
-  private List<RestoreTask.Written> write(
-      List<SetDifference> differences, long version, Destination destination) {
+  private Restored write(List<SetDifference> differences, long version, Destination destination) {
     long bytes = differences.stream().mapToLong(SetDifference::bytes).sum();
     if (bytes == 0) {
-      return List.of();
+      return new Restored(List.of(), Optional.empty());
     }
     Lanes lanes =
         new Lanes(runner.lanes(bytes * EXPANSION, store.partitions()), store.partitions());
@@ -119,9 +132,21 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
     String name = "restore version " + version;
     progress.stageBegins(0, 1, name);
     try (Workflow workflow = runner.open(job, lanes.count())) {
-      return workflow.run(new Stage<>(0, name, List.of(), tasks)).stream()
-          .flatMap(List::stream)
-          .toList();
+      long start = System.nanoTime();
+      List<RestoreTask.Result> results = workflow.run(new Stage<>(0, name, List.of(), tasks));
+      RunReport.StageReport stage =
+          RunReport.StageReport.of(
+              name,
+              System.nanoTime() - start,
+              results.stream().mapToLong(RestoreTask.Result::cpuNanos).sum(),
+              results.stream().mapToLong(RestoreTask.Result::wallNanos),
+              List.of());
+      long read = results.stream().mapToLong(RestoreTask.Result::bytesRead).sum();
+      List<RestoreTask.Written> written =
+          results.stream().flatMap(it -> it.written().stream()).toList();
+      long wrote = written.stream().mapToLong(RestoreTask.Written::bytes).sum();
+      return new Restored(
+          written, Optional.of(new Outcome.Prelude(stage, workflow.counts(), read, wrote)));
     }
   }
 

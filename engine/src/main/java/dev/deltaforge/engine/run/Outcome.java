@@ -11,6 +11,7 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Segment;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The state that a run computed, and how it went. */
 public final class Outcome {
@@ -19,9 +20,22 @@ public final class Outcome {
   private final Choice choice;
   private final Tally tally;
   private final TaskCounts tasks;
+  private final Prelude prelude;
+
+  /** The cost of a stage that came before the plan's own, as a rollback's does. */
+  public record Prelude(
+      RunReport.StageReport stage, TaskCounts tasks, long bytesRead, long bytesWritten) {
+    private static final Prelude NONE = new Prelude(null, TaskCounts.NONE, 0, 0);
+  }
 
   /** {@code kept} is the part of {@code state} that the run inherited. */
   Outcome(State kept, State state, Choice choice, Tally tally, TaskCounts tasks) {
+    this(kept, state, choice, tally, tasks, Prelude.NONE);
+  }
+
+  private Outcome(
+      State kept, State state, Choice choice, Tally tally, TaskCounts tasks, Prelude prelude) {
+    this.prelude = prelude;
     this.kept = kept;
     this.state = state;
     this.choice = choice;
@@ -37,7 +51,12 @@ public final class Outcome {
   public Outcome withOverdueMerges(Merger merger, Destination destination) {
     long written = Segment.bytesOf(tally.written());
     State merged = merger.overdue(kept, state, Merger.budgetFor(written), destination);
-    return new Outcome(State.EMPTY, merged, choice, tally, tasks);
+    return new Outcome(State.EMPTY, merged, choice, tally, tasks, prelude);
+  }
+
+  /** Returns the same outcome, whose report also counts an earlier stage. */
+  public Outcome after(Prelude earlier) {
+    return new Outcome(kept, state, choice, tally, tasks, earlier);
   }
 
   public List<Table> tables(Graph graph) {
@@ -54,7 +73,9 @@ public final class Outcome {
 
   public RunReport report(long version, long inputVersion, Duration wall) {
     List<Segment> written = tally.written();
-    double cpuS = tally.stages().stream().mapToDouble(RunReport.StageReport::cpuS).sum();
+    List<RunReport.StageReport> stages =
+        Stream.concat(Stream.ofNullable(prelude.stage()), tally.stages().stream()).toList();
+    double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
     return new RunReport(
         version,
         inputVersion,
@@ -62,13 +83,13 @@ public final class Outcome {
         choice.reason(),
         tally.changes().changedRecords(),
         Sets.recordsIn(state),
-        Tally.seconds(wall.toNanos()),
-        Tally.seconds(Math.round(cpuS * 1e9)),
-        tasks,
-        tally.bytesRead(),
-        Segment.bytesOf(written),
+        RunReport.seconds(wall.toNanos()),
+        RunReport.seconds(Math.round(cpuS * 1e9)),
+        tasks.plus(prelude.tasks()),
+        tally.bytesRead() + prelude.bytesRead(),
+        Segment.bytesOf(written) + prelude.bytesWritten(),
         written.stream().map(Segment::file).distinct().count(),
         state.sets().values().stream().mapToLong(List::size).sum(),
-        tally.stages());
+        stages);
   }
 }

@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.run;
 
+import static dev.deltaforge.engine.report.RunReport.seconds;
+
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.cost.Timing;
 import dev.deltaforge.engine.cost.Work;
@@ -68,15 +70,12 @@ final class Tally {
     } else if (stage > Plan.MAP) {
       reduceNanos += cpuNanos;
     }
-    long[] times = results.stream().mapToLong(TaskResult::wallNanos).sorted().toArray();
     stages.add(
-        new StageReport(
+        StageReport.of(
             plan.nameOf(stage),
-            seconds(wallNanos),
-            seconds(cpuNanos),
-            times.length,
-            seconds(times[times.length / 2]),
-            seconds(times[times.length - 1]),
+            wallNanos,
+            cpuNanos,
+            results.stream().mapToLong(TaskResult::wallNanos),
             stepReports(stage, results)));
   }
 
@@ -135,11 +134,6 @@ final class Tally {
 
   long bytesRead() {
     return bytesRead;
-  }
-
-  /** Converts to seconds, rounded to a tenth of a millisecond. */
-  static double seconds(long nanos) {
-    return Math.round(nanos / 1e5) / 1e4;
   }
 
   private Stream<Account> accountsOf(int firstStage, int lastStage) {

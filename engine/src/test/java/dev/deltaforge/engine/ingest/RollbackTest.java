@@ -10,15 +10,10 @@ import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.Submission.Kind;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Mode;
-import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
-import dev.deltaforge.engine.rollback.Restorer;
-import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
-import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Table;
-import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -91,29 +86,21 @@ class RollbackTest extends SiteTest {
   }
 
   @Test
-  void readsNoSegmentThatBothVersionsShare() throws IOException {
-    site.file("all", pages(0, 1000, "old"));
+  void costsWhatDiffersAndSaysSo() throws IOException {
+    site.file("all", pages(0, 20_000, "old"));
     site.file("one", page("new", "new"));
     site.submit("all");
     run(site.job);
     site.submit("one");
     run(site.job);
     site.store.rollBack("back", 1, false);
-    List<Segment> shared = site.store.state(1).segments(Sets.records("pages"));
-    site.store.storage().delete(shared.stream().map(Segment::file).distinct().toList());
-    Version head = site.store.head();
 
-    try (Draft draft = site.store.draft(head)) {
-      Restorer.Start start =
-          new Restorer(site.store, site.runner, site.job, Progress.IGNORED)
-              .start(
-                  head,
-                  site.store.state(2),
-                  site.store.batches(2, 3),
-                  new Destination(draft.inputFolder(), draft.stateFolder()));
+    RunReport report = run(site.job);
 
-      assertThat(start.batches().get(0).parts()).extracting(Part::lines).containsExactly(1L);
-    }
+    assertThat(report.stages().get(0).name()).isEqualTo("restore version 1");
+    assertThat(report.changedRecords()).isEqualTo(1);
+    assertThat(report.bytesRead())
+        .isLessThan(Segment.bytesOf(site.store.state(1).segments(Sets.records("pages"))) / 2);
   }
 
   @Test
