@@ -19,9 +19,21 @@ The limit on the place also gives the check for `--confirm` at the rollback's re
 input version. `model/rollbacks.pml` is safe in 4.8 million states, and has a counterexample for each of four safeguards. With four batches and three
 versions it was also safe, in 61 million states, which takes too long to keep.
 
-A confirmed rollback races with other batches for its place, so each try allows four times the room of the last. Our first test of that let another process
-commit every 6 storage steps on average, and failed. The guess that the hold was to blame was wrong: at that rate an ordinary `submit` never got in either
-(0 of 6 seeds in 2,000 steps). At a commit every 12 steps, a `submit` took 75 to 169 steps and a rollback 193 to 392. The test now uses that rate, and fails without the growing room.
+A confirmed rollback races with other batches for its place. At first it asked for one place, and for four times as many after each lost try.
+Our first test of that let another process commit every 6 storage steps on average, and failed. At that rate an ordinary `submit` never gets in either, so
+we halved the rate and concluded that the hold was not to blame. An independent review showed that this was only half true. These are the storage steps
+that each request took, on four seeds, with a limit of 2,000:
+
+| another commit every | `submit` | rollback, starting with one place |
+| --- | --- | --- |
+| 6.5 or 7.5 steps | never | never |
+| 8.5 steps | 396, 158, never, 1,266 | 1,130, 310, never, 1,786 |
+| 12.5 steps | 164, 92, 70, 112 | 297, 387, 308, 191 |
+
+The rollback spent the gaps that a `submit` would have used on replacing its hold, and its version was not held between tries. Now it starts with 4,096 places,
+and a test at the original rate requires it to get in during any single pause that is enough for a `submit`. The price is that the hold of a request that died
+lasts longer, which in a quiet store could be months. So the cleaner does use the upload fence after all, to end such a hold after a day. That step has tests,
+but is not in the Spin model.
 
 **Backups needed a change.** They copy the upkeep log, then the versions, then the batches. A rollback that arrives in between is copied without its hold,
 and perhaps without its version, whose number the copy would then give to another. So the backup checks its copy, and repeats it.

@@ -4,7 +4,9 @@ import dev.deltaforge.store.clean.DraftSweep;
 import dev.deltaforge.store.clean.IdSweep;
 import dev.deltaforge.store.clean.Reserve;
 import dev.deltaforge.store.clean.UploadSweep;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.BatchLog;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.ledger.Upkeep.Progress;
@@ -37,8 +39,10 @@ final class Cleaner {
   }
 
   private CleanUp expire(int keepVersions) {
+    Upkeep before = ledger.upkeep().get();
+    before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.
-    long keptBefore = Math.max(1, ledger.upkeep().get().oldestKept());
+    long keptBefore = Math.max(1, before.oldestKept());
     Version head = ledger.versions().head();
     long wanted = head.number() - keepVersions + 1;
     Upkeep fenced =
@@ -48,6 +52,21 @@ final class Cleaner {
     }
     long expired = Math.max(0, fenced.oldestKept() - keptBefore);
     return new CleanUp(fenced.oldestKept(), expired, deleted);
+  }
+
+  /**
+   * Gives up the unused places of an old hold. As for an upload, the clock only chooses when:
+   * behind the upload fence, its rollback is among the accepted batches or never will be.
+   */
+  private void shortenIfAbandoned(String name, Upkeep.Hold hold) {
+    long began = Folders.numberIn(name);
+    BatchLog batches = ledger.batches();
+    if (began < now.minus(PATIENCE).toEpochMilli()
+        && hold.lastPlace() > batches.head().accepted()) {
+      batches.fenceUploads(began + 1);
+      long accepted = batches.head().accepted();
+      ledger.upkeep().update(upkeep -> upkeep.shorteningHold(name, accepted));
+    }
   }
 
   private void sweep(Progress done, Progress goal) {

@@ -5,11 +5,13 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Receipt;
+import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.ledger.Upkeep.Hold;
 import dev.deltaforge.store.model.BatchList;
 import dev.deltaforge.store.model.BatchSummary;
 import dev.deltaforge.store.model.RolledBack;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,27 +21,38 @@ import org.slf4j.LoggerFactory;
  * <p>The hold and the batch go to different logs, so they cannot be one commit. For example, with
  * 41 batches in the log, the request first commits "keep version 7 until batch 42 is published",
  * and then offers a batch that the log may accept only as number 42 or lower. If the process dies
- * in between, another batch becomes number 42, and the hold ends when that one is published.
+ * in between, another batch becomes number 42, and the hold ends when that one is published. A
+ * confirmed rollback leaves room for many other batches, so {@link Cleaner} also ends its hold
+ * after a day.
  *
  * <p>The same limit enforces confirmation. An unconfirmed rollback may only take the place directly
  * after a published input version, so no pending batch can come before it.
  */
 record RollbackRequest(Store store, Ledger ledger, String id, long toVersion, boolean confirmed) {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackRequest.class);
-  private static final long MOST_ROOM = 1 << 16;
+
+  /**
+   * How many places a confirmed rollback may choose from at first. With so many, it competes for
+   * the log as any batch does, even in a burst of uploads.
+   */
+  static final long FIRST_ROOM = 4096;
+
+  private static final long MOST_ROOM = 1L << 40;
   private static final int LISTED = 100;
   private static final int LISTED_IN_A_REFUSAL = 10;
 
   RolledBack accept() {
     // Under a stream of other batches, each try leaves more room for those that get in first.
-    for (long room = 1; ; room = Math.min(4 * room, MOST_ROOM)) {
+    for (long room = FIRST_ROOM; ; room = Math.min(16 * room, MOST_ROOM)) {
       String name = Folders.UPLOADS + "/" + Folders.uniqueName(store.uploadNumber());
       Optional<Receipt> receipt = ledger.batches().receipt(id);
       if (receipt.isEmpty()) {
         receipt = tryOnce(name, room);
       }
       if (receipt.isPresent()) {
-        return answer(receipt.get(), !receipt.get().upload().equals(name));
+        Receipt found = receipt.get();
+        release(upkeep -> upkeep.shorteningHold(found.upload(), found.number()));
+        return answer(found, !found.upload().equals(name));
       }
     }
   }
@@ -58,20 +71,16 @@ record RollbackRequest(Store store, Ledger ledger, String id, long toVersion, bo
     }
     // If this throws, the batch may yet be accepted, and the hold must stay.
     Optional<Receipt> receipt = ledger.batches().acceptBy(lastPlace, name, target.batch(id));
-    trimHold(name, receipt.filter(it -> it.upload().equals(name)).map(Receipt::number));
+    if (receipt.filter(it -> it.upload().equals(name)).isEmpty()) {
+      release(upkeep -> upkeep.withoutHold(name));
+    }
     return receipt;
   }
 
-  /** Ends the hold at the batch's real place, or now if it got none. */
-  private void trimHold(String name, Optional<Long> place) {
+  /** Lets go of what is no longer needed. Clean-up does the same in the end, so this may fail. */
+  private void release(UnaryOperator<Upkeep> change) {
     try {
-      ledger
-          .upkeep()
-          .update(
-              upkeep ->
-                  place
-                      .map(number -> upkeep.withHold(name, new Hold(toVersion, number)))
-                      .orElseGet(() -> upkeep.withoutHold(name)));
+      ledger.upkeep().update(change);
     } catch (DeltaForgeException e) {
       LOG.warn("Version {} may be kept for longer than needed: {}", toVersion, e.getMessage());
     }

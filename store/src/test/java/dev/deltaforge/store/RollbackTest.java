@@ -9,20 +9,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.hostile.Crash;
 import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Upkeep.Hold;
 import dev.deltaforge.store.model.BatchSummary;
 import dev.deltaforge.store.model.RolledBack;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RollbackTest {
+  private static final int PAUSE_STEPS = 40;
+
   private final Disk disk = new Disk(0);
   private final Store store = Store.create(disk.connect(), 1);
 
@@ -94,6 +102,79 @@ class RollbackTest {
     assertThat(store.clean(1).oldestKept()).isEqualTo(published);
   }
 
+  /**
+   * Another process commits every 6 steps on average, which leaves no time for any commit of ours,
+   * and pauses only once. Wherever that pause falls, it is enough for an ordinary batch, and must
+   * be enough for a rollback.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aConfirmedRollbackNeedsNoLongerAPauseThanAnOrdinaryBatch(int seed) {
+    advance(store, "b", 3);
+    for (int pause = 60; pause < 260; pause += 7) {
+      assertThat(getsIn(seed, pause, operator -> submit(operator, "ours")))
+          .as("a batch, with a pause at step %d", pause)
+          .isTrue();
+      assertThat(getsIn(seed, pause, operator -> operator.rollBack("ours", 1, true)))
+          .as("a rollback, with a pause at step %d", pause)
+          .isTrue();
+    }
+  }
+
+  @Test
+  void aConfirmedRollbackTriesAgainIfABurstTakesAllOfItsRoom() {
+    advance(store, "b", 3);
+    HostileStorage storage = disk.connect();
+    Store operator = Store.open(storage);
+    storage
+        .faults()
+        .pauseAt(
+            stepAfterHold(),
+            () -> {
+              for (int i = 0; i < RollbackRequest.FIRST_ROOM; i++) {
+                submit(store, "other" + i);
+              }
+            });
+
+    long place = operator.rollBack("back", 1, true).inputVersion();
+
+    assertThat(place).isEqualTo(3 + RollbackRequest.FIRST_ROOM + 1);
+    assertThat(holdsOn(disk)).containsExactly(new Hold(1, place));
+  }
+
+  @Test
+  void theHoldOfARequestThatDiedEndsAfterADayThoughNoBatchArrives() {
+    advance(store, "b", 3);
+    HostileStorage storage = disk.connect();
+    Store operator = Store.open(storage);
+    storage.faults().crashAt(stepAfterHold());
+    assertThatThrownBy(() -> operator.rollBack("back", 1, true)).isInstanceOf(Crash.class);
+
+    assertThat(store.clean(1).oldestKept()).isEqualTo(1);
+    assertThat(twoDaysLater().clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  @Test
+  void aRequestThatSleepsUntilItsHoldIsGivenUpIsRefused() {
+    advance(store, "b", 3);
+    HostileStorage storage = disk.connect();
+    Store operator = Store.open(storage);
+    storage.faults().pauseAt(stepAfterHold(), () -> twoDaysLater().clean(1));
+
+    assertFails(ErrorCode.EXPIRED, () -> operator.rollBack("back", 1, true));
+    assertThat(store.accepted()).isEqualTo(3);
+  }
+
+  @Test
+  void aRepeatShortensTheHoldOfARequestThatDiedOnceItWasAccepted() {
+    advance(store, "b", 3);
+    Disk died = diedAtFirst(it -> Store.open(it.connect()).acceptedAs("back").isPresent()).disk;
+
+    Store.open(died.connect()).rollBack("back", 1, true);
+
+    assertThat(holdsOn(died)).containsExactly(new Hold(1, 4));
+  }
+
   @Test
   void listsEveryBatchInPagesWhetherItsEntryIsLoggedOrFolded() {
     List<String> ids = new ArrayList<>();
@@ -120,5 +201,52 @@ class RollbackTest {
     assertThat(all.get(33).version()).isEqualTo(9);
     assertThat(all.get(320))
         .isEqualTo(new BatchSummary(1, "b0", "changes", "pages", null, false, null, null, null));
+  }
+
+  private boolean getsIn(int seed, int pause, Consumer<Store> request) {
+    Disk copy = disk.fork(seed);
+    Store rival = Store.open(copy.connect());
+    HostileStorage storage = copy.connect();
+    Store operator = Store.open(storage);
+    Random gaps = new Random(seed);
+    for (int step = 0; step < pause; step += 1 + gaps.nextInt(12)) {
+      String id = "other" + step;
+      storage.faults().pauseAt(step, () -> submit(rival, id));
+    }
+    storage.faults().crashAt(pause + PAUSE_STEPS);
+    try {
+      request.accept(operator);
+    } catch (Crash expected) {
+      // The pause is over.
+    }
+    return rival.acceptedAs("ours").isPresent();
+  }
+
+  private record Death(int step, Disk disk) {}
+
+  /** Finds the first step at which a rollback's death leaves a disk with this property. */
+  private Death diedAtFirst(Predicate<Disk> property) {
+    for (int step = 0; ; step++) {
+      Disk copy = disk.fork(0);
+      HostileStorage storage = copy.connect();
+      Store operator = Store.open(storage);
+      storage.faults().crashAt(step);
+      assertThatThrownBy(() -> operator.rollBack("back", 1, true)).isInstanceOf(Crash.class);
+      if (property.test(copy)) {
+        return new Death(step, copy);
+      }
+    }
+  }
+
+  private int stepAfterHold() {
+    return diedAtFirst(it -> !holdsOn(it).isEmpty()).step;
+  }
+
+  private static Collection<Hold> holdsOn(Disk disk) {
+    return Ledger.open(disk.connect()).upkeep().get().holds().values();
+  }
+
+  private Store twoDaysLater() {
+    return Store.open(disk.connect(), Clock.offset(Clock.systemUTC(), Duration.ofDays(2)));
   }
 }

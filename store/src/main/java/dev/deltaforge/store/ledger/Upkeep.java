@@ -13,8 +13,9 @@ import java.util.Map;
  *
  * @param oldestKept the version fence: all versions before it have expired
  * @param pins the leases that readers hold, by a name of their choice
- * @param holds the versions that rollbacks need, by a name of their choice. They are left out of
- *     the log when there are none, so version 0.1 can read the record unless it would ignore one.
+ * @param holds the versions that rollbacks need, by the upload name of each offer. They are left
+ *     out of the log when there are none, so version 0.1 can read the record unless it would ignore
+ *     one.
  */
 public record Upkeep(
     long oldestKept,
@@ -106,6 +107,14 @@ public record Upkeep(
     Map<String, Hold> fewer = new HashMap<>(holds);
     fewer.remove(name);
     return new Upkeep(oldestKept, pins, done, ids, fewer);
+  }
+
+  /** Ends a hold at {@code lastPlace}, unless it has ended or ends sooner. */
+  public Upkeep shorteningHold(String name, long lastPlace) {
+    Hold hold = holds.get(name);
+    return hold == null || hold.lastPlace <= lastPlace
+        ? this
+        : withHold(name, new Hold(hold.version, lastPlace));
   }
 
   /** Returns whether the version is kept until the batch at this place is published. */
