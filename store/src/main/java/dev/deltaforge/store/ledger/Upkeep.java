@@ -53,7 +53,7 @@ public record Upkeep(
     if (version < oldestKept) {
       throw new DeltaForgeException(
           ErrorCode.EXPIRED,
-          "Version %d has been cleaned up; the oldest kept is %d. Read a newer version."
+          "Version %d has been cleaned up; the oldest kept is %d. Read a newer version, and pin it first if the read is long."
               .formatted(version, oldestKept));
     }
   }
