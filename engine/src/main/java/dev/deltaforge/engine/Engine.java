@@ -2,6 +2,8 @@ package dev.deltaforge.engine;
 
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
+import dev.deltaforge.engine.quarantine.AutoQuarantine;
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
@@ -9,7 +11,6 @@ import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Explainer;
-import dev.deltaforge.engine.run.Outcome;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.task.Runner;
@@ -27,6 +28,7 @@ import java.util.function.Supplier;
 public final class Engine {
   private final Store store;
   private final Runner runner;
+  private final PoisonPolicy poison;
 
   /** The next version, begun in the quiet after the last; or null. */
   private NextVersion prepared;
@@ -35,7 +37,12 @@ public final class Engine {
   private final AtomicLong mergeBudget = new AtomicLong(Merger.budgetFor(0));
 
   public Engine(Store store, Runner runner) {
+    this(store, runner, PoisonPolicy.FAIL);
+  }
+
+  public Engine(Store store, Runner runner, PoisonPolicy poison) {
     this.store = store;
+    this.poison = poison;
     this.runner = runner;
   }
 
@@ -105,8 +112,11 @@ public final class Engine {
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;
-      Outcome outcome = next.compute(run, batches, choice);
-      RunReport report = next.commit(run.job(), batches, outcome, startNanos);
+      AutoQuarantine.Result result =
+          new AutoQuarantine(
+                  store, head, run.job(), poison, (taken, how) -> next.compute(run, taken, how))
+              .run(batches, choice);
+      RunReport report = next.commit(run.job(), result.batches(), result.outcome(), startNanos);
       mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
       return report;
     }

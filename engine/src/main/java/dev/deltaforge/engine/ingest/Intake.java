@@ -9,9 +9,6 @@ import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.error.Names;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.Layout;
 import java.time.Instant;
@@ -36,7 +33,7 @@ record Intake(
     implements AutoCloseable {
 
   Intake(Store store, JobCode job, Supplier<JobCode> later, Submission submission) {
-    this(store, job, later, submission, inputOf(job, submission.input()), store.upload());
+    this(store, job, later, submission, job.input(submission.input()), store.upload());
   }
 
   /** Says how to parse the batch, of which these files are known beforehand. */
@@ -59,7 +56,7 @@ record Intake(
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
   Batch batch(List<Staged> files) {
-    Input<?> now = inputOf(later.get(), Optional.of(input.name()));
+    Input<?> now = later.get().input(Optional.of(input.name()));
     files.forEach(file -> file.checkFits(now));
     Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
     // A repeat deletes nothing, and must not be told that it was refused.
@@ -92,22 +89,5 @@ record Intake(
     return Backlog.read(store, input.name(), Backlog::hasSnapshot)
         ? new TreeMap<>()
         : store.lastSnapshot(input.name()).map(Parsed::filesOf).orElseGet(TreeMap::new);
-  }
-
-  private static Input<?> inputOf(JobCode job, Optional<String> name) {
-    List<Input<?>> inputs = job.graph().inputs();
-    List<String> names = inputs.stream().map(Input::name).toList();
-    if (name.isEmpty() && inputs.size() != 1) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "The job has the inputs %s. Say with --input which the batch is for.".formatted(names));
-    }
-    int found = name.map(names::indexOf).orElse(0);
-    if (found < 0) {
-      throw new DeltaForgeException(
-          ErrorCode.NOT_FOUND,
-          "The job has no input '%s'. %s".formatted(name.get(), Names.hint(name.get(), names)));
-    }
-    return inputs.get(found);
   }
 }

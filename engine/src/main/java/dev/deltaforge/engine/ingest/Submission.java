@@ -25,6 +25,11 @@ public record Submission(String id, Optional<String> input, Kind kind) {
   }
 
   public Submission {
+    checkId(id);
+  }
+
+  /** Refuses an id that no batch may have. */
+  public static void checkId(String id) {
     if (id.isEmpty() || id.length() > LONGEST_ID) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

@@ -3,7 +3,12 @@ package dev.deltaforge.engine.job;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.Names;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A job, loaded.
@@ -23,5 +28,23 @@ public record JobCode(
   /** Returns a job that is already on the class path, and so can run in this process only. */
   public static JobCode of(String identity, Job job) {
     return new JobCode(identity, Pipeline.graphOf(job), job.getClass().getName(), List.of());
+  }
+
+  /** Returns the input with this name, which may be left out if the job has only one. */
+  public Input<?> input(Optional<String> name) {
+    List<Input<?>> inputs = graph.inputs();
+    List<String> names = inputs.stream().map(Input::name).toList();
+    if (name.isEmpty() && inputs.size() != 1) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The job has the inputs %s. Say with --input which one is meant.".formatted(names));
+    }
+    int found = name.map(names::indexOf).orElse(0);
+    if (found < 0) {
+      throw new DeltaForgeException(
+          ErrorCode.NOT_FOUND,
+          "The job has no input '%s'. %s".formatted(name.get(), Names.hint(name.get(), names)));
+    }
+    return inputs.get(found);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param saved the segments that hold the lane's rows, by set
  * @param parts the lane's share of each input's pending parts, by their place in the input's order
  * @param replaced the inputs whose pending parts are all that they are now to hold
+ * @param timelines by input, the pending snapshots, quarantines and releases
  * @param spreadKeys by operator, the sorted hashes of keys that have values away from home
  * @param salt a secret of the store's, for hashes that input must not be able to aim at
  * @param sampleEvery in a dry run, of how many changed records one is mapped; otherwise 0
@@ -26,11 +27,17 @@ public record Assignment(
     Map<String, List<Segment>> saved,
     Map<String, Map<Integer, Part>> parts,
     Set<String> replaced,
+    Map<String, Timeline> timelines,
     Map<String, long[]> spreadKeys,
     long salt,
     int sampleEvery)
     implements Serializable {
+  public Timeline timeline(String input) {
+    return timelines.getOrDefault(input, Timeline.EMPTY);
+  }
+
   public Assignment sampling(int stride) {
-    return new Assignment(lanes, lane, full, saved, parts, replaced, spreadKeys, salt, stride);
+    return new Assignment(
+        lanes, lane, full, saved, parts, replaced, timelines, spreadKeys, salt, stride);
   }
 }

@@ -36,6 +36,11 @@ public interface Operator {
     return received.minus(findings.passedOn);
   }
 
+  /** Returns whether stage names, run reports and explanations show it. */
+  default boolean isReported() {
+    return true;
+  }
+
   default Placement placement() {
     return Placement.AFTER_SENDERS;
   }

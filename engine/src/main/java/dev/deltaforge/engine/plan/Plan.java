@@ -83,7 +83,9 @@ public record Plan(List<Station> stations) {
   /** Names a stage by its operators. */
   public String nameOf(int stage) {
     return inStage(stage).stream()
-        .map(station -> station.operator().name())
+        .map(Station::operator)
+        .filter(Operator::isReported)
+        .map(Operator::name)
         .collect(Collectors.joining(", "));
   }
 }

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.TableWriter;
 import dev.deltaforge.engine.operator.input.Fetch;
 import dev.deltaforge.engine.operator.input.Mapper;
+import dev.deltaforge.engine.operator.input.QuarantineWriter;
 import dev.deltaforge.engine.operator.input.Scan;
 import dev.deltaforge.engine.operator.input.Sieve;
 import dev.deltaforge.engine.operator.join.Join;
@@ -45,8 +46,10 @@ final class Planner implements Upstream {
     Shape key = input.keyShape();
     Flow<T> records = new Flow<>();
     int mapper = stations.add(new Mapper<>(name, key, Codec.of(input.type()), records), records);
-    int fetch = stations.add(new Fetch(input, key, mapper), mapper);
-    int sieve = stations.add(new Sieve(name, key, fetch, mapper), fetch, mapper);
+    int quarantine = stations.add(new QuarantineWriter(name));
+    int fetch = stations.add(new Fetch(input, key, mapper, quarantine), mapper, quarantine);
+    int sieve =
+        stations.add(new Sieve(name, key, fetch, mapper, quarantine), fetch, mapper, quarantine);
     stations.add(new Scan(name, key, sieve), sieve);
     inputs.put(name, records);
   }

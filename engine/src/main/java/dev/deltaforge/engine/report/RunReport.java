@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
  *
  * @param changedRecords input records that really came, went or changed
  * @param records input records after the run
+ * @param quarantinedRecords input records that are set aside after the run, and not among those
  * @param cpuS the processor time of the tasks that counted, merges aside
  * @param files how many files those tasks made
  * @param segments how many segments the version names
@@ -23,6 +24,7 @@ public record RunReport(
     String reason,
     long changedRecords,
     long records,
+    long quarantinedRecords,
     double wallS,
     double cpuS,
     TaskCounts tasks,
@@ -39,6 +41,7 @@ public record RunReport(
         inputVersion,
         Mode.NONE,
         "no batch is pending",
+        0,
         0,
         0,
         0,

@@ -56,6 +56,7 @@ public final class Explainer {
 
   private List<Explanation.Step> steps() {
     return plan.stations().stream()
+        .filter(station -> station.operator().isReported())
         .sorted(Comparator.comparingInt(Plan.Station::stage))
         .map(this::describe)
         .toList();
@@ -103,7 +104,9 @@ public final class Explainer {
         operator.kind().label(),
         station.stage(),
         station.sendsTo().stream()
-            .map(next -> plan.stations().get(next).operator().name())
+            .map(next -> plan.stations().get(next).operator())
+            .filter(Operator::isReported)
+            .map(Operator::name)
             .toList(),
         operator.kind().costOfChange(),
         ownsItsSets

@@ -83,6 +83,7 @@ public final class Outcome {
         choice.reason(),
         tally.changes().changedRecords(),
         Sets.recordsIn(state),
+        Sets.quarantinedIn(state),
         RunReport.seconds(wall.toNanos()),
         RunReport.seconds(Math.round(cpuS * 1e9)),
         tasks.plus(prelude.tasks()),

@@ -2,11 +2,14 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.operator.Timeline;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,21 +22,47 @@ import java.util.TreeSet;
 /**
  * The lines that a run takes in.
  *
- * @param parts by input, in order, from its last snapshot on: what came before that has no say
+ * @param parts by input, in order, from its last snapshot on
  * @param replaced the inputs that had a snapshot
+ * @param superseded by input, the parts before its last snapshot, which matter only to quarantine
+ * @param timelines by input, where its snapshots, quarantines and releases fall among all its parts
  */
-public record Pending(Map<String, List<Part>> parts, Set<String> replaced) {
+public record Pending(
+    Map<String, List<Part>> parts,
+    Set<String> replaced,
+    Map<String, List<Part>> superseded,
+    Map<String, Timeline> timelines) {
   public static Pending of(List<Batch> batches) {
     Map<String, List<Part>> parts = new HashMap<>();
     Set<String> replaced = new HashSet<>();
+    Map<String, List<Part>> superseded = new HashMap<>();
+    Map<String, List<Batch>> byInput = new HashMap<>();
     for (Batch batch : batches) {
+      byInput.computeIfAbsent(batch.input(), input -> new ArrayList<>()).add(batch);
       if (batch.snapshot()) {
+        superseded
+            .computeIfAbsent(batch.input(), input -> new ArrayList<>())
+            .addAll(parts.getOrDefault(batch.input(), List.of()));
         parts.remove(batch.input());
         replaced.add(batch.input());
       }
       parts.computeIfAbsent(batch.input(), input -> new ArrayList<>()).addAll(batch.parts());
     }
-    return new Pending(parts, replaced);
+    Map<String, Timeline> timelines = new HashMap<>();
+    byInput.forEach((input, own) -> timelines.put(input, Timeline.of(own)));
+    return new Pending(parts, replaced, superseded, timelines);
+  }
+
+  /** Returns all of an input's parts, superseded or not, as its timeline numbers them. */
+  public List<Part> allParts(String input) {
+    List<Part> all = new ArrayList<>(superseded.getOrDefault(input, List.of()));
+    all.addAll(parts.getOrDefault(input, List.of()));
+    return all;
+  }
+
+  /** Returns whether a quarantine or a release names any key. */
+  boolean hasMarks() {
+    return timelines.values().stream().anyMatch(timeline -> !timeline.marks().isEmpty());
   }
 
   /** Refuses a job that would count lines as done without a place to keep them. */
@@ -52,17 +81,22 @@ public record Pending(Map<String, List<Part>> parts, Set<String> replaced) {
 
   /**
    * Returns the parts that each lane is to read: by input, and then by their place in its order.
+   * Superseded parts are left out, unless a record is or may be in quarantine.
    */
-  Map<Integer, Map<String, Map<Integer, Part>>> byLane(Runner runner, Lanes lanes) {
+  Map<Integer, Map<String, Map<Integer, Part>>> byLane(Runner runner, Lanes lanes, State base) {
     Map<Integer, Map<String, Map<Integer, Part>>> byLane = new HashMap<>();
-    parts.forEach(
-        (input, inOrder) -> {
+    timelines.forEach(
+        (input, timeline) -> {
+          boolean needsAll =
+              !timeline.marks().isEmpty() || base.digest(Sets.quarantined(input)).rows() > 0;
+          int first = needsAll ? 0 : timeline.supersededParts();
+          List<Part> inOrder = needsAll ? allParts(input) : parts.get(input);
           int[] readers = runner.readers(inOrder.stream().map(Part::spot).toList(), lanes.count());
           for (int part = 0; part < inOrder.size(); part++) {
             byLane
                 .computeIfAbsent(readers[part], lane -> new HashMap<>())
                 .computeIfAbsent(input, name -> new TreeMap<>())
-                .put(part, inOrder.get(part));
+                .put(first + part, inOrder.get(part));
           }
         });
     return byLane;

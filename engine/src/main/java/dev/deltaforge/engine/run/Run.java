@@ -48,7 +48,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
             plan,
             lanes,
             pending,
-            pending.byLane(runner, lanes),
+            pending.byLane(runner, lanes, base),
             destination,
             base,
             salt,

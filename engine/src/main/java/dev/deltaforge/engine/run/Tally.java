@@ -148,7 +148,7 @@ final class Tally {
         .flatMap(result -> result.steps().stream())
         .forEach(step -> ran.computeIfAbsent(step.channel(), channel -> new Account()).add(step));
     return plan.runBy(stage).stream()
-        .filter(station -> ran.containsKey(station.channel()))
+        .filter(station -> ran.containsKey(station.channel()) && station.operator().isReported())
         .map(station -> report(station, ran.get(station.channel())))
         .toList();
   }

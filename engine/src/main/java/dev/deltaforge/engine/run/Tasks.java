@@ -32,6 +32,9 @@ record Tasks(
     BitSet busy = (BitSet) lanesWithBlocks.clone();
     if (stage == Plan.SCAN) {
       parts.keySet().forEach(busy::set);
+      if (pending.hasMarks()) {
+        busy.set(0);
+      }
     } else if ((stage == Plan.SIEVE && !pending.replaced().isEmpty())
         || (stage == Plan.MAP && full)) {
       busy.set(0, lanes.count());
@@ -48,6 +51,7 @@ record Tasks(
                     saved.getOrDefault(lane, Map.of()),
                     parts.getOrDefault(lane, Map.of()),
                     Set.copyOf(pending.replaced()),
+                    stage <= Plan.SIEVE ? pending.timelines() : Map.of(),
                     spreadKeys,
                     salt,
                     0))

@@ -1,10 +1,12 @@
 package dev.deltaforge.engine.state;
 
 import dev.deltaforge.store.model.State;
+import java.util.function.Predicate;
 
 /** Names the sets that have a meaning beyond one step. */
 public final class Sets {
   private static final String INPUT = "input/";
+  private static final String QUARANTINED = "/quarantined";
 
   private Sets() {}
 
@@ -13,7 +15,17 @@ public final class Sets {
     return INPUT + input;
   }
 
-  /** The same without bodies: partition, key, fingerprint, a hash of what the record maps to. */
+  /** The records of an input that are set aside, as {@link QuarantinedRow} lays them out. */
+  public static String quarantined(String input) {
+    return INPUT + input + QUARANTINED;
+  }
+
+  /** Returns how many records of all inputs are set aside. */
+  public static long quarantinedIn(State state) {
+    return rowsIn(state, Sets::isQuarantined);
+  }
+
+  /** The records without bodies: partition, key, fingerprint, a hash of what the record maps to. */
   public static String fingerprints(String input) {
     return "fingerprints/" + input;
   }
@@ -23,10 +35,18 @@ public final class Sets {
     return set.startsWith(INPUT);
   }
 
-  /** Returns how many records all inputs keep. */
+  /** Returns how many records all inputs keep, not counting those that are set aside. */
   public static long recordsIn(State state) {
+    return rowsIn(state, set -> isPrecious(set) && !isQuarantined(set));
+  }
+
+  private static boolean isQuarantined(String set) {
+    return set.startsWith(INPUT) && set.indexOf('/', INPUT.length()) >= 0;
+  }
+
+  private static long rowsIn(State state, Predicate<String> wanted) {
     return state.sets().keySet().stream()
-        .filter(Sets::isPrecious)
+        .filter(wanted)
         .mapToLong(set -> state.digest(set).rows())
         .sum();
   }

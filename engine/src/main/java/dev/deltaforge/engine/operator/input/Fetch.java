@@ -12,10 +12,23 @@ import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
+import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Reads the bodies that the sieve asked for, in file order, and sends each to its key. */
-public record Fetch(Input<?> input, Shape key, int mapper) implements Operator {
+/**
+ * Reads the bodies that the sieve asked for, in file order, and sends each to its key. A request
+ * that ends in the trailer of a {@link QuarantinedRow} is for a record that is to be set aside.
+ */
+public record Fetch(Input<?> input, Shape key, int mapper, int quarantine) implements Operator {
+  private static final int REQUEST = Partitions.PREFIX + 2 * Scan.ORDINAL;
+
+  /** Fills {@code out} with the request for a scanned line, which is given without its key. */
+  static RowWriter request(RowWriter line, RowWriter out) {
+    Step.begin(out).writeBytes(line.bytes(), 0, 2 * Scan.ORDINAL);
+    Partitions.set(out.bytes(), ByteBuffer.wrap(line.bytes()).getChar(2 * Scan.ORDINAL));
+    return out;
+  }
+
   @Override
   public String name() {
     return "fetch " + input.name();
@@ -43,8 +56,13 @@ public record Fetch(Input<?> input, Shape key, int mapper) implements Operator {
           bodies.read((int) in.readFixed(Scan.ORDINAL), Step.begin(record));
           key.skip(in.reset(record.bytes(), Partitions.PREFIX));
           step.route(record, in.position());
-          step.send(mapper, record, 1);
-          step.findings().add(Work.atMost(Volume.NONE, new Volume(record.length(), 0)));
+          if (requests.length() > REQUEST) {
+            record.writeBytes(requests.row(), REQUEST, requests.length());
+            step.send(quarantine, record, 1);
+          } else {
+            step.send(mapper, record, 1);
+            step.findings().add(Work.atMost(Volume.NONE, new Volume(record.length(), 0)));
+          }
         }
       }
     }

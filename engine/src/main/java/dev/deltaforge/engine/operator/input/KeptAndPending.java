@@ -5,7 +5,6 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
-import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
 
 /** Walks every key of a lane that is kept, pending or both. A kept key has one row. */
@@ -46,30 +45,5 @@ final class KeptAndPending {
   /** Returns a group that stands on the key. */
   Group keyed() {
     return order <= 0 ? kept : pending;
-  }
-
-  /** All of a set's rows in one lane. */
-  private static final class WholeLane extends Cursor {
-    private final SetCursor rows;
-    private final int last;
-    private int partition;
-
-    WholeLane(Step step, String set) {
-      partition = step.assignment().lanes().first(step.assignment().lane());
-      last = step.assignment().lanes().last(step.assignment().lane());
-      rows = step.saved(set).selectPartition(partition);
-    }
-
-    @Override
-    public boolean next() {
-      while (!rows.next()) {
-        if (partition == last) {
-          return false;
-        }
-        rows.selectPartition(++partition);
-      }
-      standOn(rows);
-      return true;
-    }
   }
 }

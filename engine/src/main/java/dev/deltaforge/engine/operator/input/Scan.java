@@ -6,19 +6,32 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.operator.Timeline;
+import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Sends each pending line to its key's partition as: key, part, line, a partition of the lane that
- * has the part, and the fingerprint if it is an upsert.
+ * has the part, and the fingerprint if it is an upsert. Lane 0 also sends, bare, each key that a
+ * pending quarantine or release names.
  */
 public record Scan(String input, Shape key, int sieve) implements Operator {
   /** The bytes of a part's place in the input's order, and of a line's in its part. */
   static final int ORDINAL = 4;
+
+  /** The bytes between a sent line's key and its fingerprint. */
+  static final int PLACE = 2 * ORDINAL + Partitions.PREFIX;
+
+  /** Returns the part of a sent line, which is given without its key. */
+  static int partOf(RowWriter line) {
+    return ByteBuffer.wrap(line.bytes()).getInt(0);
+  }
 
   @Override
   public String name() {
@@ -37,10 +50,32 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
 
   @Override
   public void run(Cursor nothing, Step step) {
+    Timeline timeline = step.assignment().timeline(input);
+    if (step.assignment().lane() == 0) {
+      timeline.marks().keySet().forEach(marked -> sendBare(HexFormat.of().parseHex(marked), step));
+    }
     step.assignment()
         .parts()
         .getOrDefault(input, Map.of())
-        .forEach((ordinal, part) -> scan(ordinal, part, step));
+        .forEach(
+            (ordinal, part) -> {
+              try {
+                scan(ordinal, part, step);
+              } catch (DamagedFileException e) {
+                // A snapshot is the way to get past a damaged batch. Superseded lines decide only
+                // whether a record that the snapshot brings again stays aside.
+                if (ordinal >= timeline.supersededParts()) {
+                  throw e;
+                }
+              }
+            });
+  }
+
+  private void sendBare(byte[] marked, Step step) {
+    RowWriter out = Step.begin(new RowWriter());
+    out.writeBytes(marked, 0, marked.length);
+    step.route(out, out.length());
+    step.send(sieve, out, 1);
   }
 
   private void scan(int ordinal, Part part, Step step) {

@@ -10,18 +10,17 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.sorted.Cursor;
-import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Settles the last word on each key, and only then compares it with what is kept. A real delete
  * goes to the mapper as a bare key; for a real upsert, the lane that has its part is asked for the
- * body.
+ * body. Keys that have to do with quarantine go through the {@link QuarantineSieve}.
  */
-public record Sieve(String input, Shape key, int fetch, int mapper) implements Operator {
+public record Sieve(String input, Shape key, int fetch, int mapper, int quarantine)
+    implements Operator {
   @Override
   public String name() {
     return "sieve " + input;
@@ -34,7 +33,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
 
   @Override
   public List<String> sets() {
-    return List.of(Sets.fingerprints(input), Sets.records(input));
+    return List.of(Sets.fingerprints(input), Sets.records(input), Sets.quarantined(input));
   }
 
   @Override
@@ -52,6 +51,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
           judge.delete(both.keyed().key(), both.kept());
         }
       }
+      judge.quarantines.dropUnmentioned();
     } else {
       SetCursor kept = step.saved(set);
       while (pending.nextKey()) {
@@ -60,40 +60,52 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
     }
   }
 
-  private final class Judge {
+  final class Judge {
     private final Step step;
+    private final QuarantineSieve quarantines;
+    private final int supersededParts;
     private final RowWriter lastWord = new RowWriter();
     private final RowWriter request = new RowWriter();
 
     Judge(Step step) {
       this.step = step;
+      quarantines = new QuarantineSieve(Sieve.this, this, step);
+      supersededParts = step.assignment().timeline(input).supersededParts();
     }
 
     /** Decides on one key's lines, given its kept row or null. */
     void settle(Group lines, Cursor kept) {
+      if (quarantines.trySettle(lines, kept)) {
+        return;
+      }
       int keyEnd = lines.key().length();
       while (lines.next()) {
         lastWord.truncate(0).writeBytes(lines.row(), keyEnd, lines.length());
       }
-      int place = 2 * Scan.ORDINAL + Partitions.PREFIX;
-      if (lastWord.length() == place) {
-        if (kept != null) {
-          delete(lines.key(), kept);
-        }
-      } else if (kept == null) {
+      if (lastWord.length() > Scan.PLACE && Scan.partOf(lastWord) >= supersededParts) {
+        upsert(lastWord, kept, keyEnd);
+      } else if (kept != null) {
+        delete(lines.key(), kept);
+      }
+    }
+
+    /** Asks for the body of a line, given without its key, unless the kept row is the same. */
+    void upsert(RowWriter line, Cursor kept, int keyEnd) {
+      if (kept == null) {
         step.findings().born++;
-        fetchBody();
-      } else if (!Arrays.equals(
-          lastWord.bytes(),
-          place,
-          lastWord.length(),
+      } else if (Arrays.equals(
+          line.bytes(),
+          Scan.PLACE,
+          line.length(),
           kept.row(),
           keyEnd,
           keyEnd + Parts.FINGERPRINT)) {
+        return;
+      } else {
         step.findings().edited++;
         weigh(kept);
-        fetchBody();
       }
+      step.send(fetch, Fetch.request(line, request), 1);
     }
 
     void delete(RowWriter routedKey, Cursor kept) {
@@ -102,16 +114,17 @@ public record Sieve(String input, Shape key, int fetch, int mapper) implements O
       step.send(mapper, routedKey, 1);
     }
 
+    /** Brings back a record that was set aside. */
+    void restore(RowWriter record) {
+      step.findings().born++;
+      step.findings().add(Work.atMost(Volume.NONE, new Volume(record.length(), 0)));
+      step.send(mapper, record, 1);
+    }
+
     private void weigh(Cursor outdated) {
       if (!step.assignment().full()) {
         step.findings().add(Work.atMost(Trace.volume(outdated), Volume.NONE));
       }
-    }
-
-    private void fetchBody() {
-      Step.begin(request).writeBytes(lastWord.bytes(), 0, 2 * Scan.ORDINAL);
-      Partitions.set(request.bytes(), ByteBuffer.wrap(lastWord.bytes()).getChar(2 * Scan.ORDINAL));
-      step.send(fetch, request, 1);
     }
   }
 }

@@ -1,0 +1,140 @@
+package dev.deltaforge.engine.operator.input;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.operator.Timeline;
+import dev.deltaforge.engine.state.QuarantineNote;
+import dev.deltaforge.engine.state.QuarantinedRow;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * The {@link Sieve}'s slow path, for the few keys that are set aside or that a pending quarantine
+ * or release names. For those the last line is not enough, so it replays their {@link KeyHistory}
+ * and then moves the record between the live and the quarantined set. For one lane.
+ */
+final class QuarantineSieve {
+  private final Sieve sieve;
+  private final Sieve.Judge judge;
+  private final Step step;
+  private final Timeline timeline;
+  private final boolean anyQuarantined;
+  private final SetCursor quarantined;
+  private final SetCursor records;
+  private final Set<String> settled = new HashSet<>();
+  private final RowWriter lastLine = new RowWriter();
+  private final RowWriter row = new RowWriter();
+
+  QuarantineSieve(Sieve sieve, Sieve.Judge judge, Step step) {
+    String set = Sets.quarantined(sieve.input());
+    this.sieve = sieve;
+    this.judge = judge;
+    this.step = step;
+    timeline = step.assignment().timeline(sieve.input());
+    anyQuarantined = step.assignment().saved().containsKey(set);
+    quarantined = step.saved(set);
+    records = step.saved(Sets.records(sieve.input()));
+  }
+
+  /** Settles a key and returns true, unless quarantine has nothing to do with it. */
+  boolean trySettle(Group lines, Cursor live) {
+    Cursor aside =
+        anyQuarantined && live == null && lines.in(quarantined).next() ? quarantined : null;
+    if (aside == null && timeline.marks().isEmpty()) {
+      return false;
+    }
+    String key = KeyHistory.keyOf(lines.key().bytes(), lines.key().length());
+    if (aside == null && !timeline.marks().containsKey(key)) {
+      return false;
+    }
+    settled.add(key);
+    KeyHistory history = replay(key, lines, live, aside);
+    settleLive(history, lines.key(), live, aside);
+    settleQuarantined(history, lines, aside);
+    return true;
+  }
+
+  /** After a snapshot, removes the quarantined records for which nothing was pending. */
+  void dropUnmentioned() {
+    Group rows = new Group(new WholeLane(step, Sets.quarantined(sieve.input())), sieve.key());
+    while (anyQuarantined && rows.nextKey() && rows.next()) {
+      if (!settled.contains(KeyHistory.keyOf(rows.row(), rows.key().length()))) {
+        step.send(sieve.quarantine(), copy(rows, rows.length()), -1);
+      }
+    }
+  }
+
+  private KeyHistory replay(String key, Group lines, Cursor live, Cursor aside) {
+    int keyEnd = lines.key().length();
+    KeyHistory history = new KeyHistory(timeline, key);
+    if (live != null) {
+      history.startLive(live, keyEnd);
+    } else if (aside != null) {
+      history.startQuarantined(aside, keyEnd);
+    }
+    lastLine.truncate(0);
+    while (lines.next()) {
+      // A bare key is not a line: it only makes the sieve visit a key that a mark names.
+      if (lines.length() > keyEnd) {
+        lastLine.truncate(0).writeBytes(lines.row(), keyEnd, lines.length());
+        boolean isDelete = lastLine.length() == Scan.PLACE;
+        history.line(
+            Scan.partOf(lastLine),
+            isDelete ? null : KeyHistory.fingerprintAt(lastLine.bytes(), Scan.PLACE));
+      }
+    }
+    history.finish();
+    return history;
+  }
+
+  /** A record that is left at the end is that of the last line, or else the one that was kept. */
+  private void settleLive(KeyHistory history, RowWriter key, Cursor live, Cursor aside) {
+    if (history.fingerprint() == null || history.note() != null) {
+      if (live != null) {
+        judge.delete(key, live);
+      }
+    } else if (lastLine.length() > 0) {
+      judge.upsert(lastLine, live, key.length());
+    } else if (aside != null) {
+      judge.restore(copy(aside, QuarantinedRow.recordEnd(aside)));
+    }
+  }
+
+  private void settleQuarantined(KeyHistory history, Group lines, Cursor aside) {
+    QuarantineNote note = history.note();
+    if (aside != null) {
+      String fingerprint = KeyHistory.fingerprintAt(aside.row(), lines.key().length());
+      if (QuarantinedRow.noteOf(aside).equals(note) && fingerprint.equals(history.fingerprint())) {
+        return;
+      }
+      step.send(sieve.quarantine(), copy(aside, aside.length()), -1);
+    }
+    if (note == null) {
+      return;
+    }
+    if (lastLine.length() > 0) {
+      QuarantinedRow.appendTrailer(Fetch.request(lastLine, row), note);
+      step.send(sieve.fetch(), row, 1);
+      return;
+    }
+    if (aside != null) {
+      copy(aside, QuarantinedRow.recordEnd(aside));
+    } else if (lines.in(records).next()) {
+      copy(records, records.length());
+    } else {
+      throw Failures.explain(Failures.belowZero(), sieve.name(), lines.keyText());
+    }
+    QuarantinedRow.appendTrailer(row, note);
+    step.send(sieve.quarantine(), row, 1);
+  }
+
+  private RowWriter copy(Cursor source, int end) {
+    row.truncate(0).writeBytes(source.row(), 0, end);
+    return row;
+  }
+}

@@ -1,0 +1,147 @@
+package dev.deltaforge.engine.quarantine;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.run.Pending;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.store.Accepted;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/** What an operator can do about a store's quarantine. None of it runs the job's code. */
+public record Quarantines(Store store, JobCode job) {
+  /** Accepts a batch that sets records aside, whether they are published or pending. */
+  public Submitted quarantine(QuarantineRequest request) {
+    var records = resolve(request, KeyLookup::present, "has no record");
+    return accept(request, new Operation.Quarantine(records, request.reason()));
+  }
+
+  /** Accepts a batch that brings back records that are set aside. */
+  public Submitted release(QuarantineRequest request) {
+    var records = resolve(request, KeyLookup::quarantined, "has no quarantined record");
+    return accept(request, new Operation.Release(records));
+  }
+
+  /** Accepts a batch that brings back all that the newest version has set aside of one input. */
+  public Submitted releaseAll(QuarantineRequest request) {
+    QuarantineRequest.require(
+        request.keys().isEmpty() && request.fingerprint().isEmpty(),
+        "Ask for all records or name some, but not both.");
+    Input<?> input = job.input(request.input());
+    List<Operation.Revision> records =
+        store.atHead(
+            head -> {
+              try (var reader = new QuarantineReader(store, store.state(head.number()), input)) {
+                return reader.revisions();
+              }
+            });
+    return accept(request, new Operation.Release(records));
+  }
+
+  /** Lists at most {@code limit} records of one input, or of all if none is named. */
+  public QuarantineList list(Optional<String> name, int limit) {
+    List<Input<?>> inputs = name.isPresent() ? List.of(job.input(name)) : job.graph().inputs();
+    return store.atHead(
+        head -> {
+          State state = store.state(head.number());
+          List<Batch> pending = pendingAfter(head);
+          List<QuarantineList.Entry> entries = new ArrayList<>();
+          long count = 0;
+          int marks = 0;
+          for (Input<?> input : inputs) {
+            try (QuarantineReader reader = new QuarantineReader(store, state, input)) {
+              entries.addAll(reader.entries(limit - entries.size()));
+            }
+            count += state.digest(Sets.quarantined(input.name())).rows();
+            marks += (int) pending.stream().filter(batch -> marksRecordsOf(input, batch)).count();
+          }
+          return new QuarantineList(head.number(), count, marks, entries);
+        });
+  }
+
+  /** Returns, as a JSON object, a record that is set aside in the newest version. */
+  public byte[] record(Optional<String> name, List<String> fields) {
+    Input<?> input = job.input(name);
+    List<RecordKey> keys = RecordKey.parseAll(input, fields, store.partitions());
+    QuarantineRequest.require(keys.size() == 1, "Give the key of one record.");
+    return store.atHead(
+        head -> {
+          try (var reader = new QuarantineReader(store, store.state(head.number()), input)) {
+            return reader
+                .json(keys.get(0))
+                .orElseThrow(
+                    () ->
+                        new DeltaForgeException(
+                            ErrorCode.NOT_FOUND,
+                            "Version %d has no quarantined record of '%s' with the key %s."
+                                .formatted(head.number(), input.name(), keys.get(0))));
+          }
+        });
+  }
+
+  /** Gives each key of the request the fingerprint that the batch is to name. */
+  private List<Operation.Revision> resolve(
+      QuarantineRequest request,
+      BiFunction<KeyLookup, RecordKey, Optional<String>> find,
+      String lack) {
+    Input<?> input = job.input(request.input());
+    List<RecordKey> keys = RecordKey.parseAll(input, request.keys(), store.partitions());
+    if (request.fingerprint().isPresent()) {
+      QuarantineRequest.require(keys.size() == 1, "A fingerprint goes with exactly one key.");
+      return List.of(new Operation.Revision(keys.get(0).hex(), request.fingerprint().get()));
+    }
+    KeyLookup lookup =
+        store.atHead(
+            head ->
+                new KeyLookup(
+                    store,
+                    input,
+                    store.state(head.number()),
+                    Pending.of(pendingAfter(head)),
+                    keys));
+    List<Operation.Revision> records = new ArrayList<>();
+    for (RecordKey key : keys) {
+      Optional<String> fingerprint = find.apply(lookup, key);
+      fingerprint.ifPresent(found -> records.add(new Operation.Revision(key.hex(), found)));
+      // A repeat of an accepted request must be told that it is a duplicate.
+      if (fingerprint.isEmpty() && store.acceptedAs(request.id()).isEmpty()) {
+        throw new DeltaForgeException(
+            ErrorCode.NOT_FOUND,
+            "The input '%s' %s with the key %s. Nothing was accepted."
+                .formatted(input.name(), lack, key));
+      }
+    }
+    return records;
+  }
+
+  private Submitted accept(QuarantineRequest request, Operation operation) {
+    String input = job.input(request.input()).name();
+    Batch batch =
+        Batch.of(request.id(), input, request.content(operation.kind()), Instant.now(), operation);
+    try (Upload upload = store.upload()) {
+      Accepted accepted = upload.accept(batch);
+      return new Submitted(accepted.inputVersion(), accepted.duplicate(), 0);
+    }
+  }
+
+  private List<Batch> pendingAfter(Version head) {
+    return store.batches(head.inputVersion(), store.accepted());
+  }
+
+  private static boolean marksRecordsOf(Input<?> input, Batch batch) {
+    return batch.input().equals(input.name())
+        && (batch.kind() == Batch.Kind.QUARANTINE || batch.kind() == Batch.Kind.RELEASE);
+  }
+}
