@@ -11,6 +11,10 @@ groups:
         expr: max by (job) (deltaforge_failed_runs_in_a_row) >= 3
         annotations:
           summary: Three runs have failed in a row. Batches stay pending. `deltaforge status` says why.
+      - alert: DeltaForgeHasQuarantinedRecords
+        expr: max by (job) (delta(deltaforge_quarantined_records[1h])) > 0
+        annotations:
+          summary: More input records are set aside than an hour ago. `deltaforge quarantined` lists them.
       - alert: DeltaForgeServerIsDown
         expr: up{job="deltaforge"} == 0
         for: 1m

@@ -12,6 +12,9 @@ import dev.deltaforge.cli.command.operate.ServeCommand;
 import dev.deltaforge.cli.command.publish.RollbackCommand;
 import dev.deltaforge.cli.command.publish.RunCommand;
 import dev.deltaforge.cli.command.publish.SubmitCommand;
+import dev.deltaforge.cli.command.quarantine.QuarantineCommand;
+import dev.deltaforge.cli.command.quarantine.QuarantinedCommand;
+import dev.deltaforge.cli.command.quarantine.ReleaseCommand;
 import dev.deltaforge.cli.command.read.BatchesCommand;
 import dev.deltaforge.cli.command.read.ChangesCommand;
 import dev.deltaforge.cli.command.read.ExplainCommand;
@@ -54,6 +57,9 @@ public final class Main {
           ExportCommand.class,
           VerifyCommand.class,
           ExplainCommand.class,
+          QuarantineCommand.class,
+          QuarantinedCommand.class,
+          ReleaseCommand.class,
           DeployCommand.class,
           PinCommand.class,
           CleanCommand.class,

@@ -77,6 +77,36 @@ public final class Client {
     return new Uploads(servers).accept(batch, receipts);
   }
 
+  /** Accepts a batch that sets records aside as if they were deleted, but keeps their bodies. */
+  public Accepted quarantine(RecordSelection records, String reason) {
+    return servers.ask(records.request("quarantines").with("reason", reason), Accepted.class);
+  }
+
+  /** Accepts a batch that brings back quarantined records. It never replaces a newer record. */
+  public Accepted release(RecordSelection records) {
+    return servers.ask(records.request("releases"), Accepted.class);
+  }
+
+  /** Releases, in the batch {@code id}, all that the newest version has set aside of an input. */
+  public Accepted releaseAll(String input, String id) {
+    var none = new RecordSelection(input, id, List.of(), null);
+    return servers.ask(none.request("releases").with("all", true), Accepted.class);
+  }
+
+  /** Lists quarantined records under {@code records}: of one input, or of all if it is null. */
+  public JsonNode quarantined(String input, int limit) {
+    return servers.ask(
+        new Request("GET", "/v1/quarantined").with("input", input).with("limit", limit),
+        JsonNode.class);
+  }
+
+  /** Returns the quarantined record that has this key. */
+  public JsonNode quarantinedRecord(String input, List<String> key) {
+    var request = new Request("GET", "/v1/inputs/%s/quarantined", input);
+    key.forEach(field -> request.with("key", field));
+    return servers.ask(request, JsonNode.class);
+  }
+
   /**
    * Publishes all that was accepted so far, and returns the run's report.
    *

@@ -12,6 +12,7 @@ import dev.deltaforge.server.routes.Gates;
 import dev.deltaforge.server.routes.Head;
 import dev.deltaforge.server.routes.OrderRoutes;
 import dev.deltaforge.server.routes.PageRoutes;
+import dev.deltaforge.server.routes.QuarantineRoutes;
 import dev.deltaforge.server.routes.RecoveryRoutes;
 import dev.deltaforge.server.routes.StatusRoutes;
 import dev.deltaforge.server.routes.TableRoutes;
@@ -66,6 +67,7 @@ public final class Server implements AutoCloseable {
         Stream.of(
                 new BatchRoutes(backend.ingest(), backend.job(), store.secret(), council::arrived)
                     .routes(gates),
+                new QuarantineRoutes(store, backend.job(), council::arrived).routes(gates),
                 new OrderRoutes(council, store.storage().location(), settings.exportRoot())
                     .routes(gates),
                 new VersionRoutes(store, settings.keepVersions()).routes(gates),
@@ -85,6 +87,7 @@ public final class Server implements AutoCloseable {
                     backend.job(),
                     backend.runners(),
                     settings.keepVersions(),
+                    settings.poison(),
                     metrics,
                     news),
                 settings.schedule(),

@@ -1,5 +1,6 @@
 package dev.deltaforge.server;
 
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.server.http.Address;
 import dev.deltaforge.server.schedule.Schedule;
 import java.util.Optional;
@@ -9,6 +10,11 @@ import java.util.Optional;
  *
  * @param keepVersions how many versions clean-up leaves, besides pinned ones
  * @param exportRoot the folder under which requests may have the cluster write exports
+ * @param poison what runs do about a record on which the job's maps fail
  */
 public record Settings(
-    Address address, Schedule schedule, int keepVersions, Optional<String> exportRoot) {}
+    Address address,
+    Schedule schedule,
+    int keepVersions,
+    Optional<String> exportRoot,
+    PoisonPolicy poison) {}

@@ -12,6 +12,7 @@ import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.SoleCouncil;
 import dev.deltaforge.server.http.Address;
@@ -61,6 +62,7 @@ final class Rig implements AutoCloseable {
   Optional<Address.Tls> tls = Optional.empty();
   Optional<String> exportRoot = Optional.empty();
   int keep = 48;
+  PoisonPolicy poison = PoisonPolicy.FAIL;
   String step = "count words";
 
   private final Path folder;
@@ -92,7 +94,8 @@ final class Rig implements AutoCloseable {
                 new Address("127.0.0.1", 0, new Tokens(environment), tls),
                 schedule,
                 keep,
-                exportRoot));
+                exportRoot,
+                poison));
     List.<Runnable>of(store::close, ingest::close, server::close).forEach(closers::push);
     return server;
   }

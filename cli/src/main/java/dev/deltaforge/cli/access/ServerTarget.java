@@ -8,12 +8,15 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.client.Page;
 import dev.deltaforge.client.Query;
+import dev.deltaforge.client.RecordSelection;
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.export.Export;
 import dev.deltaforge.engine.export.Format;
 import dev.deltaforge.engine.ingest.BatchFiles;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
@@ -30,6 +33,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Asks running servers to do the work. */
 record ServerTarget(Client client) implements Target {
@@ -42,7 +46,31 @@ record ServerTarget(Client client) implements Target {
         locations.stream().anyMatch(BatchFiles::isUrl)
             ? client.takeOver(batch, locations)
             : client.submit(batch, BatchFiles.of(locations.stream().map(Path::of).toList()));
-    return new Submitted(accepted.inputVersion(), accepted.duplicate(), accepted.skipped());
+    return submitted(accepted);
+  }
+
+  @Override
+  public Submitted quarantine(QuarantineRequest request) {
+    return submitted(client.quarantine(selection(request), request.reason()));
+  }
+
+  @Override
+  public Submitted release(QuarantineRequest request) {
+    RecordSelection records = selection(request);
+    return submitted(
+        records.keys().isEmpty()
+            ? client.releaseAll(records.input(), records.id())
+            : client.release(records));
+  }
+
+  @Override
+  public QuarantineList quarantined(Optional<String> input, int limit) {
+    return WIRE.read(client.quarantined(input.orElse(null), limit), QuarantineList.class);
+  }
+
+  @Override
+  public byte[] quarantinedRecord(Optional<String> input, List<String> key) {
+    return WIRE.write(client.quarantinedRecord(input.orElseGet(this::onlyInput), key));
   }
 
   @Override
@@ -122,6 +150,18 @@ record ServerTarget(Client client) implements Target {
 
   @Override
   public void close() {}
+
+  private RecordSelection selection(QuarantineRequest request) {
+    return new RecordSelection(
+        request.input().orElseGet(this::onlyInput),
+        request.id(),
+        request.keys(),
+        request.fingerprint().orElse(null));
+  }
+
+  private static Submitted submitted(Accepted accepted) {
+    return new Submitted(accepted.inputVersion(), accepted.duplicate(), accepted.skipped());
+  }
 
   private String onlyInput() {
     List<String> inputs = client.inputs();

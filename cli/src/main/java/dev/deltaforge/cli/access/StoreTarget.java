@@ -16,6 +16,9 @@ import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
+import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
@@ -67,6 +70,28 @@ final class StoreTarget implements Target {
         Runner cluster = reachable && sparkUrl.isPresent() ? runner() : null) {
       return ingest.submit(submission, locations, Optional.ofNullable(cluster));
     }
+  }
+
+  @Override
+  public Submitted quarantine(QuarantineRequest request) {
+    return quarantines().quarantine(request);
+  }
+
+  @Override
+  public Submitted release(QuarantineRequest request) {
+    return request.keys().isEmpty()
+        ? quarantines().releaseAll(request)
+        : quarantines().release(request);
+  }
+
+  @Override
+  public QuarantineList quarantined(Optional<String> input, int limit) {
+    return quarantines().list(input, limit);
+  }
+
+  @Override
+  public byte[] quarantinedRecord(Optional<String> input, List<String> key) {
+    return quarantines().record(input, key);
   }
 
   @Override
@@ -188,6 +213,10 @@ final class StoreTarget implements Target {
     return sparkUrl
         .map(url -> RunnerProvider.find().connect(url, store))
         .orElseGet(() -> new ThreadRunner(store.storage(), THREADS));
+  }
+
+  private Quarantines quarantines() {
+    return new Quarantines(store, Jobs.current(store));
   }
 
   private Tables tables() {

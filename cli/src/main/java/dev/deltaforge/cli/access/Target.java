@@ -9,6 +9,8 @@ import dev.deltaforge.engine.export.Export;
 import dev.deltaforge.engine.export.Format;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
@@ -42,6 +44,16 @@ public interface Target extends AutoCloseable {
 
   /** Accepts the files and folders at these paths or URLs as one batch. */
   Submitted submit(Submission submission, List<String> locations);
+
+  Submitted quarantine(QuarantineRequest request);
+
+  /** Releases the records that the request names, or all of its input's if it names none. */
+  Submitted release(QuarantineRequest request);
+
+  QuarantineList quarantined(Optional<String> input, int limit);
+
+  /** Returns one quarantined record, as JSON. */
+  byte[] quarantinedRecord(Optional<String> input, List<String> key);
 
   RunReport run(Mode mode, Progress progress);
 

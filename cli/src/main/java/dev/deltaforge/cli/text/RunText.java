@@ -28,7 +28,7 @@ public final class RunText {
         + new TextTable("", "")
             .add("mode", run.mode() + ": " + run.reason())
             .add("changed", count(run.changedRecords(), "record"))
-            .add("holds", count(run.records(), "record"))
+            .add("holds", count(run.records(), "record") + quarantined(run))
             .add("work", work(run));
   }
 
@@ -94,6 +94,11 @@ public final class RunText {
           batches(version.path("batches")));
     }
     return table.toString();
+  }
+
+  private static String quarantined(RunReport run) {
+    long aside = run.quarantinedRecords();
+    return aside == 0 ? "" : ", and %s in quarantine".formatted(Words.number(aside));
   }
 
   private static String work(RunReport run) {

@@ -52,6 +52,12 @@ public final class DeltaForgeServer extends Program {
             .arguments("--host", daemon.host(), "--port", daemon.port("http"))
             .arguments("--every", site.description().every())
             .arguments(site.description().serveOptions().toArray());
+    if (site.description().onPoison() != null) {
+      serve.arguments("--on-poison", site.description().onPoison());
+    }
+    if (site.description().quarantineLimit() != null) {
+      serve.arguments("--quarantine-limit", site.description().quarantineLimit());
+    }
     Access.tokens(site).forEach(serve::environment);
     return serve;
   }

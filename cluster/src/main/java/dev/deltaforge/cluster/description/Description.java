@@ -9,6 +9,8 @@ import java.util.TreeMap;
  * be laid over each other.
  *
  * @param store the name of the store's folder, at the top of HDFS
+ * @param onPoison as {@code serve --on-poison}
+ * @param quarantineLimit as {@code serve --quarantine-limit}
  * @param serveOptions further arguments of {@code serve}
  * @param hosts for each role, the list of hosts that run it
  * @param settings for Spark or ZooKeeper if the name starts with theirs, and otherwise for Hadoop
@@ -20,6 +22,8 @@ public record Description(
     List<String> jars,
     Integer partitions,
     String every,
+    String onPoison,
+    Integer quarantineLimit,
     List<String> serveOptions,
     Integer workerCores,
     Integer firstPort,
@@ -29,7 +33,19 @@ public record Description(
 
   static final Description DEFAULTS =
       new Description(
-          "store", "webindex", List.of(), null, "30m", List.of(), 1, 9000, null, null, null);
+          "store",
+          "webindex",
+          List.of(),
+          null,
+          "30m",
+          null,
+          null,
+          List.of(),
+          1,
+          9000,
+          null,
+          null,
+          null);
 
   public Description {
     hosts = hosts == null ? Map.of() : hosts;
@@ -39,17 +55,20 @@ public record Description(
 
   /** Returns a description that says only where daemons run. */
   public static Description ofHosts(Integer firstPort, Map<String, String> hosts) {
-    return new Description(null, null, null, null, null, null, null, firstPort, hosts, null, null);
+    return new Description(
+        null, null, null, null, null, null, null, null, null, firstPort, hosts, null, null);
   }
 
   /** Returns a description that says only which jars the job has. */
   public static Description ofJars(List<String> jars) {
-    return new Description(null, null, jars, null, null, null, null, null, null, null, null);
+    return new Description(
+        null, null, jars, null, null, null, null, null, null, null, null, null, null);
   }
 
   /** Returns a description that says only how daemons are tuned. */
   public static Description ofTuning(Map<String, String> settings, Map<String, String> jvm) {
-    return new Description(null, null, null, null, null, null, null, null, null, settings, jvm);
+    return new Description(
+        null, null, null, null, null, null, null, null, null, null, null, settings, jvm);
   }
 
   /** Returns this description with all that {@code changes} says. */
@@ -60,6 +79,8 @@ public record Description(
         last(jars, changes.jars),
         last(partitions, changes.partitions),
         last(every, changes.every),
+        last(onPoison, changes.onPoison),
+        last(quarantineLimit, changes.quarantineLimit),
         last(serveOptions, changes.serveOptions),
         last(workerCores, changes.workerCores),
         last(firstPort, changes.firstPort),

@@ -62,6 +62,10 @@ public final class StatusRoutes {
     gauge("accepted.batches", "Batches accepted so far", Head.Ends::accepted);
     gauge("pending.batches", "Batches not yet published", StatusRoutes::pending);
     gauge("pending.age.seconds", "How long the oldest of them has waited", StatusRoutes::waited);
+    gauge(
+        "quarantined.records",
+        "Input records that the latest version has set aside",
+        ends -> ends.version().report().path("quarantined_records").asLong());
     metrics.gauge("storage.up", "Whether the head is confirmed", () -> scraped == null ? 0 : 1);
     metrics.gauge("leader", "Whether this server leads", () -> council.leads() ? 1 : 0);
     metrics.gauge("failed.runs.in.a.row", "0 after a success", this::failuresInARow);

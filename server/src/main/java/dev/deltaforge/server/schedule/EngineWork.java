@@ -8,6 +8,7 @@ import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
@@ -33,6 +34,7 @@ public final class EngineWork implements Work {
   private final Supplier<JobCode> job;
   private final Supplier<Runner> runners;
   private final int keepVersions;
+  private final PoisonPolicy poison;
   private final Logbook logbook;
   private final Bell publications;
   private volatile Connection connection;
@@ -46,12 +48,14 @@ public final class EngineWork implements Work {
       Supplier<JobCode> job,
       Supplier<Runner> runners,
       int keepVersions,
+      PoisonPolicy poison,
       Metrics metrics,
       Bell publications) {
     this.store = store;
     this.job = job;
     this.runners = runners;
     this.keepVersions = keepVersions;
+    this.poison = poison;
     this.publications = publications;
     logbook = new Logbook(store, metrics);
   }
@@ -137,7 +141,7 @@ public final class EngineWork implements Work {
   private synchronized Connection connected() {
     if (connection == null && !closed) {
       Runner runner = runners.get();
-      connection = new Connection(runner, new Engine(store, runner));
+      connection = new Connection(runner, new Engine(store, runner, poison));
       if (closed) {
         runner.close();
       }

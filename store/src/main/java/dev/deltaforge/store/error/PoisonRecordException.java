@@ -19,7 +19,12 @@ public final class PoisonRecordException extends DeltaForgeException {
 
   /** Names at least one record. The cause, which may be null, belongs to the first. */
   public PoisonRecordException(List<FailedRecord> records, Throwable cause) {
-    super(ErrorCode.USER_CODE, describe(records), cause);
+    this(records, cause, "");
+  }
+
+  /** As the other constructor, with one more sentence at the end of the message. */
+  public PoisonRecordException(List<FailedRecord> records, Throwable cause, String remark) {
+    super(ErrorCode.USER_CODE, (describe(records) + " " + remark).strip(), cause);
     this.records = records.toArray(FailedRecord[]::new);
   }
 

@@ -1,10 +1,12 @@
 package dev.deltaforge.cli.command.cluster;
 
+import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cluster.description.Description;
 import dev.deltaforge.server.schedule.Schedule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that go into a cluster's description. */
@@ -26,6 +28,8 @@ final class DescriptionOptions {
       paramLabel = "30m|now|off",
       description = "When to run, as for serve. Default: 30m.")
   String every;
+
+  @Mixin PoisonOptions poison;
 
   @Option(names = "--cores", paramLabel = "N", description = "Of each worker. Default: 1.")
   Integer cores;
@@ -59,6 +63,8 @@ final class DescriptionOptions {
         jarPaths,
         partitions,
         schedule,
+        poison.givenAction(),
+        poison.givenLimit(),
         serveOptions,
         cores,
         null,

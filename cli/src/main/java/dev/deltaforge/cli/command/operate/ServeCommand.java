@@ -1,6 +1,7 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.KeepOption;
+import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.job.Jobs;
@@ -60,6 +61,8 @@ public final class ServeCommand extends Subcommand {
 
   @Mixin KeepOption keep;
 
+  @Mixin PoisonOptions poison;
+
   @Option(names = "--spark", paramLabel = "URL", description = "Run on this Spark master.")
   Optional<String> spark;
 
@@ -94,7 +97,8 @@ public final class ServeCommand extends Subcommand {
     String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
     Optional<Address.Tls> tls = keystore.map(file -> new Address.Tls(file, password));
     var address = new Address(host, port, new Tokens(environment), tls);
-    var settings = new Settings(address, Schedule.parse(every), keep.versions(), exportRoot);
+    var settings =
+        new Settings(address, Schedule.parse(every), keep.versions(), exportRoot, poison.policy());
 
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.

@@ -1,0 +1,48 @@
+package dev.deltaforge.cli.command;
+
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
+import java.util.Locale;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+
+/** Says what a server does about a record on which the job's maps fail. */
+public final class PoisonOptions {
+  private static final int USUAL_LIMIT = 100;
+
+  private enum Action {
+    FAIL,
+    QUARANTINE
+  }
+
+  @Option(
+      names = "--on-poison",
+      paramLabel = "fail|quarantine",
+      description =
+          "If a map fails on one record: fail the run, or set the record aside and go on. Default: fail.")
+  private Action action;
+
+  @Option(
+      names = "--quarantine-limit",
+      paramLabel = "N",
+      description =
+          "Fail the run rather than have more than N records in quarantine. Default: "
+              + USUAL_LIMIT
+              + ".")
+  private Integer limit;
+
+  public PoisonPolicy policy() {
+    int most = Objects.requireNonNullElse(givenLimit(), USUAL_LIMIT);
+    return action == Action.QUARANTINE ? new PoisonPolicy(most) : PoisonPolicy.FAIL;
+  }
+
+  /** Returns the value of {@code --on-poison}, or null if it was left out. */
+  public String givenAction() {
+    return action == null ? null : action.name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the value of {@code --quarantine-limit}, or null if it was left out. */
+  public Integer givenLimit() {
+    Subcommand.require(limit == null || limit >= 1, "--quarantine-limit must be at least 1.");
+    return limit;
+  }
+}

@@ -1,0 +1,20 @@
+package dev.deltaforge.cli.command.quarantine;
+
+import dev.deltaforge.cli.access.Target;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "quarantine",
+    header = "Set an input record aside, as if it were deleted.",
+    description = "Its body is kept. It stays aside until it is released, changed or deleted.")
+public final class QuarantineCommand extends RecordsCommand {
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Is listed with the record.")
+  String reason = "";
+
+  @Override
+  protected int call(Target target) {
+    require(!keys.isEmpty(), "Give the key of the record to set aside.");
+    return report(target.quarantine(request(reason)));
+  }
+}

@@ -1,0 +1,23 @@
+package dev.deltaforge.cli.command.quarantine;
+
+import dev.deltaforge.cli.access.Target;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "release",
+    header = "Bring back a quarantined record.",
+    description = "A release never replaces a newer record.")
+public final class ReleaseCommand extends RecordsCommand {
+  @Option(
+      names = "--all",
+      description = "All of the input's that the newest version has set aside.")
+  boolean all;
+
+  @Override
+  protected int call(Target target) {
+    require(all == keys.isEmpty(), "Give either a record's key, or --all.");
+    require(!all || fingerprint.isEmpty(), "--fingerprint goes with one key, not with --all.");
+    return report(target.release(request("")));
+  }
+}
