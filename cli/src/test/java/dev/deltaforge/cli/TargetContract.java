@@ -142,6 +142,34 @@ abstract class TargetContract {
   }
 
   @Test
+  void setsARecordAsideListsItAndReleasesIt() throws IOException {
+    publish(book.batch("a", "calm", "b/ü &", "quiet"));
+    json("submit", target, book.file("{\"id\":\"culprit\",\"text\":\"boom\"}"));
+    run("run", target).failed(1, "culprit");
+
+    run("quarantine", target, "nobody").failed(2, "no record with the key 'nobody'");
+    run("release", target, "a").failed(2, "no quarantined record");
+    json("quarantine", target, "culprit", "b/ü &", "--reason", "too loud");
+    assertThat(run("quarantined", target).out()).contains("0 records", "applies 1 batch");
+    assertThat(run("run", target).out()).contains("1 record, and 2 in quarantine");
+
+    assertThat(book.published()).containsOnlyKeys("calm");
+    assertThat(run("quarantined", target).out()).contains("2 records", "culprit", "too loud");
+    assertThat(json("quarantined", target, "--limit", 1).get("records")).hasSize(1);
+    assertThat(json("quarantined", target, "culprit"))
+        .isEqualTo(parse("{\"id\":\"culprit\",\"text\":\"boom\"}"));
+
+    assertThat(json("release", target, "b/ü &", "--id", "r").get("duplicate").asBoolean())
+        .isFalse();
+    assertThat(json("release", target, "b/ü &", "--id", "r").get("duplicate").asBoolean()).isTrue();
+    run("release", target, "culprit", "--id", "r").failed(2, "other content");
+    json("submit", target, book.batch("culprit", "sorry"));
+    json("release", target, "--all");
+    assertThat(json("run", target).get("quarantined_records").asInt()).isZero();
+    book.assertExact();
+  }
+
+  @Test
   void replacesAnEarlierExportAndNeverMixesWithIt() throws IOException {
     Path out = folder.resolve("out");
     publish(book.batch("a", "old words"));

@@ -108,6 +108,11 @@ public final class JobDriver implements AutoCloseable {
   public void checkAgainstRerun() {
     Map<String, Collection<Record>> records = new HashMap<>();
     inputs.forEach((input, byKey) -> records.put(input, byKey.values()));
+    checkAgainstRerun(records);
+  }
+
+  /** As {@link #checkAgainstRerun()}, over these records of each input instead of those sent. */
+  public void checkAgainstRerun(Map<String, ? extends Collection<Record>> records) {
     Rerun rerun = new Rerun(records);
     Published published = new Published(store);
     try (var unused = ContextLoader.set(job.graph().loader())) {

@@ -1,0 +1,280 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
+import dev.deltaforge.engine.quarantine.Quarantines;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * When a run sets records aside by itself, and how it gets past a record that it cannot retract.
+ */
+class QuarantineTest {
+  private static final long BAD = -1;
+
+  record Item(long id, long value) {}
+
+  @TempDir Path folder;
+  private Store store;
+  private Runner runner;
+  private JobDriver driver;
+
+  /** Sees each record before it is mapped. Records with a negative value always fail. */
+  private volatile UnaryOperator<Item> onMap = item -> item;
+
+  private volatile boolean reducerFails;
+
+  @BeforeEach
+  void publishTwentyRecords() {
+    store = Drivers.newStore(folder, 4);
+    runner = new ThreadRunner(store.storage(), 2);
+    driver = new JobDriver(this::define, store, runner);
+    upsert(0, 20, 1);
+    driver.run();
+  }
+
+  @AfterEach
+  void close() {
+    driver.close();
+  }
+
+  @Test
+  void aRunSetsFailedRecordsAsideWithVisibleBatchesAndGoesOn() {
+    upsert(19, 21, BAD);
+    upsert(0, 1, 5);
+
+    RunReport report = runWithLimit(2);
+
+    assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(report.quarantinedRecords()).isEqualTo(2);
+    assertThat(report.records()).isEqualTo(19);
+    assertThat(report.inputVersion()).isEqualTo(store.accepted()).isEqualTo(5);
+    assertThat(store.batches(3, 5)).extracting(Batch::kind).containsOnly(Batch.Kind.QUARANTINE);
+    assertThat(listed()).allSatisfy(entry -> assertThat(entry.reason()).contains("hostile"));
+    assertThat(sum()).isEqualTo(18 + 5);
+    assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
+  }
+
+  @Test
+  void theSameBadRecordIsNotMappedAgainButAMendedOneIs() {
+    upsert(20, 21, BAD);
+    runWithLimit(1);
+
+    upsert(20, 21, BAD);
+    assertThat(driver.run().changedRecords()).isZero();
+    assertThat(listed()).hasSize(1);
+
+    upsert(20, 21, 7);
+    assertThat(driver.run().quarantinedRecords()).isZero();
+    assertThat(sum()).isEqualTo(27);
+  }
+
+  @Test
+  void aboveTheLimitNothingIsSetAsideHoweverOftenTheRunIsTried() {
+    upsert(20, 24, BAD);
+
+    for (int leader = 0; leader < 3; leader++) {
+      assertThatThrownBy(() -> runWithLimit(3)).hasMessageContaining("more than 3 records");
+    }
+
+    assertThat(store.accepted()).isEqualTo(2);
+    assertThat(runWithLimit(4).quarantinedRecords()).isEqualTo(4);
+  }
+
+  @Test
+  void theLimitCountsWhatEarlierRunsSetAside() {
+    upsert(0, 2, BAD);
+    runWithLimit(2);
+    upsert(2, 3, BAD);
+
+    assertThatThrownBy(() -> runWithLimit(2)).hasMessageContaining("more than 2 records");
+  }
+
+  @Test
+  void noLimitLetsMostOfAnInputBeSetAside() {
+    upsert(0, 11, BAD);
+
+    assertThatThrownBy(() -> runWithLimit(1000)).hasMessageContaining("more than half");
+    assertThat(store.accepted()).isEqualTo(2);
+  }
+
+  @Test
+  void newCodeReducersAndVerifySetNothingAside() {
+    onMap = item -> item.id() == 3 ? new Item(3, BAD) : item;
+    Engine engine = engineWithLimit(5);
+    assertThatThrownBy(() -> engine.run(JobCode.of("newer", this::define), Mode.AUTO))
+        .hasMessageContaining("hostile");
+    assertThatThrownBy(() -> engine.verify(driver.job(), 1)).hasMessageContaining("hostile");
+
+    reducerFails = true;
+    upsert(20, 21, 1);
+    assertThatThrownBy(() -> runWithLimit(5)).hasMessageContaining("the reducer");
+
+    assertThat(store.accepted()).isEqualTo(2);
+  }
+
+  @Test
+  void aRecordThatIsMendedDuringTheRunIsNotSetAside() {
+    upsert(20, 21, BAD);
+    AtomicBoolean mended = new AtomicBoolean();
+    onMap =
+        item -> {
+          if (!mended.getAndSet(true)) {
+            upsert(20, 21, 7);
+          }
+          return item;
+        };
+
+    RunReport report = runWithLimit(5);
+
+    assertThat(report.inputVersion()).isEqualTo(4);
+    assertThat(report.quarantinedRecords()).isZero();
+    assertThat(sum()).isEqualTo(27);
+  }
+
+  @Test
+  void aFailedRetractionBecomesAFullRunThatKeepsTheNewRecord() {
+    onMap = item -> item.equals(new Item(3, 1)) ? new Item(3, BAD) : item;
+    upsert(3, 4, 9);
+
+    RunReport report = runWithLimit(5);
+
+    assertThat(report.reason()).contains("could not retract the record 3");
+    assertThat(report.quarantinedRecords()).isZero();
+    assertThat(sum()).isEqualTo(28);
+  }
+
+  @ParameterizedTest(name = "it now maps to the value {0}")
+  @ValueSource(longs = {BAD, 2})
+  void anOperatorCanRemoveARecordThatCannotBeRetracted(long value) {
+    onMap = item -> item.id() == 3 ? new Item(3, value) : item;
+    quarantine("3");
+
+    assertThat(driver.run().mode()).isEqualTo(Mode.FULL);
+    assertThat(listed()).hasSize(1);
+    assertThat(sum()).isEqualTo(19);
+  }
+
+  @Test
+  void aSnapshotStillGetsPastADamagedBatch() throws IOException {
+    quarantine("3");
+    driver.run();
+    upsert(0, 5, 2);
+    String damaged = store.batches(2, 3).get(0).parts().get(0).index().file();
+    Files.write(folder.resolve("store").resolve(damaged), new byte[8]);
+    driver.submitSnapshot("items", items(0, 10, 1));
+
+    driver.run();
+
+    assertThat(listed()).hasSize(1);
+    assertThat(sum()).isEqualTo(9);
+  }
+
+  @Test
+  void theBodyOutlivesCleanUpNewCodeAndABackup() {
+    upsert(20, 21, BAD);
+    runWithLimit(1);
+    JobCode tolerant = JobCode.of("tolerant", this::define);
+    onMap = item -> new Item(item.id(), Math.abs(item.value()));
+    driver.engine().run(tolerant, Mode.AUTO);
+    store.clean(1);
+    try (Store source = Store.open(new LocalStorage(folder.resolve("store")))) {
+      source.copyTo(new LocalStorage(folder.resolve("copy")));
+    }
+
+    store = Store.open(new LocalStorage(folder.resolve("copy")));
+    driver.restart(store, new ThreadRunner(store.storage(), 2));
+    new Quarantines(store, tolerant).releaseAll(QuarantineRequest.of("items", List.of()));
+
+    assertThat(driver.engine().run(tolerant, Mode.INCREMENTAL).changedRecords()).isEqualTo(1);
+    assertThat(sum()).isEqualTo(21);
+  }
+
+  private void define(Pipeline pipeline) {
+    Rows<Item> sum =
+        pipeline
+            .input(Input.of("items", Item.class, "id"))
+            .map(Item.class, this::map)
+            .groupBy(Long.class, item -> 0L)
+            .reduceWhole("sum", Item.class, this::reduce);
+    pipeline.output("sum", sum, "id");
+  }
+
+  private Item map(Item item) {
+    Item mapped = onMap.apply(item);
+    if (mapped.value() < 0) {
+      throw new IllegalStateException("hostile");
+    }
+    return mapped;
+  }
+
+  private void reduce(Long key, Iterable<Item> items, Consumer<Item> out) {
+    if (reducerFails) {
+      throw new IllegalStateException("the reducer");
+    }
+    out.accept(
+        new Item(
+            key, StreamSupport.stream(items.spliterator(), false).mapToLong(Item::value).sum()));
+  }
+
+  /** Runs on a new engine, as a restarted server or a new leader would. */
+  private RunReport runWithLimit(int limit) {
+    return engineWithLimit(limit).run(driver.job(), Mode.INCREMENTAL);
+  }
+
+  private Engine engineWithLimit(int limit) {
+    return new Engine(store, runner, new PoisonPolicy(limit));
+  }
+
+  private void quarantine(String key) {
+    new Quarantines(store, driver.job()).quarantine(QuarantineRequest.of("items", List.of(key)));
+  }
+
+  private List<QuarantineList.Entry> listed() {
+    return new Quarantines(store, driver.job()).list(Optional.empty(), 100).records();
+  }
+
+  private long sum() {
+    return driver.rows("sum", Item.class).get(0).value();
+  }
+
+  private void upsert(long from, long to, long value) {
+    driver.submit("items", items(from, to, value));
+  }
+
+  private static List<Change> items(long from, long to, long value) {
+    return LongStream.range(from, to).mapToObj(id -> Change.upsert(new Item(id, value))).toList();
+  }
+}
