@@ -12,6 +12,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
+import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
@@ -104,13 +105,11 @@ public record Quarantines(Store store, JobCode job) {
     }
     KeyLookup lookup =
         store.atHead(
-            head ->
-                new KeyLookup(
-                    store,
-                    input,
-                    store.state(head.number()),
-                    Pending.of(pendingAfter(head)),
-                    keys));
+            head -> {
+              Rewind pending = Rewind.of(pendingAfter(head));
+              State base = store.state(pending.toVersion().orElse(head.number()));
+              return new KeyLookup(store, input, base, Pending.of(pending.later()), keys);
+            });
     List<Operation.Revision> records = new ArrayList<>();
     for (RecordKey key : keys) {
       Optional<String> fingerprint = find.apply(lookup, key);

@@ -21,6 +21,13 @@ final class QuarantineModel {
   /** For each record that is set aside, the id of the batch that did so. */
   private final Map<Key, String> aside = new HashMap<>();
 
+  QuarantineModel copy() {
+    QuarantineModel copy = new QuarantineModel();
+    copy.records.putAll(records);
+    copy.aside.putAll(aside);
+    return copy;
+  }
+
   void submit(String input, List<Change> changes) {
     for (Change change : changes) {
       RandomJob.Item item = (RandomJob.Item) change.record();

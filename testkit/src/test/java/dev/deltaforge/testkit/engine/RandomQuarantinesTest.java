@@ -44,6 +44,7 @@ class RandomQuarantinesTest {
 
   private QuarantineModel model = new QuarantineModel();
   private final Map<Item, String> fingerprints = new HashMap<>();
+  private final Map<Long, QuarantineModel> modelsByVersion = new HashMap<>();
   private Random random;
   private JobDriver driver;
   private Store store;
@@ -74,6 +75,7 @@ class RandomQuarantinesTest {
           store.clean(4);
         }
         checkVersion();
+        modelsByVersion.put(store.head().number(), model.copy());
       }
       assertThat(driver.engine().verify(driver.job(), store.head().number()).ok()).isTrue();
     }
@@ -97,7 +99,7 @@ class RandomQuarantinesTest {
     Item any = anyItem();
     Key key = new Key(input, any.id());
     QuarantineRequest request = QuarantineRequest.of(input, List.of("" + any.id()));
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(13)) {
       case 0 -> submitSnapshot(input);
       case 1, 2, 3 -> {
         List<Change> changes =
@@ -113,7 +115,16 @@ class RandomQuarantinesTest {
         }
       }
       case 8, 9 -> release(key, request);
+      case 10 -> rollBack();
       default -> nameARevision(input, any, request);
+    }
+  }
+
+  private void rollBack() {
+    long version = store.head().number() - random.nextInt(3);
+    if (modelsByVersion.containsKey(version)) {
+      driver.rollBack(version);
+      model = modelsByVersion.get(version).copy();
     }
   }
 

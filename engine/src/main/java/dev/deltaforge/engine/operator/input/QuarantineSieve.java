@@ -17,6 +17,10 @@ import java.util.Set;
  * The {@link Sieve}'s slow path, for the few keys that are set aside or that a pending quarantine
  * or release names. For those the last line is not enough, so it replays their {@link KeyHistory}
  * and then moves the record between the live and the quarantined set. For one lane.
+ *
+ * <p>No version has a key in both sets, but a run that starts with a rollback may: the quarantined
+ * set has been restored already, and the key's first line is the rollback's delete of the live
+ * record. That delete must not be taken for one of the restored record.
  */
 final class QuarantineSieve {
   private final Sieve sieve;
@@ -43,8 +47,7 @@ final class QuarantineSieve {
 
   /** Settles a key and returns true, unless quarantine has nothing to do with it. */
   boolean trySettle(Group lines, Cursor live) {
-    Cursor aside =
-        anyQuarantined && live == null && lines.in(quarantined).next() ? quarantined : null;
+    Cursor aside = anyQuarantined && lines.in(quarantined).next() ? quarantined : null;
     if (aside == null && timeline.marks().isEmpty()) {
       return false;
     }
@@ -72,15 +75,21 @@ final class QuarantineSieve {
   private KeyHistory replay(String key, Group lines, Cursor live, Cursor aside) {
     int keyEnd = lines.key().length();
     KeyHistory history = new KeyHistory(timeline, key);
-    if (live != null) {
-      history.startLive(live, keyEnd);
-    } else if (aside != null) {
+    if (aside != null) {
       history.startQuarantined(aside, keyEnd);
+    } else if (live != null) {
+      history.startLive(live, keyEnd);
     }
+    boolean expectsRollbacksDelete = live != null && aside != null;
     lastLine.truncate(0);
     while (lines.next()) {
       // A bare key is not a line: it only makes the sieve visit a key that a mark names.
-      if (lines.length() > keyEnd) {
+      if (lines.length() == keyEnd) {
+        continue;
+      }
+      if (expectsRollbacksDelete) {
+        expectsRollbacksDelete = false;
+      } else {
         lastLine.truncate(0).writeBytes(lines.row(), keyEnd, lines.length());
         boolean isDelete = lastLine.length() == Scan.PLACE;
         history.line(
@@ -101,7 +110,7 @@ final class QuarantineSieve {
     } else if (lastLine.length() > 0) {
       judge.upsert(lastLine, live, key.length());
     } else if (aside != null) {
-      judge.restore(copy(aside, QuarantinedRow.recordEnd(aside)));
+      judge.restore(copy(aside, QuarantinedRow.recordEnd(aside)), live, key.length());
     }
   }
 

@@ -91,21 +91,9 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
 
     /** Asks for the body of a line, given without its key, unless the kept row is the same. */
     void upsert(RowWriter line, Cursor kept, int keyEnd) {
-      if (kept == null) {
-        step.findings().born++;
-      } else if (Arrays.equals(
-          line.bytes(),
-          Scan.PLACE,
-          line.length(),
-          kept.row(),
-          keyEnd,
-          keyEnd + Parts.FINGERPRINT)) {
-        return;
-      } else {
-        step.findings().edited++;
-        weigh(kept);
+      if (countIfChanged(line, Scan.PLACE, kept, keyEnd)) {
+        step.send(fetch, Fetch.request(line, request), 1);
       }
-      step.send(fetch, Fetch.request(line, request), 1);
     }
 
     void delete(RowWriter routedKey, Cursor kept) {
@@ -115,10 +103,31 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
     }
 
     /** Brings back a record that was set aside. */
-    void restore(RowWriter record) {
-      step.findings().born++;
-      step.findings().add(Work.atMost(Volume.NONE, new Volume(record.length(), 0)));
-      step.send(mapper, record, 1);
+    void restore(RowWriter record, Cursor kept, int keyEnd) {
+      if (countIfChanged(record, keyEnd, kept, keyEnd)) {
+        step.findings().add(Work.atMost(Volume.NONE, new Volume(record.length(), 0)));
+        step.send(mapper, record, 1);
+      }
+    }
+
+    /** Returns whether the fingerprint at {@code from} in {@code row} is not the kept one. */
+    private boolean countIfChanged(RowWriter row, int from, Cursor kept, int keyEnd) {
+      if (kept == null) {
+        step.findings().born++;
+        return true;
+      }
+      if (Arrays.equals(
+          row.bytes(),
+          from,
+          from + Parts.FINGERPRINT,
+          kept.row(),
+          keyEnd,
+          keyEnd + Parts.FINGERPRINT)) {
+        return false;
+      }
+      step.findings().edited++;
+      weigh(kept);
+      return true;
     }
 
     private void weigh(Cursor outdated) {
