@@ -53,13 +53,16 @@ public record Ledger(
 
   /** Reads the charter, and nothing else until it is asked for. */
   public static Ledger open(Storage storage) {
-    String logs = Folders.LOGS;
     if (!storage.confirm(() -> exists(storage))) {
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND,
           "There is no store at %s. Make one with `deltaforge init`."
               .formatted(storage.location()));
     }
+    return open(storage, Folders.LOGS);
+  }
+
+  private static Ledger open(Storage storage, String logs) {
     try (EntryFile charter = new EntryFile(storage, logs + CHARTER, 0)) {
       Register<Upkeep> upkeep = new Register<>(storage, logs + UPKEEP, Upkeep.class);
       return new Ledger(
@@ -86,21 +89,26 @@ public record Ledger(
     return new VersionLog(storage, folder + VERSIONS).head();
   }
 
+  /** Returns the batches after an input version, in logs that were copied to a folder. */
+  public static List<Batch> batchesOfCopy(Storage storage, String folder, long after) {
+    try (BatchLog batches = open(storage, folder).batches()) {
+      return batches.between(after, batches.head().accepted());
+    }
+  }
+
   /**
    * Returns whether logs that were {@linkplain #copy copied} to a folder hold the version of each
    * of their pending rollbacks. One that was accepted during the copy may lack its hold, or even
    * its version.
    */
   public static boolean copyHoldsItsRollbacks(Storage storage, String folder) {
-    Register<Upkeep> upkeep = new Register<>(storage, folder + UPKEEP, Upkeep.class);
+    Upkeep upkeep = new Register<>(storage, folder + UPKEEP, Upkeep.class).get();
     long place = headOfCopy(storage, folder).inputVersion();
-    try (BatchLog batches = new BatchLog(storage, folder + BATCHES, upkeep)) {
-      for (Batch batch : batches.between(place, batches.head().accepted())) {
-        place++;
-        if (batch.operation() instanceof Operation.Rollback rollback
-            && !upkeep.get().isHeld(rollback.toVersion(), place)) {
-          return false;
-        }
+    for (Batch batch : batchesOfCopy(storage, folder, place)) {
+      place++;
+      if (batch.operation() instanceof Operation.Rollback rollback
+          && !upkeep.isHeld(rollback.toVersion(), place)) {
+        return false;
       }
     }
     return true;
