@@ -210,6 +210,32 @@ class StandaloneIT {
   }
 
   @Test
+  void aRollbackIsExactThoughTasksFailAndHaveTwins() throws IOException {
+    connect("faults.fail=0.1", "faults.twin=0.2", "exchange.driverBytes=64k");
+    Engine engine = new Engine(store, runner);
+    JobCode job = null;
+    for (int batch = 0; batch < 3; batch++) {
+      job = submit(store, writeBatch(batch, batch == 2 ? 200 : 20_000));
+      engine.run(job, Mode.INCREMENTAL);
+      engine.prepare(job);
+    }
+
+    for (long version : List.of(2L, 1L, 0L, 3L)) {
+      store.rollBack("to " + version, version, false);
+      engine.run(job, version == 1 ? Mode.FULL : Mode.INCREMENTAL);
+      engine.prepare(job);
+
+      if (version > 0) {
+        assertThat(store.head().tables()).isEqualTo(store.version(version).tables());
+      } else {
+        assertThat(store.head().tables()).allMatch(table -> table.digest().rows() == 0);
+      }
+    }
+    store.clean(1);
+    assertThat(engine.verify(job, store.head().number()).ok()).isTrue();
+  }
+
+  @Test
   void onFullDisksUsedOutputGoesEarlyAndALossThenFailsOnlyThatWorkflow() throws Exception {
     connect("exchange.driverBytes=0");
     WorkerPlugin.roster(SparkContext.getOrCreate()).shuffles().hasFree("a full disk", 0);
