@@ -70,6 +70,8 @@ class ReadOnlyTest {
         new Object[] {"get", book.store, "words"},
         new Object[] {"changes", book.store, "words"},
         new Object[] {"export", book.store, "--out", folder.resolve("out")},
+        new Object[] {"export", book.store, "--input", "notes", "--out", folder.resolve("in")},
+        new Object[] {"batches", book.store},
         new Object[] {"explain", book.store},
         new Object[] {"verify", book.store},
         new Object[] {"backup", book.store, folder.resolve("copy")});
