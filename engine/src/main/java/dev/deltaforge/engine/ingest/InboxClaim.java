@@ -7,9 +7,9 @@ import dev.deltaforge.engine.ingest.source.StoredFile;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
-import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Batch;
@@ -29,6 +29,9 @@ import java.util.UUID;
  * leaves them there. Each file or folder then moves into the upload in one step, under a name that
  * the batch's id and paths decide. So a second try finds all of it, wherever the first one ended,
  * and names it there: it never moves what a first try, still alive, may be about to offer.
+ *
+ * <p>A folder may hold more than the batch: hidden files, or files that arrive late. So the batch
+ * lists the files that it read, and clean-up deletes only those.
  */
 final class InboxClaim {
   private final Store store;
@@ -36,9 +39,7 @@ final class InboxClaim {
   private final Upload upload;
   private final String id;
   private final List<String> paths;
-  private final List<Move> moves = new ArrayList<>();
-
-  private record Move(String from, String name, List<StoredFile> checked) {}
+  private final List<ClaimedPath> claims = new ArrayList<>();
 
   InboxClaim(Store store, Upload upload, String id, List<String> locations) {
     this.store = store;
@@ -54,7 +55,7 @@ final class InboxClaim {
     }
   }
 
-  /** Returns the answer to a try whose files are gone, if that is because they were published. */
+  /** Returns the answer to a try whose files are gone, if that is because they were accepted. */
   Optional<Accepted> settled() {
     return paths.isEmpty() || paths.stream().anyMatch(path -> find(path).isPresent())
         ? Optional.empty()
@@ -82,12 +83,11 @@ final class InboxClaim {
    */
   Map<String, FileSource> claim(String path) {
     String found = find(path).orElseThrow(() -> missing(path));
+    Map<String, FileStatus> entries = ClaimedPath.entriesOf(storage, found);
     List<StoredFile> files = BatchFiles.under(storage, found);
-    boolean inInbox = found.startsWith(Folders.INBOX + "/");
-    if (inInbox) {
-      moves.add(new Move(found, nameOf(path), files));
-    }
-    String place = inInbox ? upload.placeOf(nameOf(path)) : found;
+    refuseIfPartlyTaken(path, found, entries);
+    String place = found.startsWith(Folders.INBOX + "/") ? upload.placeOf(nameOf(path)) : found;
+    claims.add(new ClaimedPath(found, nameOf(path), place, entries, files));
     Map<String, FileSource> claimed = new HashMap<>();
     Set<StoredFile> secured =
         storage.confirm(
@@ -101,14 +101,23 @@ final class InboxClaim {
     return claimed;
   }
 
+  /** Throws if a file has come, gone or changed since it was claimed. */
+  void checkUnchanged() {
+    claims.forEach(claim -> claim.checkUnchanged(storage));
+  }
+
   /** Moves what was claimed, and accepts the batch. If its id is in use, nothing is moved. */
   Accepted takeOver(Batch batch) {
-    if (moves.isEmpty() || store.acceptedAs(id).isPresent()) {
+    if (claims.isEmpty() || store.acceptedAs(id).isPresent()) {
       return upload.accept(batch);
     }
-    moves.forEach(move -> require(BatchFiles.under(storage, move.from).equals(move.checked), move));
+    Map<String, FileStatus> read = new HashMap<>();
+    for (ClaimedPath claim : claims) {
+      claim.entries().forEach((rest, status) -> read.put(claim.place() + rest, status));
+    }
+    upload.listTaken(id, read);
     try {
-      moves.forEach(move -> require(upload.take(move.from, move.name), move));
+      claims.stream().filter(ClaimedPath::isInInbox).forEach(this::take);
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
       throw new DeltaForgeException(
@@ -122,11 +131,55 @@ final class InboxClaim {
     }
   }
 
+  private void take(ClaimedPath claim) {
+    if (!upload.take(claim.found(), claim.name())) {
+      throw claim.changed();
+    }
+    claim.checkTaken(storage);
+  }
+
+  /**
+   * After an earlier try took a folder, a producer's late file can create that folder again. To
+   * accept the late file as the whole batch would silently leave out all the others.
+   */
+  private void refuseIfPartlyTaken(String path, String found, Map<String, FileStatus> entries) {
+    if (!found.equals(path) || storage.size(path).isPresent()) {
+      return;
+    }
+    Optional<String> earlier = upload.findTaken(nameOf(path));
+    if (earlier.isPresent()
+        && !entries.keySet().containsAll(ClaimedPath.entriesOf(storage, earlier.get()).keySet())) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          An earlier try at batch '%s' took %s, which now exists again without all those files. \
+          None of the batch was accepted. Rename the new folder and repeat the command, which then \
+          finds the earlier files in %s."""
+              .formatted(id, path, earlier.get()));
+    }
+  }
+
+  /** Throws if a producer could still write to a file that was claimed. */
+  void checkClosed() {
+    List<String> open =
+        storage.openForWriting(
+            claims.stream()
+                .flatMap(claim -> claim.files().stream())
+                .map(StoredFile::path)
+                .toList());
+    if (!open.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %s is still open for writing. None of the batch was accepted. \
+          Submit it once its producer has closed it."""
+              .formatted(open.get(0)));
+    }
+  }
+
   /** Returns where a path's files are: in the inbox, or where an earlier try took them. */
   private Optional<String> find(String path) {
-    return storage.stamp(path).isPresent()
-        ? Optional.of(path)
-        : TakenFiles.find(storage, nameOf(path));
+    return storage.stamp(path).isPresent() ? Optional.of(path) : upload.findTaken(nameOf(path));
   }
 
   /** Ends as the path does, because a file's name tells its format. */
@@ -155,15 +208,6 @@ final class InboxClaim {
           "Name a file or folder inside the inbox, not '%s'.".formatted(entry));
     }
     return Folders.INBOX + "/" + entry;
-  }
-
-  private static void require(boolean untouched, Move move) {
-    if (!untouched) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
-              .formatted(move.from));
-    }
   }
 
   /** Follows the links of as much of a path as exists: an earlier try may have taken its end. */

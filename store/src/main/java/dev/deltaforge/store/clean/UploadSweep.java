@@ -24,6 +24,7 @@ import java.util.Set;
 public final class UploadSweep {
   private final Storage storage;
   private final BatchLog batches;
+  private final TakenFiles taken;
   private final Progress done;
   private final Progress goal;
 
@@ -36,6 +37,7 @@ public final class UploadSweep {
   public UploadSweep(Storage storage, BatchLog batches, Progress done, Progress goal) {
     this.storage = storage;
     this.batches = batches;
+    this.taken = new TakenFiles(storage, batches);
     this.done = done;
     this.goal = goal;
   }
@@ -56,14 +58,21 @@ public final class UploadSweep {
       look();
     }
     List<String> garbage = new ArrayList<>();
+    List<String> finished =
+        uploads.stream().filter(upload -> !isNeeded(upload) && released.contains(upload)).toList();
+    // Most uploads hold only the store's own files, and can be deleted whole.
+    Set<String> plain = finished.isEmpty() ? Set.of() : taken.holdingNothing(finished);
     for (String upload : uploads) {
       if (isNeeded(upload)) {
         continue;
       }
-      if (released.contains(upload)) {
+      if (plain.contains(upload)) {
         garbage.add(upload);
+      } else if (released.contains(upload)) {
+        taken.notePublished(upload);
+        taken.vacate(upload).ifPresent(garbage::add);
       } else if (Folders.numberIn(upload) < head.uploadFence()) {
-        TakenFiles.giveBack(storage, upload).ifPresent(garbage::add);
+        taken.vacate(upload).ifPresent(garbage::add);
       }
     }
     head.snapshots().forEach((input, snapshot) -> garbage.addAll(leftBehindBy(snapshot, input)));
@@ -111,6 +120,13 @@ public final class UploadSweep {
     live.ifPresent(
         files ->
             folders.forEach(folder -> unused.addAll(Sweeps.filesBesides(files, storage, folder))));
+    for (String path : unused) {
+      if (TakenFiles.isTaken(path)) {
+        taken.notePublished(Folders.parentOf(path));
+        taken.dispose(path);
+      }
+    }
+    unused.removeIf(path -> TakenFiles.isTaken(path) || TakenList.isList(path));
     return unused;
   }
 }
