@@ -21,6 +21,7 @@ import dev.deltaforge.cli.command.read.VerifyCommand;
 import dev.deltaforge.cli.command.sample.DemoCommand;
 import dev.deltaforge.cli.command.sample.GenerateCommand;
 import dev.deltaforge.cli.terminal.Output;
+import dev.deltaforge.store.error.DeltaForgeException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,9 +87,10 @@ public final class Main {
         .setParameterExceptionHandler(Failures::ofUsage)
         .setExecutionExceptionHandler(Failures::ofCommand);
     try {
+      Arguments.checkDecoded(args);
       int code = line.execute(args);
       return out.checkError() ? Failures.ofOutput(err) : code;
-    } catch (OutOfMemoryError | LinkageError e) {
+    } catch (DeltaForgeException | OutOfMemoryError | LinkageError e) {
       return Failures.ofAny(e, err, List.of(args));
     }
   }

@@ -16,7 +16,7 @@ final class Loopback {
   private static final String HOST = "127.0.0.1";
 
   /** Spark repeats a slow task only on another host, so each worker has its own address. */
-  private static final String WORKER_HOSTS = "127.0.1.[1-%d]";
+  private static final String WORKER_HOSTS = "127.0.1.[1-%s]";
 
   private static final int DEFAULT_WORKERS = 3;
   private static final int MOST_WORKERS = 250;

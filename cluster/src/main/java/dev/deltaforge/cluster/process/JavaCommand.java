@@ -21,6 +21,10 @@ public final class JavaCommand {
   /** For a daemon that mostly waits: it starts fast, stays small, and compiles little. */
   public static final String QUIET = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms32m";
 
+  /** Keeps the machine's locale out of a job's results, and out of what libraries write. */
+  public static final String FIXED_LOCALE =
+      "-Duser.language=en -Duser.country=US -Dfile.encoding=UTF-8";
+
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
   private static final long LOG_BYTES = 16 << 20;
@@ -38,6 +42,7 @@ public final class JavaCommand {
     this.daemon = daemon;
     classPath = site.conf(daemon) + File.pathSeparator + libraries;
     tuned("-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true");
+    tuned(FIXED_LOCALE);
     options.add("-Djava.io.tmpdir=" + temporary());
   }
 

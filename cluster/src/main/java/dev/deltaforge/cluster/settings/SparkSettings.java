@@ -3,6 +3,7 @@ package dev.deltaforge.cluster.settings;
 import dev.deltaforge.cluster.description.Description;
 import dev.deltaforge.cluster.description.Role;
 import dev.deltaforge.cluster.description.Site;
+import dev.deltaforge.cluster.process.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -46,6 +47,7 @@ public final class SparkSettings {
         String.join(
             " ",
             cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
+            JavaCommand.FIXED_LOCALE,
             "-XX:ActiveProcessorCount=" + cores,
             "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.io.tmpdir=.",
             archivesClasses(site) ? "-XX:SharedArchiveFile=../../../" + CLASS_ARCHIVE : "",

@@ -132,7 +132,7 @@ final class InboxClaim {
   /** Ends as the path does, because a file's name tells its format. */
   private String nameOf(String path) {
     String batch = id + "\0" + String.join("\0", paths);
-    return "%s-%d-%s"
+    return "%s-%s-%s"
         .formatted(
             UUID.nameUUIDFromBytes(batch.getBytes(StandardCharsets.UTF_8)),
             paths.indexOf(path),

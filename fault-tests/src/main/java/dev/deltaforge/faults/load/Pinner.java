@@ -16,7 +16,7 @@ record Pinner(Calls calls, Reads reads, Random random) {
 
   void step() {
     long version = Math.max(1, calls.newestVersion() - random.nextInt(OLDEST_VERSIONS));
-    String path = "/v1/versions/%d/pins?seconds=%d".formatted(version, LEASE_SECONDS);
+    String path = "/v1/versions/%s/pins?seconds=%s".formatted(version, LEASE_SECONDS);
     Answer answer = calls.post(calls.anyServer(), path, "");
     Pinned pin =
         calls.record(

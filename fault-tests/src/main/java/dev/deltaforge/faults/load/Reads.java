@@ -30,7 +30,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
   private static final long MOST_ROWS = 200_000;
 
   void latest(String table, String key, int pageRows) {
-    String path = "/v1/tables/%s/rows?key=%s&limit=%d".formatted(table, encoded(key), pageRows);
+    String path = "/v1/tables/%s/rows?key=%s&limit=%s".formatted(table, encoded(key), pageRows);
     Answer first = calls.get(server.get(), path);
     Head head = calls.record(new Latest(first.call(), Calls.headOf(first.json()))).head();
     finish(path, first, table, key, head);
@@ -41,7 +41,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
     for (String table : Tables.NAMES) {
       if (isSmall(version, table)) {
         String path =
-            "/v1/tables/%s/rows?version=%d&limit=1000".formatted(table, version.head().version());
+            "/v1/tables/%s/rows?version=%s&limit=1000".formatted(table, version.head().version());
         finish(path, calls.get(server.get(), path), table, null, version.head());
       }
     }
@@ -55,7 +55,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
     List<Answer> answers = new ArrayList<>();
     for (int shard = 0; shard < shards; shard++) {
       String path =
-          "/v1/tables/%s/shards/%d?of=%d&version=%d"
+          "/v1/tables/%s/shards/%s?of=%s&version=%s"
               .formatted(table, shard, shards, version.head().version());
       answers.add(calls.get(server.get(), path));
     }
@@ -69,7 +69,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
 
   void changes(String table, Head from, Head to) {
     String path =
-        "/v1/tables/%s/changes?from=%d&to=%d".formatted(table, from.version(), to.version());
+        "/v1/tables/%s/changes?from=%s&to=%s".formatted(table, from.version(), to.version());
     Answer answer = calls.get(server.get(), path);
     List<String> went = new ArrayList<>();
     List<String> came = new ArrayList<>();

@@ -92,10 +92,10 @@ final class Web {
   }
 
   private String url(int page) {
-    return "https://www.%s/%d".formatted(domain(page), page);
+    return "https://www.%s/%s".formatted(domain(page), page);
   }
 
   private String domain(int page) {
-    return "%s-%d.com".formatted(tag, page % DOMAINS);
+    return "%s-%s.com".formatted(tag, page % DOMAINS);
   }
 }

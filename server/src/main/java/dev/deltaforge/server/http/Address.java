@@ -35,7 +35,7 @@ public record Address(String host, int port, Tokens tokens, Optional<Tls> tls) {
 
   String url(int boundPort) {
     String name = resolve(host).isAnyLocalAddress() ? machineName() : host;
-    return "%s://%s:%d"
+    return "%s://%s:%s"
         .formatted(
             tls.isPresent() ? "https" : "http",
             name.contains(":") ? "[" + name + "]" : name,

@@ -38,7 +38,7 @@ public record Content(long lines, long first, long second) implements Serializab
   }
 
   public String text() {
-    return "%d-%x-%x".formatted(lines, first, second);
+    return lines + "-" + Long.toHexString(first) + "-" + Long.toHexString(second);
   }
 
   private static long power(long base, long exponent) {
