@@ -30,10 +30,11 @@ public record Json(ObjectMapper mapper) {
                       .streamReadConstraints(
                           StreamReadConstraints.builder()
                               .maxStringLength(Integer.MAX_VALUE)
+                              .maxNumberLength(Integer.MAX_VALUE)
                               .build())
                       .build())
               .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-              .addModule(isoTimes())
+              .addModule(isoTimes().addDeserializer(JsonNode.class, new ExactTree()))
               .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
               .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
               .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
