@@ -57,7 +57,7 @@ public final class SubmitCommand extends WorkCommand {
             ? ""
             : " Skipped "
                 + Words.count(accepted.skipped(), "archive record")
-                + " that held no page.";
+                + " that held no usable page.";
     return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped);
   }
 

@@ -4,11 +4,16 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import org.netpreserve.jwarc.HttpResponse;
+import org.netpreserve.jwarc.LengthedBody;
 import org.netpreserve.jwarc.WarcReader;
 import org.netpreserve.jwarc.WarcRecord;
 import org.netpreserve.jwarc.WarcResponse;
@@ -16,10 +21,15 @@ import org.netpreserve.jwarc.WarcResponse;
 /**
  * Reads a web archive. An HTML response with status 200 becomes a {@code url} and its {@code html},
  * and a 404 or 410 becomes a delete. All else is skipped, and so is a response that its web server
- * garbled. Damage to the archive itself fails.
+ * garbled, or whose page or URL is too large. Damage to the archive itself fails.
  */
 public final class WarcLines extends Conversion {
   private static final int LARGEST_PAGE = 64 << 20;
+  private static final int LONGEST_URL = 1 << 20;
+
+  /** JSON takes six bytes for a control character, so a page full of them would fill the heap. */
+  private static final int MOST_CONTROL_CHARACTERS = 1 << 20;
+
   private static final int LARGEST_RESPONSE = LARGEST_PAGE + (4 << 20);
   private static final Set<String> HTML = Set.of("text/html", "application/xhtml+xml");
 
@@ -33,19 +43,21 @@ public final class WarcLines extends Conversion {
     this.deleteMarker = deleteMarker;
   }
 
-  /** What a response says of its page: that it has this text, or else that it is gone. */
-  private record News(Optional<String> html) {}
+  /** What a response says of its page: that it has this UTF-8, or else that it is gone. */
+  private record News(Optional<byte[]> html) {}
 
   @Override
   boolean convertNext(JsonGenerator out) throws IOException {
     if (archive == null) {
       archive = new WarcReader(in);
+      // A crawler copies URLs into the archive's headers, control characters included.
+      archive.setLenient(true);
     }
     WarcRecord record = archive.next().orElse(null);
     if (record == null) {
       return false;
     }
-    if (record instanceof WarcResponse response && isHttp(response)) {
+    if (record instanceof WarcResponse response && isWholeHttp(response)) {
       Optional<News> news = newsIn(response.body().stream().readAllBytes());
       if (news.isPresent()) {
         write(response.target(), news.get(), out);
@@ -64,24 +76,33 @@ public final class WarcLines extends Conversion {
     out.writeStartObject();
     out.writeStringField("url", url);
     if (news.html().isPresent()) {
-      out.writeStringField("html", news.html().get());
+      out.writeFieldName("html");
+      out.writeUTF8String(news.html().get(), 0, news.html().get().length);
     } else {
       out.writeBooleanField(deleteMarker, true);
     }
     out.writeEndObject();
   }
 
-  private static boolean isHttp(WarcResponse response) throws IOException {
-    return String.valueOf(response.target()).regionMatches(true, 0, "http", 0, 4)
-        && response.segmentNumber().isEmpty()
-        && response.body().size() <= LARGEST_RESPONSE;
+  private static boolean isWholeHttp(WarcResponse response) throws IOException {
+    try {
+      String url = String.valueOf(response.target());
+      return url.regionMatches(true, 0, "http", 0, 4)
+          && url.getBytes(StandardCharsets.UTF_8).length <= LONGEST_URL
+          && response.segmentNumber().isEmpty()
+          && response.body().size() <= LARGEST_RESPONSE;
+    } catch (IllegalArgumentException repeatedOrMalformedHeader) {
+      return false;
+    }
   }
 
   /** The response is already in memory, so whatever fails here is the web server's fault. */
   private static Optional<News> newsIn(byte[] response) {
     try {
+      // Given the length, the parser also reads a body that ends with its connection.
       HttpResponse http =
-          HttpResponse.parse(Channels.newChannel(new ByteArrayInputStream(response)));
+          HttpResponse.parse(
+              LengthedBody.create(channelOf(response), ByteBuffer.allocate(0), response.length));
       if (http.status() == 404 || http.status() == 410) {
         return Optional.of(new News(Optional.empty()));
       }
@@ -90,14 +111,36 @@ public final class WarcLines extends Conversion {
       if (http.status() != 200 || !HTML.contains(base)) {
         return Optional.empty();
       }
-      try (InputStream body = http.bodyDecoded().stream()) {
-        byte[] page = body.readNBytes(LARGEST_PAGE + 1);
-        return page.length > LARGEST_PAGE
-            ? Optional.empty()
-            : Optional.of(new News(Optional.of(Charsets.decode(page, type))));
+      if (http.headers().first("Content-Length").isPresent()) {
+        // Without the length it trusts this header, and so notices a page that was cut short.
+        http = HttpResponse.parse(channelOf(response));
       }
-    } catch (IOException | RuntimeException e) {
+      byte[] body = http.body().stream().readAllBytes();
+      List<String> encodings = http.headers().all("Content-Encoding");
+      return Optional.of(ContentEncoding.decode(body, encodings, LARGEST_PAGE + 1))
+          .filter(page -> page.length <= LARGEST_PAGE)
+          .map(page -> Charsets.decode(page, type))
+          .filter(WarcLines::fits)
+          .map(html -> new News(Optional.of(html.getBytes(StandardCharsets.UTF_8))));
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      // The JDK's gzip recurses once for each empty member.
       return Optional.empty();
     }
+  }
+
+  private static ReadableByteChannel channelOf(byte[] bytes) {
+    return Channels.newChannel(new ByteArrayInputStream(bytes));
+  }
+
+  /** The limit is on the page as UTF-8, which can be three times the size that it was sent in. */
+  private static boolean fits(String html) {
+    long bytes = 0;
+    int controls = 0;
+    for (int i = 0; i < html.length(); i++) {
+      char c = html.charAt(i);
+      bytes += c < 0x80 ? 1 : c < 0x800 || Character.isSurrogate(c) ? 2 : 3;
+      controls += c < ' ' && c != '\n' && c != '\r' && c != '\t' && c != '\f' ? 1 : 0;
+    }
+    return bytes <= LARGEST_PAGE && controls <= MOST_CONTROL_CHARACTERS;
   }
 }
