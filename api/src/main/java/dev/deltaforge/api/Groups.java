@@ -1,9 +1,11 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.api.reduce.DecimalLaws;
 import dev.deltaforge.api.reduce.GroupReducer;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.api.reduce.Reducers;
@@ -36,7 +38,10 @@ public final class Groups<K, T> {
       throw new IllegalArgumentException(
           "The reducer '%s' needs a positive limit, not %d.".formatted(name, ordered.limit()));
     }
-    return new Keyed<>(new Node.Reduce<>(name, grouped(), reducer), keyCodec, reducer.results());
+    return new Keyed<>(
+        new Node.Reduce<>(name, grouped(), DecimalLaws.enforce(reducer)),
+        keyCodec,
+        reducer.results());
   }
 
   /**
@@ -67,7 +72,9 @@ public final class Groups<K, T> {
    * so prefer a {@link Reducer} where one fits.
    */
   public <R> Rows<R> reduceWhole(String name, Class<R> result, GroupReducer<K, T, R> reducer) {
-    return new Rows<>(new Node.ReduceWhole<>(name, grouped(), rows.codec(), reducer), result);
+    return new Rows<>(
+        new Node.ReduceWhole<>(name, grouped(), Scales.comparedLast(rows.codec()), reducer),
+        result);
   }
 
   /** Counts the different values in each group, at a constant cost for each change. */
@@ -86,7 +93,10 @@ public final class Groups<K, T> {
         new Node.Reduce<>(name, byKey, Reducers.count()), keyCodec, Codec.of(Long.class));
   }
 
-  /** Pairs each row with each row of {@code right} that has the same key. */
+  /**
+   * Pairs each row with each row of {@code right} that has the same key. Decimals in keys match by
+   * number, so 1.5 joins 1.50.
+   */
   public <U, R> Rows<R> join(
       String name, Groups<K, U> right, Class<R> result, BiFunction<T, U, R> pair) {
     return join(name, Node.JoinKind.INNER, right, result, (l, r) -> pair.apply(l.get(), r.get()));
@@ -115,7 +125,13 @@ public final class Groups<K, T> {
       BiFunction<Optional<T>, Optional<U>, R> pair) {
     return new Rows<>(
         new Node.Join<>(
-            name, kind, grouped(), rows.codec(), right.grouped(), right.rows.codec(), pair),
+            name,
+            kind,
+            groupedByNumber(),
+            rows.codec(),
+            right.groupedByNumber(),
+            right.rows.codec(),
+            pair),
         result);
   }
 
@@ -127,5 +143,10 @@ public final class Groups<K, T> {
 
   private Node.Grouped<K, T> grouped() {
     return new Node.Grouped<>(rows.node(), keyCodec, key);
+  }
+
+  /** A join never shows its key to the job, so it loses nothing by dropping the key's scales. */
+  private Node.Grouped<K, T> groupedByNumber() {
+    return new Node.Grouped<>(rows.node(), Scales.dropped(keyCodec), key);
   }
 }

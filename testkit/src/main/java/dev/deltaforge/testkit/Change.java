@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Partitions;
@@ -52,8 +53,9 @@ public record Change(Record record, boolean deleted) {
   void applyTo(Map<ByteBuffer, Record> records, Input<?> input) {
     byte[] row = encode(input).toArray();
     RowReader in = new RowReader().reset(row, Partitions.PREFIX);
-    input.keyShape().skip(in);
-    ByteBuffer key = ByteBuffer.wrap(row, 0, in.position());
+    RowWriter unscaled = new RowWriter();
+    Scales.copyWithout(input.keyShape(), in, unscaled);
+    ByteBuffer key = ByteBuffer.wrap(unscaled.toArray());
     if (deleted) {
       records.remove(key);
     } else {

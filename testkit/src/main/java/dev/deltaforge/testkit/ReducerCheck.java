@@ -1,5 +1,6 @@
 package dev.deltaforge.testkit;
 
+import dev.deltaforge.api.reduce.DecimalLaws;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.testkit.sample.RandomValues;
 import java.util.Random;
@@ -29,7 +30,7 @@ public final class ReducerCheck<T> {
 
   /** Checks on the rows of a generator, which must use only the {@link Random} it is given. */
   public static <T> ReducerCheck<T> of(Reducer<T, ?> reducer, Function<Random, T> rows) {
-    return new ReducerCheck<>(new Laws<>(reducer, rows));
+    return new ReducerCheck<>(new Laws<>(DecimalLaws.enforce(reducer), rows));
   }
 
   /** Draws other rows. The seed is 0 by default, so a check always does the same. */

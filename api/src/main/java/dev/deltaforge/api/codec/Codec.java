@@ -14,8 +14,9 @@ import java.util.function.Function;
  * long}, {@code double}, their boxes, {@code String}, {@code BigDecimal}, enums, and records of
  * these, of other records, and of {@code List}s and {@code Optional}s of them. Nothing may be null.
  *
- * <p>Strings sort by their UTF-8 bytes, and an unpaired surrogate becomes U+FFFD. Decimals lose
- * their trailing zeros. Records and lists sort by their first difference. Thread-safe.
+ * <p>Strings sort by their UTF-8 bytes, and an unpaired surrogate becomes U+FFFD. Decimals keep
+ * their scale and sort by number; as for {@code equals}, 1.5 and 1.50 are two values. Records and
+ * lists sort by their first difference. Thread-safe.
  */
 public interface Codec<T> {
   /** Returns the layout of what this codec writes. */

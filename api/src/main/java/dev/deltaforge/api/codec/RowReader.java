@@ -1,14 +1,10 @@
 package dev.deltaforge.api.codec;
 
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 
 /** Reads what a {@link RowWriter} wrote. It trusts the bytes, which checksums guard. */
 public final class RowReader {
-  /** A whole number of up to so many digits is read as 100, and not as 1E+2. */
-  private static final int PLAIN_DIGITS = 40;
-
   private byte[] bytes = {};
   private int position;
   private int inversion;
@@ -68,21 +64,7 @@ public final class RowReader {
 
   /** Reads a decimal. */
   public BigDecimal readDecimal() {
-    long sign = readLong();
-    if (sign == 0) {
-      return BigDecimal.ZERO;
-    }
-    int outer = inversion;
-    inversion ^= sign < 0 ? 0xFF : 0;
-    long exponent = readLong();
-    String digits = readString();
-    inversion = outer;
-    BigDecimal magnitude =
-        new BigDecimal(new BigInteger(digits), (int) (digits.length() - exponent));
-    if (magnitude.scale() < 0 && exponent <= PLAIN_DIGITS) {
-      magnitude = magnitude.setScale(0);
-    }
-    return sign < 0 ? magnitude.negate() : magnitude;
+    return Decimals.read(this);
   }
 
   /** Reads a string. */
@@ -115,5 +97,18 @@ public final class RowReader {
   /** Moves past a string. */
   public void skipString() {
     position = Bytes.indexOf(bytes, position, bytes.length, inversion) + 1;
+  }
+
+  void moveTo(int index) {
+    position = index;
+  }
+
+  /** Appends what was read since {@code start}, as {@link #readByte} would give it. */
+  void copyFrom(int start, RowWriter out) {
+    int copyStart = out.length();
+    out.writeBytes(bytes, start, position);
+    if (inversion != 0) {
+      out.invertFrom(copyStart);
+    }
   }
 }

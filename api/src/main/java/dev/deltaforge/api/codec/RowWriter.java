@@ -82,18 +82,9 @@ public final class RowWriter {
     writeFixed(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE, 8);
   }
 
-  /** Appends the sign, then the exponent and the digits, both inverted if the sign is negative. */
+  /** Appends a decimal with its scale, as {@code Decimals} lays it out. */
   public void writeDecimal(BigDecimal value) {
-    writeLong(value.signum());
-    if (value.signum() != 0) {
-      BigDecimal magnitude = value.abs().stripTrailingZeros();
-      int start = length;
-      writeLong((long) magnitude.precision() - magnitude.scale());
-      writeString(magnitude.unscaledValue().toString());
-      if (value.signum() < 0) {
-        invertFrom(start);
-      }
-    }
+    Decimals.write(this, value, /* keepScale= */ true);
   }
 
   /** Appends UTF-8 in which 0x00 is 0x01 0x01 and 0x01 is 0x01 0x02, then a 0x00. */
@@ -140,7 +131,7 @@ public final class RowWriter {
     }
   }
 
-  private void reserve(int more) {
+  void reserve(int more) {
     if (more > bytes.length - length) {
       int needed = Math.addExact(length, more);
       bytes = Arrays.copyOf(bytes, Math.max(needed, length + length / 2));

@@ -23,7 +23,7 @@ public sealed interface Shape extends Serializable {
         case BOOLEAN -> in.readBoolean();
         case INT, LONG -> in.readLong();
         case DOUBLE -> in.readDouble();
-        case DECIMAL -> in.readDecimal();
+        case DECIMAL -> Decimals.skip(in);
         case STRING -> in.skipString();
       }
     }

@@ -12,7 +12,8 @@ import java.util.function.Function;
  * never count as a change.
  *
  * @param keyFields how many of the record's first fields are its key
- * @param deleteMarker the field which, when {@code true}, makes a line a delete
+ * @param deleteMarker the field which, when {@code true}, makes a line a delete. It may also be
+ *     false, null or left out; any other value is bad input
  * @param keyCheck says what is wrong with a key, given its fields; applies to deletes too
  * @param recordCheck says what is wrong with an upserted record
  */

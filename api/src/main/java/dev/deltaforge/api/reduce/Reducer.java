@@ -14,7 +14,8 @@ import java.util.List;
  * </ul>
  *
  * <p>{@link Reducers} has the usual ones. Values are equal when their encodings are, and functions
- * must not modify their arguments.
+ * must not modify their arguments. For decimals the laws need hold only as {@code compareTo} sees
+ * them; {@link DecimalLaws} takes care of scales.
  *
  * @param <T> a row
  * @param <R> the result

@@ -1,6 +1,7 @@
 package dev.deltaforge.api.reduce;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Unit;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -29,23 +30,22 @@ public final class Reducers {
     return invertible(Long.class, value::applyAsLong, 0L, Long::sum, sum -> -sum);
   }
 
-  /** Sums decimals exactly, as money needs. */
+  /** Sums decimals exactly, as money needs. A sum has the largest scale among its live rows. */
   public static <T> Reducer.Invertible<T, ?, BigDecimal> decimalSum(
       Function<? super T, BigDecimal> value) {
-    return ofDecimals(value, Codec.of(BigDecimal.class), (sum, rows) -> sum);
+    return invertible(
+        BigDecimal.class, value, BigDecimal.ZERO, BigDecimal::add, BigDecimal::negate);
   }
 
   /** Sums finite doubles with no rounding but the last, so that order cannot matter. */
   public static <T> Reducer.Invertible<T, ?, Double> exactSum(ToDoubleFunction<? super T> value) {
-    return ofDecimals(
-        row -> new BigDecimal(value.applyAsDouble(row)), DOUBLES, (sum, rows) -> sum.doubleValue());
+    return ofDoubles(value, (sum, rows) -> sum.doubleValue());
   }
 
   /** Averages finite doubles, from their exact sum. */
   public static <T> Reducer.Invertible<T, ?, Double> mean(ToDoubleFunction<? super T> value) {
-    return ofDecimals(
-        row -> new BigDecimal(value.applyAsDouble(row)),
-        DOUBLES,
+    return ofDoubles(
+        value,
         (sum, rows) -> sum.divide(BigDecimal.valueOf(rows), MathContext.DECIMAL128).doubleValue());
   }
 
@@ -123,17 +123,15 @@ public final class Reducers {
         (sum, rows) -> result.apply(rows));
   }
 
-  private static <T, R> InvertibleOf<T, BigDecimal, R> ofDecimals(
-      Function<? super T, BigDecimal> value,
-      Codec<R> results,
-      BiFunction<BigDecimal, Long, R> result) {
+  private static <T> InvertibleOf<T, BigDecimal, Double> ofDoubles(
+      ToDoubleFunction<? super T> value, BiFunction<BigDecimal, Long, Double> result) {
     return new InvertibleOf<>(
-        Codec.of(BigDecimal.class),
-        value,
+        Scales.dropped(Codec.of(BigDecimal.class)),
+        row -> new BigDecimal(value.applyAsDouble(row)),
         BigDecimal.ZERO,
         BigDecimal::add,
         BigDecimal::negate,
-        results,
+        DOUBLES,
         result);
   }
 }

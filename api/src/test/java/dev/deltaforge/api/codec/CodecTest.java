@@ -30,6 +30,8 @@ class CodecTest {
   record Nested(
       @Named("is_on") boolean on, int n, Colour colour, Optional<String> note, List<Ranked> all) {}
 
+  record Priced(@Descending Optional<BigDecimal> price, String name) {}
+
   record Loop(List<Loop> more) {}
 
   record Opaque(Object anything) {}
@@ -50,9 +52,40 @@ class CodecTest {
 
   @Test
   void decimalsKeepTheirOrderWhateverTheirScale() {
-    holds(Codec.of(BigDecimal.class), CodecTest::anyDecimal, Comparator.naturalOrder());
-    holds(
+    Codec<BigDecimal> codec = Scales.dropped(Codec.of(BigDecimal.class));
+    holds(codec, CodecTest::anyDecimal, Comparator.naturalOrder());
+    holds(codec.descending(), CodecTest::anyDecimal, Comparator.reverseOrder());
+  }
+
+  @Test
+  void decimalsKeepTheirScaleAndSortByNumberFirst() {
+    holdsExactly(Codec.of(BigDecimal.class), CodecTest::anyDecimal, Comparator.naturalOrder());
+    holdsExactly(
         Codec.of(BigDecimal.class).descending(), CodecTest::anyDecimal, Comparator.reverseOrder());
+  }
+
+  @Test
+  void decimalsComeBackFromTheEndsOfTheirRange() {
+    Codec<BigDecimal> codec = Codec.of(BigDecimal.class);
+    for (int scale : new int[] {Integer.MIN_VALUE, -41, -40, -39, 0, Integer.MAX_VALUE}) {
+      for (long digits : new long[] {0, 1, -100, 999_999_999_999_999_999L, Long.MIN_VALUE}) {
+        BigDecimal value = new BigDecimal(BigInteger.valueOf(digits), scale);
+
+        assertThat(codec.read(new RowReader().reset(encode(codec, value), 0))).isEqualTo(value);
+      }
+    }
+  }
+
+  @Test
+  void scalesCanBeComparedAfterAllOtherFields() {
+    Function<Random, Priced> any =
+        random -> new Priced(Optional.of(anyDecimal(random)), anyString(random));
+    Comparator<Priced> order =
+        Comparator.comparing((Priced it) -> it.price().get(), Comparator.reverseOrder())
+            .thenComparing(Priced::name, BY_UTF8);
+
+    holdsExactly(Scales.comparedLast(Codec.of(Priced.class)), any, order);
+    holdsExactly(Scales.comparedLast(Codec.of(Priced.class).descending()), any, order.reversed());
   }
 
   @Test
@@ -63,7 +96,7 @@ class CodecTest {
   @Test
   void recordsSortFieldByField() {
     holds(
-        Codec.of(Ranked.class),
+        Scales.dropped(Codec.of(Ranked.class)),
         random -> new Ranked(random.nextInt(3), anyString(random), anyDecimal(random)),
         Comparator.comparing(Ranked::score, Comparator.reverseOrder())
             .thenComparing(Ranked::name, BY_UTF8.reversed())
@@ -109,6 +142,17 @@ class CodecTest {
           .isEqualTo(Integer.signum(order.compare(a, b)));
       codec.shape().skip(in.reset(Arrays.copyOf(bytes, bytes.length + 9), 0));
       assertThat(in.position()).isEqualTo(bytes.length);
+    }
+  }
+
+  /** As {@link #holds}, for a codec that also tells apart values that the order does not. */
+  private static <T> void holdsExactly(
+      Codec<T> codec, Function<Random, T> any, Comparator<T> order) {
+    holds(codec, any, order.thenComparing(value -> encode(codec, value), Arrays::compareUnsigned));
+    Random random = new Random(2);
+    for (int i = 0; i < 20_000; i++) {
+      T value = any.apply(random);
+      assertThat(codec.read(new RowReader().reset(encode(codec, value), 0))).isEqualTo(value);
     }
   }
 

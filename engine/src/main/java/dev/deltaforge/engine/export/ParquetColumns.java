@@ -5,6 +5,7 @@ import static org.apache.parquet.schema.LogicalTypeAnnotation.stringType;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -171,7 +172,10 @@ final class ParquetColumns {
   }
 
   private Binary readDecimal(String field) {
-    BigDecimal value = in.readDecimal();
+    BigDecimal exact = in.readDecimal();
+    // A column has one scale, so trailing zeros have no bearing on whether a value fits.
+    BigDecimal value =
+        exact.scale() > DECIMAL_SCALE || exact.signum() == 0 ? Scales.drop(exact) : exact;
     if (value.scale() > DECIMAL_SCALE
         || (long) value.precision() - value.scale() > DECIMAL_DIGITS - DECIMAL_SCALE) {
       throw new DeltaForgeException(

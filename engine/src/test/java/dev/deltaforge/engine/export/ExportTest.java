@@ -114,6 +114,18 @@ class ExportTest {
     assertThat(query("SELECT count(id) FROM 'OUT/nothing/*.parquet'")).containsExactly("0");
   }
 
+  @Test
+  void trailingZerosAreKeptInJsonAndDoNotStopParquet() throws Exception {
+    String price = "1.5" + "0".repeat(30);
+    publish(1, price);
+
+    export(1, Format.JSONL);
+    assertThat(query("SELECT content FROM read_text('OUT/sales/*.jsonl')"))
+        .anyMatch(lines -> lines.contains("\"price\":" + price + ","));
+    export(1, Format.PARQUET);
+    assertThat(query("SELECT price = 1.5 FROM 'OUT/sales/*.parquet'")).containsExactly("true");
+  }
+
   @ParameterizedTest
   @EnumSource
   void eachOccurrenceIsWrittenOnceThoughEveryTaskRunsTwice(Format format) throws Exception {

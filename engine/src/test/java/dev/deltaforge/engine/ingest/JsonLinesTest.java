@@ -78,7 +78,9 @@ class JsonLinesTest extends SiteTest {
       textBlock =
           """
           {"html":"x"}                  | has no "url" field
-          {"url":"a","deleted":"true"}  | has no "html" field
+          {"url":"a","deleted":"true"}  | has a field "deleted" that is not true or false
+          {"url":"a","html":"","deleted":1} | has a field "deleted" that is not true or false
+          {"url":"a","deleted":null}    | has no "html" field
           {"url":"a","html":null}       | has a field "html" that is not a string
           {"url":"a b","deleted":true}  | fails the job's check: no spaces
           {"url":"a","html":""}{}       | expected the end of the line, but found '{'

@@ -53,10 +53,15 @@ class ParquetTest extends SiteTest {
           "shop/a.parquet",
           "row_group_size 2048, compression %s, parquet_version %s".formatted(codec, version));
       copy(
-          "select * exclude (ignored) replace ('2027-01-04T10:00:00.500Z' as \"at\") from (%s)"
+          """
+          select * exclude (ignored) replace ('2027-01-04T10:00:00.500Z' as "at",
+            price::varchar as price, total::varchar as total) from (%s)"""
               .formatted(ORDERS),
           "shop/a.jsonl",
           "format json");
+      // DuckDB's JSON would drop the decimals' trailing zeros, so it wrote them in quotes.
+      String quoted = Files.readString(shop.folder.resolve("a.jsonl"));
+      shop.file("a.jsonl", quoted.replaceAll("(\"price\":|\"total\":)\"([^\"]*)\"", "$1$2"));
       Submission same = Submission.fresh();
 
       shop.submit(same, "a.parquet");
@@ -64,6 +69,17 @@ class ParquetTest extends SiteTest {
       assertThat(shop.submit(same, "a.jsonl").duplicate()).isTrue();
       assertThat(shop.records()).hasSize(4999);
     }
+  }
+
+  @Test
+  void aDeleteMarkerIsABooleanOrNull() throws Exception {
+    String rows = "from (values ('a', 'x', null), ('b', 'y', %s)) t(url, html, deleted)";
+    copy(rows.formatted("1"), "number.parquet", "format parquet");
+    copy(rows.formatted("true"), "boolean.parquet", "format parquet");
+
+    assertRefused(() -> site.submit("number.parquet"), BAD_INPUT, "row 2 of", "true or false");
+    site.submit("boolean.parquet");
+    assertThat(site.publish()).containsOnlyKeys("a");
   }
 
   @Test

@@ -52,8 +52,12 @@ final class Site implements AutoCloseable {
   }
 
   Site(Path folder, Input<?> input, String key) {
+    this(folder, Store.create(new LocalStorage(folder.resolve("store")), 8), input, key);
+  }
+
+  Site(Path folder, Store store, Input<?> input, String key) {
     this.folder = folder;
-    store = Store.create(new LocalStorage(folder.resolve("store")), 8);
+    this.store = store;
     job = JobCode.of("copy", pipeline -> pipeline.output("copy", pipeline.input(input), key));
     ingest = new Ingest(store, job, 4);
     runner = new ThreadRunner(store.storage(), 3);

@@ -48,9 +48,10 @@ public final class Crawl {
       throw new BadInput(line);
     }
     String url = Text.wellFormed(change.path("url").isTextual() ? change.get("url").asText() : "");
-    if (Urls.normal(url).isEmpty()) {
+    JsonNode marker = change.path("deleted");
+    if (Urls.normal(url).isEmpty() || (change.hasNonNull("deleted") && !marker.isBoolean())) {
       throw new BadInput(line);
-    } else if (change.path("deleted").booleanValue()) {
+    } else if (marker.booleanValue()) {
       pages.remove(url);
     } else if (change.path("html").isTextual()) {
       pages.put(url, Page.extract(url, change.get("html").asText()));

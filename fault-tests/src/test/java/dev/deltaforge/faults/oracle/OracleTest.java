@@ -1,6 +1,7 @@
 package dev.deltaforge.faults.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,5 +44,16 @@ class OracleTest {
   void countsATermsLengthInCodePoints() {
     assertThat(Text.terms("𝒘 𝒘𝒘 a Ab-ab " + "x".repeat(41)))
         .containsExactlyInAnyOrder("𝒘𝒘", "ab");
+  }
+
+  @Test
+  void takesOnlyABooleanOrNullAsADeleteMarker() {
+    String line = "{\"url\":\"http://a.com/\",\"html\":\"\",\"deleted\":%s}";
+
+    assertThat(Crawl.EMPTY.after(line.formatted("null")).index().rows("domains")).hasSize(1);
+    for (String marker : List.of("1", "\"true\"")) {
+      assertThatThrownBy(() -> Crawl.EMPTY.after(line.formatted(marker)))
+          .isInstanceOf(Crawl.BadInput.class);
+    }
   }
 }

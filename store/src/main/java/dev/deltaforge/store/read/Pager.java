@@ -20,6 +20,7 @@ final class Pager {
   private final Version version;
   private final TableFiles files;
   private final RowQuery query;
+  private final Keys keys;
   private final RowJson rowJson;
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
 
@@ -34,7 +35,8 @@ final class Pager {
     this.files = files;
     this.query = query;
     this.rowJson = new RowJson(files.table().shape());
-    this.from = Keys.prefix(files.table(), query.key(), files.partitions());
+    this.keys = new Keys(files.table(), query.key(), files.partitions());
+    this.from = keys.prefix();
     this.prefixLength = from.length();
   }
 
@@ -57,7 +59,7 @@ final class Pager {
 
   private Optional<Bookmark> copyRows(
       SegmentReader reader, Optional<Bookmark> after, JsonGenerator out) throws IOException {
-    boolean whole = query.key().isEmpty();
+    boolean whole = !keys.inOnePartition();
     int first = Partitions.of(from.bytes());
     int last = whole ? files.partitions() - 1 : first;
     SetCursor set = reader.set(whole ? files.segments() : files.segments(first));
@@ -91,7 +93,7 @@ final class Pager {
         anchorEnd = set.shared() + 1;
         passed = 0;
       }
-      long left = TableFiles.occurrences(files.table(), set);
+      long left = keys.matches(set.row()) ? TableFiles.occurrences(files.table(), set) : 0;
       long skipped = Math.max(0, Math.min(skip, left));
       skip -= skipped;
       passed += skipped;

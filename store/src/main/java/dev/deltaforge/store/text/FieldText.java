@@ -1,20 +1,20 @@
 package dev.deltaforge.store.text;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.error.Names;
+import dev.deltaforge.store.json.Json;
 import java.math.BigDecimal;
 
 /**
  * The way back from {@link RowJson}: encodes a value that a reader was shown. What does not fit its
- * shape is an {@link IllegalArgumentException} that says what would.
+ * shape is an {@link IllegalArgumentException} that says what would. It is for keys, so decimals
+ * are encoded without their scales.
  */
 public final class FieldText {
   private FieldText() {}
@@ -69,7 +69,7 @@ public final class FieldText {
         }
         case INT, LONG -> out.writeLong(Long.parseLong(text));
         case DOUBLE -> out.writeDouble(Double.parseDouble(text));
-        case DECIMAL -> out.writeDecimal(new BigDecimal(text));
+        case DECIMAL -> out.writeDecimal(Scales.drop(new BigDecimal(text)));
         case STRING -> out.writeString(text);
       }
     } catch (NumberFormatException | ArithmeticException e) {
@@ -89,7 +89,7 @@ public final class FieldText {
       return TextNode.valueOf(text);
     }
     try {
-      return Nested.JSON.readTree(text);
+      return Json.WIRE.mapper().readTree(text);
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("Give it in JSON.", e);
     }
@@ -99,11 +99,5 @@ public final class FieldText {
     if (!fits) {
       throw new IllegalArgumentException(advice);
     }
-  }
-
-  /** Loaded only for the rare key that is a list or a record. */
-  private static final class Nested {
-    static final ObjectReader JSON =
-        new ObjectMapper().reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
   }
 }

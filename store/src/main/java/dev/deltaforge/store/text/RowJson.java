@@ -113,7 +113,9 @@ public final class RowJson {
     };
   }
 
+  /** Returns text that parses to the same scale, which 1000 would not for 1E+3. */
   private static String text(BigDecimal value) {
-    return Math.abs(value.scale()) <= MOST_PLAIN_ZEROS ? value.toPlainString() : value.toString();
+    boolean plain = value.scale() >= 0 && value.scale() <= MOST_PLAIN_ZEROS;
+    return plain ? value.toPlainString() : value.toString();
   }
 }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,8 @@ class RowsTest {
   private Publisher publisher;
   private WatchedFiles files;
   private Tables tables;
+
+  record Priced(BigDecimal price, @Descending BigDecimal tax, int n) {}
 
   record Point(int x, boolean seen) {}
 
@@ -135,6 +138,24 @@ class RowsTest {
             {"version":1,"input_version":0,"rows":[{"name":"\\u0000\\u0001\\"é😀","day":"MONDAY",\
             "price":-1200,"ratio":0.5,"points":%s,"missing":null}],"next":null}"""
                 .formatted(points));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 10_000})
+  void aDecimalKeyFindsItsNumberInEveryScale(int limit) {
+    List<BigDecimal> numbers =
+        Stream.of("1.5", "1.50", "1.51", "15", "-1.5", "-1.500", "0", "0.00", "1E+2", "100")
+            .map(BigDecimal::new)
+            .toList();
+    Map<Priced, Long> rows = new HashMap<>();
+    numbers.forEach(price -> numbers.forEach(tax -> rows.put(new Priced(price, tax, 1), 2L)));
+    publisher.add(Priced.class, 2, rows);
+
+    for (BigDecimal price : numbers) {
+      long prices = numbers.stream().filter(other -> other.compareTo(price) == 0).count();
+      assertThat(readAll(limit, price.toString())).hasSize((int) (2 * prices * numbers.size()));
+      assertThat(readAll(limit, price.toString(), "1.5000")).hasSize((int) (2 * prices * 2));
+    }
   }
 
   @Test

@@ -16,12 +16,14 @@ public final class Checks<T extends Record> {
   private final Input<T> input;
   private final Codec<T> records;
   private final List<Codec<?>> keyFields;
+  private final KeyScales keyScales;
   private final RowWriter row = new RowWriter();
   private final RowReader in = new RowReader();
 
   public Checks(Input<T> input) {
     this.input = input;
     records = Codec.of(input.type());
+    keyScales = new KeyScales(input.shape(), input.keyShape());
     keyFields =
         Arrays.stream(input.type().getRecordComponents())
             .limit(input.keyFields())
@@ -29,8 +31,11 @@ public final class Checks<T extends Record> {
             .toList();
   }
 
-  /** Throws if a check finds fault with the line that {@code line} has just read. */
-  public void check(LineReader line) {
+  /**
+   * Returns the fault that a check finds with the line that {@code line} has just read. Throws if
+   * the line does not have the input's fields.
+   */
+  public Optional<String> problemWith(LineReader line) {
     line.writeKey(row.truncate(0));
     boolean whole = input.recordCheck().isPresent() && !line.isDelete();
     if (whole) {
@@ -40,19 +45,19 @@ public final class Checks<T extends Record> {
     try {
       problem = input.keyCheck().flatMap(check -> check.apply(key()));
       if (whole && problem.isEmpty()) {
+        keyScales.restore(row);
         problem = input.recordCheck().get().apply(records.read(in.reset(row.bytes(), 0)));
       }
     } catch (RuntimeException | StackOverflowError e) {
       problem = Optional.of("its code threw " + e);
     }
-    if (problem.isPresent()) {
-      String words = problem.get().replaceFirst("\\.$", "");
-      throw new BadLineException(
-          "fails the job's check: "
-              + (words.length() > LONGEST_PROBLEM
-                  ? words.substring(0, LONGEST_PROBLEM) + "…"
-                  : words));
-    }
+    return problem.map(Checks::describe);
+  }
+
+  private static String describe(String problem) {
+    String words = problem.replaceFirst("\\.$", "");
+    return "fails the job's check: "
+        + (words.length() > LONGEST_PROBLEM ? words.substring(0, LONGEST_PROBLEM) + "…" : words);
   }
 
   private List<Object> key() {

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.ingest.json;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 
@@ -15,10 +16,13 @@ public final class LineReader {
   private final Scanner in;
   private final int end;
   private final ObjectEncoder object;
+  private final String markerName;
   private final byte[] deleteMarker;
+  private final KeyScales keyScales;
+  private final Shape rest;
   private final int keyFields;
   private final int fields;
-  private boolean delete;
+  private ObjectEncoder.Flag delete;
   private int line;
   private int start;
 
@@ -28,9 +32,12 @@ public final class LineReader {
     in = new Scanner(bytes);
     end = length;
     object = new ObjectEncoder(shape);
-    deleteMarker = ObjectEncoder.encoded(input.deleteMarker());
+    markerName = input.deleteMarker();
+    deleteMarker = ObjectEncoder.encoded(markerName);
     keyFields = input.keyFields();
     fields = shape.fields().size();
+    keyScales = new KeyScales(shape, input.keyShape());
+    rest = new Shape.Struct(shape.fields().subList(keyFields, fields));
   }
 
   /** Reads the next line that is not blank, and returns whether there is one. */
@@ -69,18 +76,37 @@ public final class LineReader {
     return in.position - 1 - start;
   }
 
+  /**
+   * Returns whether the line is a delete, or throws if its marker is no boolean. {@link #next} does
+   * not check that, since it also reads the lines that release 0.1 accepted with such a marker.
+   */
   public boolean isDelete() {
-    return delete;
+    if (delete == ObjectEncoder.Flag.NOT_A_BOOLEAN) {
+      throw new MisfitException("is not true or false").within(markerName);
+    }
+    return delete == ObjectEncoder.Flag.TRUE;
   }
 
-  /** Appends the line's key fields. */
+  /** Appends the line's key fields, as {@link KeyScales} stores them. */
   public void writeKey(RowWriter out) {
+    int keyStart = out.length();
     object.write(0, keyFields, out);
+    keyScales.drop(out, keyStart);
   }
 
-  /** Appends the other fields of an upsert. */
+  /** Appends the other fields of an upsert, and then the scales of its key if it has any. */
   public void writeRest(RowWriter out) {
     object.write(keyFields, fields, out);
+    keyScales.appendExact(object, keyFields, out);
+  }
+
+  /** Appends the other fields of an upsert as release 0.1 did, which kept no decimal's scale. */
+  public void writeRestWithoutScales(RowWriter out) {
+    int restStart = out.length();
+    object.write(keyFields, fields, out);
+    if (Scales.occurIn(rest)) {
+      Scales.drop(rest, out, restStart);
+    }
   }
 
   static BadLineException tooLarge() {

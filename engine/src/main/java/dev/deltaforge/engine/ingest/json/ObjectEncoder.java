@@ -23,17 +23,29 @@ final class ObjectEncoder implements Encoder {
     write(0, fields.length, out);
   }
 
-  /** Reads the object that comes next, and returns whether its field {@code flag} is true. */
-  boolean read(Scanner in, byte[] flag) {
+  /** What an object's delete marker says. One that is null or left out is false. */
+  enum Flag {
+    FALSE,
+    TRUE,
+    NOT_A_BOOLEAN
+  }
+
+  /** Reads the object that comes next, and returns what its field {@code flag} says. */
+  Flag read(Scanner in, byte[] flag) {
     for (Field field : fields) {
       field.forget();
     }
-    boolean flagged = false;
+    Flag flagged = Flag.FALSE;
     in.take('{');
     for (boolean more = !in.take('}'); more; more = in.more('}')) {
       in.name(name.truncate(0));
       if (flag != null && nameIs(flag)) {
-        flagged = in.peek() == Scanner.TRUE[0];
+        flagged =
+            switch (in.peek()) {
+              case 't' -> Flag.TRUE;
+              case 'f', 'n' -> Flag.FALSE;
+              default -> Flag.NOT_A_BOOLEAN;
+            };
       }
       readValue(in);
     }

@@ -50,7 +50,12 @@ public final class Bodies implements AutoCloseable {
     int place = in.position() + FINGERPRINT;
     out.writeBytes(rows.row(), HEADER, place);
     in.reset(rows.row(), place);
-    parseAgain(in.readLong(), (int) in.readLong(), in.readLong()).writeRest(out);
+    LineReader parsed = parseAgain(in.readLong(), (int) in.readLong(), in.readLong());
+    if (in.position() < rows.length() && in.readByte() == Parts.KEEPS_SCALES) {
+      parsed.writeRest(out);
+    } else {
+      parsed.writeRestWithoutScales(out);
+    }
   }
 
   @Override

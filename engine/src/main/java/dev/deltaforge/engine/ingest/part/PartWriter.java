@@ -61,6 +61,7 @@ final class PartWriter {
       row.truncate(keyEnd + FINGERPRINT).writeLong(chunk.start() + line.start());
       row.writeLong(line.length());
       row.writeLong(Parts.checksum(chunk.bytes(), line.start(), line.length()));
+      row.writeByte(Parts.KEEPS_SCALES);
     }
     bodies.add(row.bytes(), row.length(), 1);
     return fingerprint;

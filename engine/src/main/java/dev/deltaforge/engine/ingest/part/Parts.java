@@ -16,7 +16,7 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * <p>If the part has an original, a body's other fields give way to three longs: where the line
- * starts in the unpacked original, its length, and its checksum.
+ * starts in the unpacked original, its length, and its checksum. Then comes {@link #KEEPS_SCALES}.
  */
 public final class Parts {
   /** How many bytes a fingerprint has. */
@@ -24,6 +24,12 @@ public final class Parts {
 
   /** How many bytes of a row come before its key. */
   public static final int HEADER = Partitions.PREFIX + Integer.BYTES;
+
+  /**
+   * Release 0.1 did not write this byte. Its fingerprints are of decimals without their scales, so
+   * its lines must be read that way again, or a later change of scale could pass for no change.
+   */
+  static final int KEEPS_SCALES = 1;
 
   private Parts() {}
 

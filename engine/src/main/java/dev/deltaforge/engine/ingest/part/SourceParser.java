@@ -85,8 +85,13 @@ final class SourceParser {
       Checks<?> checks = new Checks<>(batch.input);
       PartWriter part = onlyPart.orElseGet(this::newPart);
       while (lines.next()) {
-        checks.check(lines);
-        part.add(lines, chunk);
+        Optional<String> problem = checks.problemWith(lines);
+        // A web archive holds what strangers sent, so a page that the job refuses is only skipped.
+        if (problem.isEmpty()) {
+          part.add(lines, chunk);
+        } else if (format != SourceFormat.WARC) {
+          throw new BadLineException(problem.get());
+        }
       }
       Optional<Parsed> parsed = onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
       good = true;

@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
+import dev.deltaforge.engine.ingest.json.KeyScales;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Findings;
@@ -95,6 +96,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final RowWriter newPrint = new RowWriter();
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
+    private final KeyScales keyScales = new KeyScales(codec.shape(), key);
 
     Pass(Step step) {
       this.step = step;
@@ -169,6 +171,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       int rest = keyEnd + Parts.FINGERPRINT;
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
       fields.writeBytes(record.bytes(), rest, record.length());
+      keyScales.restore(fields);
       sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
       Volume volume = new Volume(record.length(), made.rows());
       print.writeBytes(record.bytes(), 0, rest);

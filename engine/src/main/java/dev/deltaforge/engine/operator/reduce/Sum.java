@@ -94,7 +94,7 @@ public record Sum<K, V, R>(
 
     /**
      * Writes the row to save, or none, and returns the result, or null. The result comes from the
-     * sum as it is read back, as the next run's will: 1.50 is saved as 1.5.
+     * sum as it is read back, as the next run's will.
      */
     R settle(RowWriter row) {
       row.truncate(0);

@@ -28,6 +28,7 @@ class AgainstJacksonTest {
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
   private static final String[] NAMES = {"url", "html", "deleted", "x", "ur\\u006c", "htm", "urls"};
   private static final String[] SCALARS = {"true", "true", "false", "null", "0", "-1.5e+3", "10E2"};
+  private static final String[] MARKERS = {"true", "false", "false", "null", "null"};
   private static final String[] TEXT =
       ("a|plain text|#]! |é|ࠀ|€|\uD7FF|\uFFFF|😀|\uDBFF\uDFFF|\177|\\n|\\t|\\r|\\b|\\f|\\/|\\\\|\\\""
               + "|\\u0000|\\u0001|\\u0002|\\u007f|\\u0080|\\u07FF|\\u0800|\\ud83d|\\uDE00")
@@ -77,6 +78,9 @@ class AgainstJacksonTest {
   private static String jackson(byte[] line) {
     try {
       JsonNode tree = JACKSON.readTree(UTF_8.newDecoder().decode(ByteBuffer.wrap(line)).toString());
+      if (tree.hasNonNull("deleted") && !tree.get("deleted").isBoolean()) {
+        return "bad";
+      }
       boolean delete = tree.path("deleted").booleanValue();
       if (!tree.path("url").isTextual() || !(delete || tree.path("html").isTextual())) {
         return tree.isMissingNode() ? "blank" : "bad";
@@ -97,9 +101,15 @@ class AgainstJacksonTest {
   }
 
   private String object(int depth) {
-    return Stream.generate(() -> " \"" + pick(NAMES) + "\"\t:" + value(depth + 1))
+    return Stream.generate(() -> field(pick(NAMES), depth + 1))
         .limit(random.nextInt(depth == 0 ? 12 : 3))
         .collect(Collectors.joining(",", "{", "}\r"));
+  }
+
+  private String field(String name, int depth) {
+    // Most other values would make a delete marker, and so its line, bad.
+    boolean scalar = name.equals("deleted") && random.nextInt(8) > 0;
+    return " \"" + name + "\"\t:" + (scalar ? pick(MARKERS) : value(depth));
   }
 
   private String value(int depth) {

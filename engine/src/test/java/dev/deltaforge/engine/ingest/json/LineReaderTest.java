@@ -51,7 +51,7 @@ class LineReaderTest {
                     Long.MAX_VALUE,
                     false,
                     Double.NEGATIVE_INFINITY,
-                    new BigDecimal("-125"),
+                    new BigDecimal("-125.0"),
                     List.of(new Item(Size.LARGE, 2), new Item(Size.SMALL, -1)),
                     Optional.of("a\0b"))));
   }
@@ -59,7 +59,7 @@ class LineReaderTest {
   @Test
   void optionalFieldMayBeNullOrLeftOut() {
     byte[] expected =
-        encode(new Order(-7, true, 1, new BigDecimal("12.5"), List.of(), Optional.empty()));
+        encode(new Order(-7, true, 1, new BigDecimal("12.50"), List.of(), Optional.empty()));
 
     assertThat(encode("{" + GOOD + "}")).isEqualTo(expected);
     assertThat(encode("{\"note\":\"x\"," + GOOD + ",\"note\":null}")).isEqualTo(expected);
