@@ -40,8 +40,18 @@ largest scale of its keys would satisfy both, but takes more saved state in ever
 would have left every job's own sum of decimals, lawful in 0.1, with a result that depends on history. So `ScaledSum` wraps any invertible
 reducer that holds decimals, and counts live rows by scale. Likewise `BigDecimal::max` stopped being commutative, and `ScaledMerge` merges in both orders.
 
+An independent review got three wrong answers out of the first version of these two, all with values that hold an `Optional` or a list:
+
+| reducer | first version | now |
+| --- | --- | --- |
+| a histogram that looks amounts up in a `HashMap` | the saved sum was rescaled, so the retraction of 1.5 missed its bar, now 1.50, and both were published | sums are saved without scales, as in 0.1, and only the result is rescaled |
+| two optional sums | scales were counted by position, which an absent decimal shifts: 7 and -100.00 became 7.00 and -100 | they are counted by declared field |
+| a union with `distinct().sorted()` | 1.5, 1.50 and 1.500 became 1.500 twice | equal numbers in a list keep their scales, the largest first |
+
+The elements of a list share one scale in a sum, as in SQL's arrays. Nothing tells which element of a row went into which element of the sum.
+
 Keeping scales has a price. A full run of `orders` on 2 million orders took 19.0, 22.1 and 29.5 core-seconds, against 16.4, 19.1 and 26.5 for
-0.1, alternating on a busy machine: 12 to 16% more. It has not been profiled; the counts, which are small lists, are the first suspect.
+0.1, alternating on a busy machine: 12 to 16% more, before the review's changes. It has not been profiled; the counts, which are small lists, are the first suspect.
 
 ## What 0.1 accepted
 

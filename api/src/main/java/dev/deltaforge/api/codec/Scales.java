@@ -4,8 +4,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /**
  * For the places where 1.5 and 1.50 must be one number, although their encodings differ. To drop a
@@ -13,18 +12,24 @@ import java.util.function.UnaryOperator;
  * uses this class, and jobs do not need it.
  */
 public final class Scales {
-  private static final BiConsumer<RowWriter, BigDecimal> WITHOUT_SCALE =
-      (out, value) -> Decimals.write(out, value, /* keepScale= */ false);
+  private static final Writer WITHOUT_SCALE =
+      (out, field, value) -> Decimals.write(out, value, /* keepScale= */ false);
+
+  /**
+   * A decimal within a value. The decimal fields of the value's type are numbered from 0, whether
+   * they are present or not, so all elements of a list share their fields' numbers.
+   */
+  public record Found(int field, BigDecimal value) {}
+
+  private interface Writer {
+    void write(RowWriter out, int field, BigDecimal value);
+  }
 
   private Scales() {}
 
   /** Returns whether a value of this shape can hold a decimal. */
   public static boolean occurIn(Shape shape) {
-    Shape inner = unwrap(shape);
-    if (inner instanceof Shape.Struct struct) {
-      return struct.fields().stream().anyMatch(field -> occurIn(field.shape()));
-    }
-    return inner instanceof Shape.Many many ? occurIn(many.element()) : isOneDecimal(inner);
+    return fieldsIn(shape) > 0;
   }
 
   /** Returns whether the shape is one decimal, which may be optional or descending. */
@@ -89,37 +94,35 @@ public final class Scales {
   /** Returns the number with its natural scale. */
   public static BigDecimal drop(BigDecimal value) {
     RowWriter row = new RowWriter();
-    WITHOUT_SCALE.accept(row, value);
+    Decimals.write(row, value, /* keepScale= */ false);
     return new RowReader().reset(row.bytes(), 0).readDecimal();
   }
 
   /** Copies one encoded value without its scales. */
   public static void copyWithout(Shape shape, RowReader in, RowWriter out) {
-    copy(shape, in, out, WITHOUT_SCALE);
+    copy(shape, 0, in, out, WITHOUT_SCALE);
   }
 
   /** Returns the decimals in a value, in the order in which they are written. */
-  public static <T> List<BigDecimal> decimalsIn(Codec<T> codec, T value) {
+  public static <T> List<Found> decimalsIn(Codec<T> codec, T value) {
     if (value instanceof BigDecimal only) {
-      return List.of(only);
+      return List.of(new Found(0, only));
     }
-    List<BigDecimal> found = new ArrayList<>();
-    copy(codec.shape(), encoded(codec, value), new RowWriter(), (out, next) -> found.add(next));
+    List<Found> found = new ArrayList<>();
+    Writer collect = (out, field, next) -> found.add(new Found(field, next));
+    copy(codec.shape(), 0, encoded(codec, value), new RowWriter(), collect);
     return found;
   }
 
   /** Returns the value with each of its decimals replaced, in the order of {@link #decimalsIn}. */
   @SuppressWarnings("unchecked") // The value is a BigDecimal, so T admits one.
-  public static <T> T replace(Codec<T> codec, T value, UnaryOperator<BigDecimal> change) {
+  public static <T> T replace(Codec<T> codec, T value, Function<Found, BigDecimal> change) {
     if (value instanceof BigDecimal only) {
-      return (T) change.apply(only);
+      return (T) change.apply(new Found(0, only));
     }
     RowWriter row = new RowWriter();
-    copy(
-        codec.shape(),
-        encoded(codec, value),
-        row,
-        (out, next) -> out.writeDecimal(change.apply(next)));
+    Writer changed = (out, field, next) -> out.writeDecimal(change.apply(new Found(field, next)));
+    copy(codec.shape(), 0, encoded(codec, value), row, changed);
     return codec.read(new RowReader().reset(row.bytes(), 0));
   }
 
@@ -129,24 +132,28 @@ public final class Scales {
     return new RowReader().reset(row.bytes(), 0);
   }
 
-  private static void copy(
-      Shape shape, RowReader in, RowWriter out, BiConsumer<RowWriter, BigDecimal> decimals) {
+  /** Copies a value whose first decimal field has this number, and returns the next free number. */
+  private static int copy(Shape shape, int field, RowReader in, RowWriter out, Writer decimals) {
     if (shape == Shape.Scalar.DECIMAL) {
-      decimals.accept(out, in.readDecimal());
+      decimals.write(out, field, in.readDecimal());
     } else if (shape instanceof Shape.Struct struct) {
-      struct.fields().forEach(field -> copy(field.shape(), in, out, decimals));
+      int next = field;
+      for (Shape.Field part : struct.fields()) {
+        next = copy(part.shape(), next, in, out, decimals);
+      }
+      return next;
     } else if (shape instanceof Shape.Maybe maybe) {
       if (copyFlag(in, out)) {
-        copy(maybe.value(), in, out, decimals);
+        copy(maybe.value(), field, in, out, decimals);
       }
     } else if (shape instanceof Shape.Many many) {
       while (copyFlag(in, out)) {
-        copy(many.element(), in, out, decimals);
+        copy(many.element(), field, in, out, decimals);
       }
     } else if (shape instanceof Shape.Reversed reversed) {
       int start = out.length();
       in.invert();
-      copy(reversed.value(), in, out, decimals);
+      copy(reversed.value(), field, in, out, decimals);
       in.invert();
       out.invertFrom(start);
     } else {
@@ -154,6 +161,22 @@ public final class Scales {
       shape.skip(in);
       in.copyFrom(start, out);
     }
+    return field + fieldsIn(shape);
+  }
+
+  private static int fieldsIn(Shape shape) {
+    Shape inner = unwrap(shape);
+    if (inner instanceof Shape.Struct struct) {
+      int fields = 0;
+      for (Shape.Field part : struct.fields()) {
+        fields += fieldsIn(part.shape());
+      }
+      return fields;
+    }
+    if (inner instanceof Shape.Many many) {
+      return fieldsIn(many.element());
+    }
+    return inner == Shape.Scalar.DECIMAL ? 1 : 0;
   }
 
   private static boolean copyFlag(RowReader in, RowWriter out) {
@@ -178,7 +201,7 @@ public final class Scales {
     @Override
     public void write(RowWriter out, T value) {
       if (shape() == Shape.Scalar.DECIMAL && value instanceof BigDecimal only) {
-        WITHOUT_SCALE.accept(out, only);
+        Decimals.write(out, only, /* keepScale= */ false);
       } else {
         int start = out.length();
         exact.write(out, value);

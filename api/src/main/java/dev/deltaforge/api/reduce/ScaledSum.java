@@ -6,12 +6,14 @@ import dev.deltaforge.api.codec.Shape;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 
 /**
  * An invertible reducer whose values hold decimals. Subtraction does not restore a scale: 100.00 +
  * 0.0001 - 0.0001 is 100.0000. So the sum carries a count of its rows for each scale, and each of
- * its decimals gets the largest scale that a live row has in that position.
+ * the result's decimals gets the largest scale that a live row has in that field.
+ *
+ * <p>Rows and sums are saved without scales. So a reducer that looks a decimal up, as a histogram
+ * does, finds the same {@code BigDecimal} when a row is retracted as when it was added.
  */
 final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>, R> {
   private static final Codec<List<Count>> COUNTS = Codec.of(Count.class).list();
@@ -20,7 +22,7 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
   private final Codec<V> plainValues;
   private final Codec<Sum<V>> values;
 
-  /** The counts are sorted by position and then by scale, and none of them is zero. */
+  /** The counts are sorted by field and then by scale, and none of them is zero. */
   record Sum<V>(V value, List<Count> counts) {
     /** The test kit shows a sum to the job's author, who knows only the value. */
     @Override
@@ -29,16 +31,17 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
     }
   }
 
-  /** So many rows have this scale, which is positive, in the decimal at this position. */
-  record Count(int position, int scale, long rows) {
+  /** So many rows have this scale, which is positive, in this decimal field. */
+  record Count(int field, int scale, long rows) {
     long order() {
-      return (long) position << Integer.SIZE | scale;
+      return (long) field << Integer.SIZE | scale;
     }
   }
 
   ScaledSum(Invertible<T, V, R> plain) {
     this.plain = plain;
     plainValues = plain.values();
+    Codec<V> numbers = Scales.dropped(plainValues);
     values =
         Codec.from(
             new Shape.Struct(
@@ -46,7 +49,7 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
                     new Shape.Field("value", plainValues.shape()),
                     new Shape.Field("counts", COUNTS.shape()))),
             (out, sum) -> {
-              plainValues.write(out, rescaled(sum));
+              numbers.write(out, sum.value());
               COUNTS.write(out, sum.counts());
             },
             in -> new Sum<>(plainValues.read(in), COUNTS.read(in)));
@@ -65,11 +68,11 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
   @Override
   public Sum<V> valueOf(T row) {
     V value = plain.valueOf(row);
-    List<BigDecimal> decimals = Scales.decimalsIn(plainValues, value);
-    List<Count> counts = new ArrayList<>(decimals.size());
-    for (int position = 0; position < decimals.size(); position++) {
-      if (decimals.get(position).scale() > 0) {
-        counts.add(new Count(position, decimals.get(position).scale(), 1));
+    List<Count> counts = List.of();
+    for (Scales.Found decimal : Scales.decimalsIn(plainValues, value)) {
+      if (decimal.value().scale() > 0) {
+        List<Count> one = List.of(new Count(decimal.field(), decimal.value().scale(), 1));
+        counts = counts.isEmpty() ? one : add(counts, one);
       }
     }
     return new Sum<>(value, counts);
@@ -88,13 +91,14 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
   @Override
   public Sum<V> negate(Sum<V> sum) {
     List<Count> counts = new ArrayList<>(sum.counts());
-    counts.replaceAll(count -> new Count(count.position(), count.scale(), -count.rows()));
+    counts.replaceAll(count -> new Count(count.field(), count.scale(), -count.rows()));
     return new Sum<>(plain.negate(sum.value()), counts);
   }
 
   @Override
   public R result(Sum<V> sum, long rows) {
-    return plain.result(rescaled(sum), rows);
+    V value = Scales.replace(plainValues, sum.value(), decimal -> rescaled(decimal, sum.counts()));
+    return plain.result(value, rows);
   }
 
   private static List<Count> add(List<Count> a, List<Count> b) {
@@ -107,7 +111,7 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
       boolean paired = j < b.size() && b.get(j).order() == left.order();
       long rows = left.rows() + (paired ? b.get(j++).rows() : 0);
       if (rows != 0) {
-        sum.add(new Count(left.position(), left.scale(), rows));
+        sum.add(new Count(left.field(), left.scale(), rows));
       }
     }
     while (j < b.size()) {
@@ -116,32 +120,15 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
     return sum;
   }
 
-  private V rescaled(Sum<V> sum) {
-    return Scales.replace(plainValues, sum.value(), new Rescaler(sum.counts()));
-  }
-
-  /** Takes the decimals of one sum in order. It only adds or removes zeros, and never rounds. */
-  private static final class Rescaler implements UnaryOperator<BigDecimal> {
-    private final List<Count> counts;
-    private int position;
-    private int next;
-
-    Rescaler(List<Count> counts) {
-      this.counts = counts;
-    }
-
-    @Override
-    public BigDecimal apply(BigDecimal value) {
-      int scale = 0;
-      while (next < counts.size() && counts.get(next).position() == position) {
-        scale = counts.get(next++).scale();
+  /** Only adds or removes zeros, and never rounds. */
+  private static BigDecimal rescaled(Scales.Found decimal, List<Count> counts) {
+    int scale = 0;
+    for (Count count : counts) {
+      if (count.field() == decimal.field()) {
+        scale = count.scale();
       }
-      position++;
-      if (scale > 0 && value.scale() == scale) {
-        return value;
-      }
-      BigDecimal natural = Scales.drop(value);
-      return scale > 0 && natural.scale() < scale ? natural.setScale(scale) : natural;
     }
+    BigDecimal natural = Scales.drop(decimal.value());
+    return scale > 0 && natural.scale() < scale ? natural.setScale(scale) : natural;
   }
 }

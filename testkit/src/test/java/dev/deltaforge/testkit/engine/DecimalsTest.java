@@ -2,9 +2,11 @@ package dev.deltaforge.testkit.engine;
 
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summarizingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.Groups;
+import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
@@ -23,8 +25,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +76,63 @@ class DecimalsTest {
 
   record Match(long left, long right) {}
 
+  record Total(BigDecimal amount, long sales, long ids) {}
+
+  /** Sums positive amounts as credit and the others as debit. */
+  record Ledger(Optional<BigDecimal> credit, Optional<BigDecimal> debit) {
+    static final Ledger EMPTY = new Ledger(Optional.empty(), Optional.empty());
+
+    static Ledger of(Sale sale) {
+      Optional<BigDecimal> amount = Optional.of(sale.amount());
+      return new Ledger(amount.filter(a -> a.signum() > 0), amount.filter(a -> a.signum() < 0));
+    }
+
+    Ledger add(Ledger other) {
+      return new Ledger(plus(credit, other.credit), plus(debit, other.debit));
+    }
+
+    Ledger negate() {
+      return new Ledger(credit.map(BigDecimal::negate), debit.map(BigDecimal::negate));
+    }
+
+    private static Optional<BigDecimal> plus(Optional<BigDecimal> a, Optional<BigDecimal> b) {
+      return Optional.of(a.orElse(BigDecimal.ZERO).add(b.orElse(BigDecimal.ZERO)))
+          .filter(sum -> sum.signum() != 0);
+    }
+  }
+
+  record Bar(BigDecimal amount, long sales) {}
+
+  /** Counts the sales of each amount, and finds equal amounts with a hash map. */
+  record Histogram(List<Bar> bars) {
+    static Histogram of(Sale sale) {
+      return new Histogram(List.of(new Bar(sale.amount(), 1)));
+    }
+
+    Histogram add(Histogram other) {
+      Map<BigDecimal, Long> sales = new HashMap<>();
+      Stream.concat(bars.stream(), other.bars.stream())
+          .forEach(bar -> sales.merge(bar.amount(), bar.sales(), Long::sum));
+      return new Histogram(
+          sales.entrySet().stream()
+              .map(entry -> new Bar(entry.getKey(), entry.getValue()))
+              .filter(bar -> bar.sales() != 0)
+              .sorted(comparing(Bar::amount))
+              .toList());
+    }
+
+    Histogram negate() {
+      return new Histogram(bars.stream().map(bar -> new Bar(bar.amount(), -bar.sales())).toList());
+    }
+  }
+
+  record Amounts(List<BigDecimal> all) {
+    Amounts union(Amounts other) {
+      return new Amounts(
+          Stream.concat(all.stream(), other.all.stream()).distinct().sorted().toList());
+    }
+  }
+
   static LongStream seeds() {
     return Drivers.seeds(4);
   }
@@ -105,6 +166,69 @@ class DecimalsTest {
     ReducerCheck.of(MOST, random -> anySale(0, random)).run();
   }
 
+  @Test
+  void anAbsentDecimalDoesNotShiftTheScalesOfLaterOnes(@TempDir Path folder) {
+    var ledger =
+        Reducers.invertible(Ledger.class, Ledger::of, Ledger.EMPTY, Ledger::add, Ledger::negate);
+
+    assertThat(sumWithoutTheFirst(Ledger.class, ledger, folder, "0.001", "7", "-100.00"))
+        .isEqualTo(
+            new Ledger(Optional.of(new BigDecimal("7")), Optional.of(new BigDecimal("-100.00"))));
+  }
+
+  @Test
+  void aRetractionCancelsItsEntryInAListOfDecimals(@TempDir Path folder) {
+    var histogram =
+        Reducers.invertible(
+            Histogram.class,
+            Histogram::of,
+            new Histogram(List.of()),
+            Histogram::add,
+            Histogram::negate);
+
+    assertThat(sumWithoutTheFirst(Histogram.class, histogram, folder, "1.5", "2.25", "3.00").bars())
+        .containsExactly(new Bar(new BigDecimal("2.25"), 1), new Bar(new BigDecimal("3.00"), 1));
+  }
+
+  @Test
+  void aMergeThatKeepsEqualNumbersKeepsTheScaleOfEach(@TempDir Path folder) {
+    Reducer<Sale, Amounts> union =
+        Reducers.merging(
+            Amounts.class, sale -> new Amounts(List.of(sale.amount())), Amounts::union);
+
+    assertThat(sumWithoutTheFirst(Amounts.class, union, folder, "7", "1.5", "1.500", "1.50").all())
+        .map(BigDecimal::toString)
+        .containsExactly("1.500", "1.50", "1.5");
+    ReducerCheck.of(union, random -> anySale(0, random)).run();
+  }
+
+  /** Publishes the sum of all amounts, deletes the first, and returns the sum that is left. */
+  private static <V extends Record> V sumWithoutTheFirst(
+      Class<V> type, Reducer<Sale, V> reducer, Path folder, String... amounts) {
+    List<Change> sales = new ArrayList<>();
+    for (String amount : amounts) {
+      sales.add(new Change(new Sale(sales.size(), 0, new BigDecimal(amount)), false));
+    }
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "sum",
+                pipeline
+                    .input(Input.of("sales", Sale.class, "id"))
+                    .groupBy(Long.class, Sale::shop)
+                    .reduce("sum", reducer)
+                    .map(type, (shop, sum) -> sum),
+                type.getRecordComponents()[0].getName());
+    try (JobDriver driver = Drivers.anyShape(job, folder, new Random(0), same -> same)) {
+      driver.submit("sales", sales);
+      driver.run();
+      driver.submit("sales", List.of(new Change(sales.get(0).record(), true)));
+      driver.run();
+      driver.checkAgainstRerun();
+      return driver.rows("sum", type).get(0);
+    }
+  }
+
   private static Sale anySale(long id, Random random) {
     return new Sale(
         id, random.nextInt(4), new BigDecimal(AMOUNTS.get(random.nextInt(AMOUNTS.size()))));
@@ -131,6 +255,7 @@ class DecimalsTest {
                     row.get(top, null)));
     Groups<BigDecimal, Sale> byAmount = sales.groupBy(BigDecimal.class, Sale::amount);
     pipeline.output("shops", shops, "shop");
+    pipeline.output("totals", byAmount.totals("totals", Total.class, Sale::id), "amount");
     pipeline.output(
         "prices", sales.map(Price.class, sale -> new Price(sale.amount())).distinct(), "amount");
     pipeline.output(
@@ -148,6 +273,11 @@ class DecimalsTest {
     assertThat(driver.rows("prices", Price.class))
         .containsExactlyInAnyOrderElementsOf(
             sales.stream().map(Sale::amount).distinct().map(Price::new).toList());
+    List<Total> totals = new ArrayList<>();
+    sales.stream()
+        .collect(groupingBy(Sale::amount, summarizingLong(Sale::id)))
+        .forEach((amount, ids) -> totals.add(new Total(amount, ids.getCount(), ids.getSum())));
+    assertThat(driver.rows("totals", Total.class)).containsExactlyInAnyOrderElementsOf(totals);
     List<Match> matches = new ArrayList<>();
     for (Sale a : sales) {
       sales.stream()
