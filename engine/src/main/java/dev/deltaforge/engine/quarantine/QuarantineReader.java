@@ -6,7 +6,9 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.ingest.json.KeyScales;
 import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.input.KeyHistory;
 import dev.deltaforge.engine.state.QuarantineNote;
 import dev.deltaforge.engine.state.QuarantinedRow;
@@ -68,10 +70,13 @@ final class QuarantineReader implements AutoCloseable {
         .map(
             row -> {
               RowWriter fields = new RowWriter();
-              fields.writeBytes(row.row(), 0, keyEnd);
+              fields.writeBytes(row.row(), Partitions.PREFIX, keyEnd);
               fields.writeBytes(
                   row.row(), keyEnd + Parts.FINGERPRINT, QuarantinedRow.recordEnd(row));
-              return render(input.shape(), fields.bytes());
+              new KeyScales(input.shape(), input.keyShape()).restore(fields);
+              RowWriter whole = Step.begin(new RowWriter());
+              whole.writeBytes(fields.bytes(), 0, fields.length());
+              return render(input.shape(), whole.bytes());
             });
   }
 
