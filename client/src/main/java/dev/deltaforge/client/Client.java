@@ -87,7 +87,7 @@ public final class Client {
     return servers.ask(records.request("releases"), Accepted.class);
   }
 
-  /** Releases, in the batch {@code id}, all that the newest version has set aside of an input. */
+  /** Releases, in the batch {@code id}, all of an input that is set aside, or about to be. */
   public Accepted releaseAll(String input, String id) {
     var none = new RecordSelection(input, id, List.of(), null);
     return servers.ask(none.request("releases").with("all", true), Accepted.class);

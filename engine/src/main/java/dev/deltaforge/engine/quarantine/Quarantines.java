@@ -17,8 +17,10 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** What an operator can do about a store's quarantine. None of it runs the job's code. */
@@ -35,20 +37,13 @@ public record Quarantines(Store store, JobCode job) {
     return accept(request, new Operation.Release(records));
   }
 
-  /** Accepts a batch that brings back all that the newest version has set aside of one input. */
+  /** Accepts a batch that brings back all of one input that is set aside, or about to be. */
   public Submitted releaseAll(QuarantineRequest request) {
     QuarantineRequest.require(
         request.keys().isEmpty() && request.fingerprint().isEmpty(),
         "Ask for all records or name some, but not both.");
     Input<?> input = job.input(request.input());
-    List<Operation.Revision> records =
-        store.atHead(
-            head -> {
-              try (var reader = new QuarantineReader(store, store.state(head.number()), input)) {
-                return reader.revisions();
-              }
-            });
-    return accept(request, new Operation.Release(records));
+    return accept(request, new Operation.Release(store.atHead(head -> mayBeAside(input, head))));
   }
 
   /** Lists at most {@code limit} records of one input, or of all if none is named. */
@@ -90,6 +85,26 @@ public record Quarantines(Store store, JobCode job) {
                                 .formatted(head.number(), input.name(), keys.get(0))));
           }
         });
+  }
+
+  /**
+   * Returns every revision that can be in quarantine at the end of the log. Some may not be, but
+   * releasing those does nothing.
+   */
+  private List<Operation.Revision> mayBeAside(Input<?> input, Version head) {
+    Rewind pending = Rewind.of(pendingAfter(head));
+    State base = store.state(pending.toVersion().orElse(head.number()));
+    Set<Operation.Revision> revisions = new LinkedHashSet<>();
+    try (var reader = new QuarantineReader(store, base, input)) {
+      revisions.addAll(reader.revisions());
+    }
+    for (Batch batch : pending.later()) {
+      if (batch.input().equals(input.name())
+          && batch.operation() instanceof Operation.Quarantine quarantine) {
+        revisions.addAll(quarantine.records());
+      }
+    }
+    return List.copyOf(revisions);
   }
 
   /** Gives each key of the request the fingerprint that the batch is to name. */

@@ -99,7 +99,7 @@ class RandomQuarantinesTest {
     Item any = anyItem();
     Key key = new Key(input, any.id());
     QuarantineRequest request = QuarantineRequest.of(input, List.of("" + any.id()));
-    switch (random.nextInt(13)) {
+    switch (random.nextInt(14)) {
       case 0 -> submitSnapshot(input);
       case 1, 2, 3 -> {
         List<Change> changes =
@@ -116,6 +116,7 @@ class RandomQuarantinesTest {
       }
       case 8, 9 -> release(key, request);
       case 10 -> rollBack();
+      case 11 -> releaseAll(input);
       default -> nameARevision(input, any, request);
     }
   }
@@ -135,6 +136,11 @@ class RandomQuarantinesTest {
     } else {
       assertThatThrownBy(() -> quarantines.release(request)).hasMessageContaining("no quarantined");
     }
+  }
+
+  private void releaseAll(String input) {
+    quarantines.releaseAll(QuarantineRequest.of(input, List.of()));
+    model.aside().keySet().removeIf(key -> key.input().equals(input));
   }
 
   /** Names a revision that the key may have, may have had, or may get later. */

@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 public final class ReleaseCommand extends RecordsCommand {
   @Option(
       names = "--all",
-      description = "All of the input's that the newest version has set aside.")
+      description = "Every record of the input that is set aside, also by pending batches.")
   boolean all;
 
   @Override
