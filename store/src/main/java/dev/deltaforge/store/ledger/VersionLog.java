@@ -71,11 +71,12 @@ public final class VersionLog {
 
   /** Tries to publish a version. If this throws, the outcome is unknown. */
   public Log.Outcome append(Version version, State state) {
+    byte[] summary = SavedJson.write(version);
     byte[] body = StateCodec.encode(state);
-    Log.Outcome outcome = log.append(version.number(), SavedJson.write(version), body);
+    Log.Outcome outcome = log.append(version.number(), summary, body);
     if (outcome == Log.Outcome.WON) {
-      versions.put(version.number(), version);
-      // A copy, which the caller cannot change.
+      // Copies, which the caller cannot change, and which equal what any other process reads.
+      versions.put(version.number(), SavedJson.read(summary, Version.class));
       states.put(version.number(), StateCodec.decode(body));
     }
     return outcome;
