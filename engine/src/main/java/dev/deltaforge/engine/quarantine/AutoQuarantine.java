@@ -69,6 +69,11 @@ public final class AutoQuarantine {
       return new Result(pending, outcome);
     }
     attempts.checkLimits(outcome.state());
+    if (store.head().number() != head.number()) {
+      // Whoever overtook this run may have mapped the same records well, perhaps with newer code.
+      throw new DeltaForgeException(
+          ErrorCode.LOST_RACE, "Another run published first, so this one set nothing aside.");
+    }
     long last = 0;
     for (Batch quarantine : attempts.quarantines) {
       try (Upload upload = store.upload()) {

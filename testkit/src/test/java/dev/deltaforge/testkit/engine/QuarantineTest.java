@@ -165,6 +165,42 @@ class QuarantineTest {
   }
 
   @Test
+  void aRunThatWasOvertakenSetsNothingAside() {
+    upsert(20, 21, 7);
+    AtomicBoolean overtaken = new AtomicBoolean();
+    onMap =
+        item -> {
+          if (overtaken.getAndSet(true)) {
+            return item;
+          }
+          try (Store other = Store.open(new LocalStorage(folder.resolve("store")));
+              Runner its = new ThreadRunner(other.storage(), 1)) {
+            new Engine(other, its).run(driver.job(), Mode.INCREMENTAL);
+          }
+          return new Item(item.id(), BAD);
+        };
+
+    runWithLimit(5);
+
+    assertThat(store.accepted()).isEqualTo(2);
+    assertThat(sum()).isEqualTo(27);
+  }
+
+  @Test
+  void aReasonMayBeCutInTheMiddleOfACharacter() {
+    upsert(20, 22, 1);
+    onMap =
+        item -> {
+          throw new IllegalStateException("x".repeat((int) item.id()) + "\uD83D\uDE00".repeat(400));
+        };
+
+    assertThat(runWithLimit(5).quarantinedRecords()).isEqualTo(2);
+    try (Store other = Store.open(new LocalStorage(folder.resolve("store")))) {
+      assertThat(other.batches(2, 4)).hasSize(2);
+    }
+  }
+
+  @Test
   void aFailedRetractionBecomesAFullRunThatKeepsTheNewRecord() {
     onMap = item -> item.equals(new Item(3, 1)) ? new Item(3, BAD) : item;
     upsert(3, 4, 9);
@@ -210,9 +246,7 @@ class QuarantineTest {
     onMap = item -> new Item(item.id(), Math.abs(item.value()));
     driver.engine().run(tolerant, Mode.AUTO);
     store.clean(1);
-    try (Store source = Store.open(new LocalStorage(folder.resolve("store")))) {
-      source.copyTo(new LocalStorage(folder.resolve("copy")));
-    }
+    store.copyTo(new LocalStorage(folder.resolve("copy")));
 
     store = Store.open(new LocalStorage(folder.resolve("copy")));
     driver.restart(store, new ThreadRunner(store.storage(), 2));
