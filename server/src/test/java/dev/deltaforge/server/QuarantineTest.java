@@ -6,7 +6,12 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.RecordSelection;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class QuarantineTest extends ServerCase {
@@ -37,5 +42,51 @@ class QuarantineTest extends ServerCase {
     await(() -> client.status().inputVersion() == 5);
 
     assertThat(words(client)).containsOnlyKeys("1", "one");
+  }
+
+  /**
+   * Both servers believe that they lead, and each call to the storage may fail, so runs are
+   * overtaken, and are cut short before, among and after their quarantine batches.
+   */
+  @Test
+  void twoLeadersOnFailingStorageSetAsideExactlyTheBadRecords() throws Exception {
+    rig.schedule = Schedule.parse("now");
+    rig.poison = new PoisonPolicy(100);
+    rig.onMap = text -> Integer.parseInt(text);
+    List<Client> leaders = List.of(Rig.client(rig.start()), Rig.client(rig.start()));
+    Client client = leaders.get(0);
+    Map<String, String> sent = new TreeMap<>();
+    for (int id = 0; id < 40; id++) {
+      sent.put("document " + id, "0");
+      Rig.submit(client, "document " + id, "0");
+    }
+    Random faults = new Random(1);
+    rig.onStorage =
+        method -> {
+          if (faults.nextInt(150) == 0) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The disk is away.");
+          }
+        };
+
+    Random random = new Random(2);
+    for (int batch = 0; batch < 120; batch++) {
+      String id = "document " + random.nextInt(40);
+      sent.put(id, (random.nextInt(4) == 0 ? "bad" : "") + random.nextInt(3));
+      Rig.submit(leaders.get(batch % 2), id, sent.get(id));
+    }
+    rig.onStorage = method -> {};
+    client.run("auto");
+
+    Map<String, Long> good = new TreeMap<>();
+    sent.values().stream()
+        .filter(text -> !text.startsWith("bad"))
+        .forEach(text -> good.merge(text, 1L, Long::sum));
+    assertThat(words(client)).isEqualTo(good);
+    sent.values().removeIf(good::containsKey);
+    assertThat(client.quarantined(null, 100).get("count").asInt()).isEqualTo(sent.size());
+    sent.forEach(
+        (id, text) ->
+            assertThat(client.quarantinedRecord("documents", List.of(id)).get("text").asText())
+                .isEqualTo(text));
   }
 }

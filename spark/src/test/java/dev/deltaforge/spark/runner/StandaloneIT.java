@@ -14,6 +14,7 @@ import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
@@ -236,6 +237,26 @@ class StandaloneIT {
   }
 
   @Test
+  void badRecordsAreSetAsideOnceEachThoughTasksFailAndHaveTwins() throws IOException {
+    connect("faults.fail=0.1", "faults.twin=0.2", "exchange.driverBytes=64k");
+    Engine engine = new Engine(store, runner, new PoisonPolicy(100));
+    JobCode job = Jobs.deploy(store, Picky.class.getName(), List.of(cluster.testJar()));
+    for (int batch = 0; batch < 2; batch++) {
+      try (Ingest ingest = new Ingest(store, job, 2)) {
+        ingest.submit(Submission.fresh(), List.of(writeBatch(batch, 25_000)));
+      }
+      long accepted = store.accepted();
+
+      RunReport report = engine.run(job, Mode.INCREMENTAL);
+
+      assertThat(report.quarantinedRecords()).isEqualTo(25);
+      assertThat(report.records()).isEqualTo(22_500 - 25);
+      assertThat(report.inputVersion()).isEqualTo(store.accepted()).isEqualTo(accepted + 25);
+    }
+    assertThat(engine.verify(job, store.head().number()).ok()).isTrue();
+  }
+
+  @Test
   void onFullDisksUsedOutputGoesEarlyAndALossThenFailsOnlyThatWorkflow() throws Exception {
     connect("exchange.driverBytes=0");
     WorkerPlugin.roster(SparkContext.getOrCreate()).shuffles().hasFree("a full disk", 0);
@@ -368,6 +389,18 @@ class StandaloneIT {
       ingest.submit(Submission.fresh(), List.of(batch));
     }
     return job;
+  }
+
+  /** Fails on one note in a thousand. */
+  public static final class Picky implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      Rows<Words.Note> notes =
+          pipeline
+              .input(Input.of("notes", Words.Note.class, "id"))
+              .filter(note -> 1000 / (note.id() % 1000 - 7) != 0);
+      pipeline.output("notes", notes, "id");
+    }
   }
 
   /** Captures a setting, and keeps a note only if it runs under its own class loader. */
