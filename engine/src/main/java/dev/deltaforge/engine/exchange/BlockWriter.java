@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
  */
 final class BlockWriter {
   static final int HEADER = 8;
-  private static final int FULL = 1 << 20;
 
   private final RowWriter out = new RowWriter();
   private int longestRow;
@@ -43,8 +42,8 @@ final class BlockWriter {
     return out.length() == 0;
   }
 
-  boolean isFull() {
-    return out.length() >= FULL;
+  boolean hasReached(int bytes) {
+    return out.length() >= bytes;
   }
 
   /** Returns the block, and starts another. */

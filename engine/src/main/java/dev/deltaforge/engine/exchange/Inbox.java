@@ -2,6 +2,7 @@ package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.Merge;
@@ -18,14 +19,14 @@ public final class Inbox {
    * A thousand senders leave a lane many thousands of small blocks, and one merge of them all would
    * miss the processor's cache at every row. Two narrow merges cost less.
    */
-  private static final int MOST_SCRAPS = 2048;
-
   private static final int SCRAPS_AT_ONCE = 256;
+
   private static final int SCRAP_BYTES = 64 << 10;
 
   private final Map<Integer, Deque<Stretch>> stretches = new HashMap<>();
   private final long budget;
   private final Spool spool;
+  private final Thresholds.Spills spills;
   private final int lane;
 
   /** Sorted rows, and the length of the longest. */
@@ -35,7 +36,9 @@ public final class Inbox {
     }
   }
 
-  public Inbox(List<Block> blocks, int lane, long memoryBytes, Spool spool) {
+  public Inbox(
+      List<Block> blocks, int lane, long memoryBytes, Spool spool, Thresholds.Spills spills) {
+    this.spills = spills;
     this.budget = memoryBytes / 3;
     this.spool = spool;
     this.lane = lane;
@@ -53,7 +56,7 @@ public final class Inbox {
   public Received open(int channel) {
     Deque<Stretch> waiting = stretches.getOrDefault(channel, new ArrayDeque<>());
     Deque<Stretch> scraps = new ArrayDeque<>(waiting.stream().filter(Stretch::isScrap).toList());
-    if (scraps.size() > MOST_SCRAPS) {
+    if (scraps.size() > spills.smallBlocks()) {
       waiting.removeIf(Stretch::isScrap);
       while (!scraps.isEmpty()) {
         waiting.add(spooled(take(scraps, SCRAPS_AT_ONCE)));
@@ -89,7 +92,7 @@ public final class Inbox {
 
   private Stretch spooled(List<Stretch> parts) {
     int longestRow = parts.stream().mapToInt(Stretch::longestRow).max().orElseThrow();
-    return new Stretch(SpooledRows.of(sum(parts), spool), longestRow, false);
+    return new Stretch(SpooledRows.of(sum(parts), spool, spills.blockBytes()), longestRow, false);
   }
 
   private static Merge sum(List<Stretch> parts) {

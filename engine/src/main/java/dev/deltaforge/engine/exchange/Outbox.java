@@ -2,6 +2,7 @@ package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.engine.exchange.Channel.Way;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.Cursor;
@@ -21,9 +22,7 @@ public final class Outbox {
    * A larger buffer misses the processor's caches more than it saves in merging; but it grows with
    * the lanes, so that the blocks that it is cut into do not get small.
    */
-  private static final long USUAL_BYTES = 24 << 20;
-
-  private static final long BYTES_A_LANE = 512 << 10;
+  private static final int LANES_OF_USUAL_BUFFER = 48;
 
   private final TaskContext context;
   private final List<? extends Channel> channels;
@@ -31,6 +30,7 @@ public final class Outbox {
   private final int stage;
   private final Inbox inbox;
   private final long budget;
+  private final int blockBytes;
   private final SortBuffer[] buffers;
   private final RowSorter sorter = new RowSorter();
   private final BlockWriter block = new BlockWriter();
@@ -38,14 +38,23 @@ public final class Outbox {
   private long held;
 
   public Outbox(
-      TaskContext context, List<? extends Channel> channels, Lanes lanes, int stage, Inbox inbox) {
+      TaskContext context,
+      List<? extends Channel> channels,
+      Lanes lanes,
+      int stage,
+      Inbox inbox,
+      Thresholds.Spills spills) {
     this.context = context;
     this.stage = stage;
     this.inbox = inbox;
     this.channels = channels;
     this.lanes = lanes;
+    this.blockBytes = spills.blockBytes();
+    long usual = spills.sortBufferBytes();
     this.budget =
-        Math.min(Math.max(USUAL_BYTES, BYTES_A_LANE * lanes.count()), context.memoryBytes() / 4);
+        Math.min(
+            Math.max(usual, usual / LANES_OF_USUAL_BUFFER * lanes.count()),
+            context.memoryBytes() / 4);
     this.buffers = new SortBuffer[channels.size()];
   }
 
@@ -105,7 +114,7 @@ public final class Outbox {
         digest.add(rows.row(), rows.length(), rows.weight());
         grossWeight = Weights.plus(grossWeight, Math.abs(rows.weight()));
         more = rows.next();
-      } while (more && Partitions.of(rows.row()) <= last && !block.isFull());
+      } while (more && Partitions.of(rows.row()) <= last && !block.hasReached(blockBytes));
       if (stays) {
         inbox.keep(block.finish(channel, lane));
       } else {

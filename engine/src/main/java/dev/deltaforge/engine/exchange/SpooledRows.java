@@ -17,12 +17,12 @@ public final class SpooledRows {
   /**
    * Copies the rest of {@code rows}. Only whole blocks go to the spool, so a few rows are cheap.
    */
-  public static SpooledRows of(Cursor rows, Spool spool) {
+  public static SpooledRows of(Cursor rows, Spool spool, int blockBytes) {
     List<Block> blocks = new ArrayList<>();
     BlockWriter writer = new BlockWriter();
     while (rows.next()) {
       writer.add(rows);
-      if (writer.isFull()) {
+      if (writer.hasReached(blockBytes)) {
         blocks.add(spool.add(writer.finish(0, 0)));
       }
     }

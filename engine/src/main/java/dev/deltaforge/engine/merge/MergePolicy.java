@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.merge;
 
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
@@ -13,10 +14,10 @@ import java.util.Set;
  */
 enum MergePolicy {
   /** What is worth doing while no batch waits. */
-  WORTHWHILE(0, 0.1),
+  WORTHWHILE(0.1),
 
   /** What has been put off so long that a batch must wait for it. */
-  OVERDUE(20, 0.5);
+  OVERDUE(0.5);
 
   /** Merging may cost this many times what runs write, which is above its average need. */
   static final long BUDGET_FACTOR = 6;
@@ -27,32 +28,31 @@ enum MergePolicy {
   /** Towards being overdue, a stack's waste counts as so many segments. */
   private static final int DEPTH_OF_WASTE = 4;
 
-  private final int leastDepth;
   private final double toleratedDeadShare;
 
-  MergePolicy(int leastDepth, double toleratedDeadShare) {
-    this.leastDepth = leastDepth;
+  MergePolicy(double toleratedDeadShare) {
     this.toleratedDeadShare = toleratedDeadShare;
   }
 
   /** Returns merges with no segment in common. Only the last may go beyond the budget. */
-  List<MergeJob> choose(State state, long budgetBytes) {
+  List<MergeJob> choose(State state, long budgetBytes, Thresholds.Compaction thresholds) {
+    int leastDepth = this == OVERDUE ? thresholds.overdueDepth() : 0;
     List<Stack> stacks = new ArrayList<>();
     state.sets().forEach((set, segments) -> stacks.addAll(Stack.allOf(set, segments)));
     Selection selection = new Selection(state, budgetBytes);
     stacks.stream()
         .filter(stack -> stack.depth() >= leastDepth)
         .sorted(Comparator.comparingInt(Stack::depth).reversed())
-        .forEach(stack -> selection.addWithNeighbours(stack.set(), stack.tier()));
+        .forEach(stack -> selection.addWithNeighbours(stack.set(), stack.tier(thresholds.fanIn())));
     empty(new DeadBytes(state).worthEmptying(state, toleratedDeadShare), state, selection);
     stacks.stream()
-        .filter(this::isWasteful)
+        .filter(stack -> isWasteful(stack, leastDepth))
         .sorted(Comparator.comparingDouble(Stack::waste).reversed())
         .forEach(stack -> selection.addWithNeighbours(stack.set(), stack.segments()));
     return selection.jobs();
   }
 
-  private boolean isWasteful(Stack stack) {
+  private static boolean isWasteful(Stack stack, int leastDepth) {
     double waste = stack.waste();
     return waste >= MOST_WASTE && stack.depth() + DEPTH_OF_WASTE * waste >= leastDepth;
   }

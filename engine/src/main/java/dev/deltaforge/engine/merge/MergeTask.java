@@ -16,17 +16,21 @@ import java.util.BitSet;
 import java.util.List;
 
 /** Does some merges, and returns the segments that each one made. */
-record MergeTask(int lane, Lanes lanes, Destination destination, List<MergeJob> jobs)
+record MergeTask(
+    int lane, Lanes lanes, Destination destination, long segmentBytes, List<MergeJob> jobs)
     implements Task<ArrayList<List<Segment>>> {
 
-  /** A segment of at least this size ends with its lane, so that lanes can merge apart. */
-  private static final long WORTH_A_CUT = 1 << 20;
+  /**
+   * A segment with this fraction (as a divisor) of the full size ends with its lane, so that lanes
+   * can merge apart.
+   */
+  private static final long WORTH_A_CUT = 16;
 
   private static final int ROWS_BETWEEN_CHECKS = 1 << 10;
 
   @Override
   public ArrayList<List<Segment>> run(TaskContext context) {
-    try (TaskFiles files = new TaskFiles(context.files(), destination, lane)) {
+    try (TaskFiles files = new TaskFiles(context.files(), destination, lane, segmentBytes)) {
       ArrayList<List<Segment>> made = new ArrayList<>();
       for (MergeJob job : jobs) {
         try (SegmentReader reader = new SegmentReader(context.files())) {
@@ -54,7 +58,7 @@ record MergeTask(int lane, Lanes lanes, Destination destination, List<MergeJob> 
       if (partition != previous) {
         boolean newLane = lanes.of(partition) != lanes.of(previous);
         if (steps.previousSetBit(partition) > previous
-            || (newLane && writer.segmentSize() >= WORTH_A_CUT)) {
+            || (newLane && writer.segmentSize() >= segmentBytes / WORTH_A_CUT)) {
           writer.cut();
         }
         previous = partition;

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -25,10 +26,8 @@ import java.util.Optional;
 public final class Merger {
   private static final long LEAST_BUDGET = 1 << 20;
 
-  /** A round is all that is lost when a run cuts in. It has this much for each lane. */
-  private static final long ROUND_BYTES = 32 << 20;
-
   private final Runner runner;
+  private final Thresholds.Compaction thresholds;
   private final JobCode job;
   private final int partitions;
   private volatile Workflow running;
@@ -39,6 +38,7 @@ public final class Merger {
 
   public Merger(Runner runner, JobCode job, int partitions) {
     this.runner = runner;
+    this.thresholds = runner.thresholds().compaction();
     this.job = job;
     this.partitions = partitions;
   }
@@ -50,8 +50,8 @@ public final class Merger {
 
   /** Does one round of the merges that are worth doing, if there are any. */
   public Optional<Round> worthwhile(State state, long budgetBytes, Destination destination) {
-    long round = Math.min(budgetBytes, ROUND_BYTES * finestLanes(state).count());
-    List<MergeJob> jobs = MergePolicy.WORTHWHILE.choose(state, round);
+    long round = Math.min(budgetBytes, thresholds.roundBytes() * finestLanes(state).count());
+    List<MergeJob> jobs = MergePolicy.WORTHWHILE.choose(state, round, thresholds);
     return jobs.isEmpty()
         ? Optional.empty()
         : Optional.of(new Round(run(jobs, state, destination), bytesOf(jobs)));
@@ -62,7 +62,7 @@ public final class Merger {
    * inherited. So no run waits for the merging of what it wrote itself.
    */
   public State overdue(State kept, State next, long budgetBytes, Destination destination) {
-    return run(MergePolicy.OVERDUE.choose(kept, budgetBytes), next, destination);
+    return run(MergePolicy.OVERDUE.choose(kept, budgetBytes, thresholds), next, destination);
   }
 
   /** Reads every row of the state, and fails unless each segment has the digest that it claims. */
@@ -91,7 +91,10 @@ public final class Merger {
     List<MergeTask> tasks = new ArrayList<>();
     jobs.stream()
         .collect(groupingBy(merge -> lanes.of(merge.middlePartition())))
-        .forEach((lane, own) -> tasks.add(new MergeTask(lane, finest, destination, own)));
+        .forEach(
+            (lane, own) ->
+                tasks.add(
+                    new MergeTask(lane, finest, destination, thresholds.segmentBytes(), own)));
     try (Workflow workflow = runner.open(job, lanes.count())) {
       running = workflow;
       if (abandoned) {

@@ -7,8 +7,6 @@ import java.util.List;
 
 /** The segments of a set that lie over one partition, lightest first. A lookup reads them all. */
 record Stack(String set, List<Segment> segments) {
-  /** Fewer segments than this are not worth a merge. */
-  private static final int FAN_IN = 6;
 
   /** A segment is rewritten only with so many times its weight in lighter ones. */
   private static final int GROWTH = 2;
@@ -44,11 +42,11 @@ record Stack(String set, List<Segment> segments) {
    * Returns the lightest segments, as far as the lighter ones well outweigh the heaviest; or none.
    * To merge these rewrites a row, and leaves a lookup to read, a logarithmic number of times.
    */
-  List<Segment> tier() {
+  List<Segment> tier(int fanIn) {
     int count = 0;
     double lighter = 0;
     for (int i = 0; i < depth(); lighter += density(segments.get(i++))) {
-      if (i + 1 >= FAN_IN && GROWTH * density(segments.get(i)) <= lighter) {
+      if (i + 1 >= fanIn && GROWTH * density(segments.get(i)) <= lighter) {
         count = i + 1;
       }
     }

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
@@ -20,6 +21,7 @@ import java.util.Set;
  * @param sampleEvery in a dry run, of how many changed records one is mapped; otherwise 0
  */
 public record Assignment(
+    Thresholds thresholds,
     Lanes lanes,
     int lane,
     boolean full,
@@ -31,6 +33,7 @@ public record Assignment(
     int sampleEvery)
     implements Serializable {
   public Assignment sampling(int stride) {
-    return new Assignment(lanes, lane, full, saved, parts, replaced, spreadKeys, salt, stride);
+    return new Assignment(
+        thresholds, lanes, lane, full, saved, parts, replaced, spreadKeys, salt, stride);
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.sorted.Partitions;
 import java.util.Arrays;
 
@@ -9,16 +10,8 @@ import java.util.Arrays;
  * the sender finds so frequent that they would overload one lane.
  */
 public final class HotKeys {
-  /** Spreading pays only for a key that has this many values, over all lanes. */
-  private static final long FEWEST_VALUES = 100_000;
 
-  /** And only if contraction shrinks its values in each partition by this factor. */
-  private static final long LEAST_SHRINKAGE = 20;
-
-  /** And only if it would add this fraction (as a divisor) to a lane's fair share. */
-  private static final long TOLERATED_SKEW = 4;
-
-  /** But any key is spread whose rows, at this size each, would fill the memory of a task. */
+  /** Any key is spread whose rows, at this size each, would fill the memory of a task. */
   private static final long ROW_BYTES = 256;
 
   /**
@@ -27,37 +20,43 @@ public final class HotKeys {
    */
   private static final int FEWEST_SOURCES = 4;
 
-  private static final int CELLS = 1 << 12;
-
   private final long[] spread;
   private final Step step;
-  private final int lanes;
+  private final double leastShare;
   private final int partitions;
   private final long fewestRows;
   private final long fewestRowsALane;
   private long rows;
 
   // Each cell holds the key that leads there, and by how many rows it leads all its rivals.
-  private final long[] leaders = new long[CELLS];
-  private final int[] leads = new int[CELLS];
-  private final byte[] sources = new byte[CELLS];
-  private final long[] lastSources = new long[CELLS];
+  private final long[] leaders;
+  private final int[] leads;
+  private final byte[] sources;
+  private final long[] lastSources;
 
   /** Takes the sorted hashes of the keys that are spread already. */
   public HotKeys(long[] spread, Step step, int mostSurvivors) {
     this.spread = spread;
     this.step = step;
-    this.lanes = step.assignment().lanes().count();
+    int lanes = step.assignment().lanes().count();
     this.partitions = step.assignment().lanes().partitions();
     this.fewestRows = fewestRows(step, mostSurvivors);
     this.fewestRowsALane = fewestRows / lanes;
+    this.leastShare = step.thresholds().skew().toleratedSkew() / lanes;
+    int cells = step.thresholds().skew().sketchCells();
+    this.leaders = new long[cells];
+    this.leads = new int[cells];
+    this.sources = new byte[cells];
+    this.lastSources = new long[cells];
   }
 
   /** Returns how many rows, over all lanes, make a key worth spreading. */
   public static long fewestRows(Step step, int mostSurvivors) {
+    Thresholds.Skew skew = step.thresholds().skew();
     long survivors = (long) step.assignment().lanes().partitions() * mostSurvivors;
     return Math.min(
-        Math.max(FEWEST_VALUES, LEAST_SHRINKAGE * survivors), step.memoryBytes() / ROW_BYTES);
+        Math.max(skew.hotRows(), skew.leastShrinkage() * survivors),
+        step.memoryBytes() / ROW_BYTES);
   }
 
   /**
@@ -71,7 +70,7 @@ public final class HotKeys {
   }
 
   private boolean countsAsHot(long hash) {
-    int cell = (int) hash & CELLS - 1;
+    int cell = (int) hash & leaders.length - 1;
     rows++;
     if (leaders[cell] != hash) {
       if (--leads[cell] >= 0) {
@@ -88,6 +87,6 @@ public final class HotKeys {
     }
     long lead = ++leads[cell];
     return lead >= (sources[cell] < FEWEST_SOURCES ? fewestRows : fewestRowsALane)
-        && TOLERATED_SKEW * lanes * lead >= rows;
+        && lead >= leastShare * rows;
   }
 }

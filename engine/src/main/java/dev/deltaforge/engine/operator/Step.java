@@ -4,9 +4,12 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.exchange.Outbox;
+import dev.deltaforge.engine.exchange.SpooledRows;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -54,12 +57,17 @@ public final class Step {
     return assignment;
   }
 
+  public Thresholds thresholds() {
+    return assignment.thresholds();
+  }
+
   public SegmentReader reader() {
     return reader;
   }
 
-  public Spool spool() {
-    return spool;
+  /** Copies the rest of {@code rows}, to memory or to disk, so that they can be read again. */
+  public SpooledRows spool(Cursor rows) {
+    return SpooledRows.of(rows, spool, thresholds().spills().blockBytes());
   }
 
   /** Returns how much of the heap its task may fill. */

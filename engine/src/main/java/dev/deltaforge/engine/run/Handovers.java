@@ -20,11 +20,11 @@ final class Handovers {
   private final List<Block> received;
   private final List<Block> rowBlocks;
 
-  Handovers(TaskContext context) {
+  Handovers(TaskContext context, int mostFileBytes) {
     Map<Boolean, List<Block>> inbox =
         context.inbox().stream().collect(partitioningBy(Handover::is));
     this.context = context;
-    this.held = new HeldFiles(context.files());
+    this.held = new HeldFiles(context.files(), mostFileBytes);
     this.received = inbox.get(true);
     this.rowBlocks = inbox.get(false);
   }

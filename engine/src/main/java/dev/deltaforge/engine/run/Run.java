@@ -46,6 +46,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
     Tasks tasks =
         new Tasks(
             plan,
+            runner.thresholds(),
             lanes,
             pending,
             pending.byLane(runner, lanes),

@@ -14,6 +14,7 @@ import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -43,15 +44,18 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     long wallStart = System.nanoTime();
     long cpuStart = cpuNanos();
     Plan plan = Plan.of(context.graph());
-    Handovers handovers = new Handovers(context);
+    Thresholds.Spills spills = assignment.thresholds().spills();
+    long segmentBytes = assignment.thresholds().compaction().segmentBytes();
+    Handovers handovers = new Handovers(context, spills.handoverBytes());
     FileSystem target = handsOver ? handovers.holdingFiles() : context.files();
     long memory = context.memoryBytes();
     try (SegmentReader reader = new SegmentReader(context.files());
-        TaskFiles files = new TaskFiles(target, destination, lane());
+        TaskFiles files = new TaskFiles(target, destination, lane(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       List<Addition> copies = handovers.saveReceived(files);
-      Inbox inbox = new Inbox(handovers.rowBlocks(), lane(), memory, spool);
-      Outbox outbox = new Outbox(context, plan.stations(), assignment.lanes(), stage, inbox);
+      Inbox inbox = new Inbox(handovers.rowBlocks(), lane(), memory, spool, spills);
+      Outbox outbox =
+          new Outbox(context, plan.stations(), assignment.lanes(), stage, inbox, spills);
       Function<String, Step> newStep =
           name -> new Step(name, assignment, reader, files, outbox, spool, memory);
       List<TaskResult.OfStep> steps = runSteps(plan, inbox, outbox, newStep);

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.operator.Assignment;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
@@ -18,6 +19,7 @@ import java.util.Set;
 /** Describes a stage's tasks: one for each lane that has work, which is told only of its share. */
 record Tasks(
     Plan plan,
+    Thresholds thresholds,
     Lanes lanes,
     Pending pending,
     Map<Integer, Map<String, Map<Integer, Part>>> partsByLane,
@@ -42,6 +44,7 @@ record Tasks(
         .mapToObj(
             lane ->
                 new Assignment(
+                    thresholds,
                     lanes,
                     lane,
                     full,
@@ -56,7 +59,8 @@ record Tasks(
   }
 
   Tasks following(Choice choice) {
-    return new Tasks(plan, lanes, pending, partsByLane, destination, base, salt, choice.isFull());
+    return new Tasks(
+        plan, thresholds, lanes, pending, partsByLane, destination, base, salt, choice.isFull());
   }
 
   private Map<Integer, Map<String, List<Segment>>> savedByLane(int stage, BitSet busy) {

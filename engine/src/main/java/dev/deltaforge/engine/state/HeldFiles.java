@@ -10,13 +10,14 @@ import java.util.Map;
 
 /** Keeps small new files of derived state in memory, and lets all others through to the store. */
 public final class HeldFiles implements FileSystem {
-  /** To hand over more than this costs more than a file of its own. */
-  private static final int MOST_BYTES = 2 << 20;
 
   private final FileSystem store;
+  private final int mostBytes;
   private final Map<String, byte[]> finished = new HashMap<>();
 
-  public HeldFiles(FileSystem store) {
+  /** Holds files of up to so many bytes. To hand over more costs more than a file of its own. */
+  public HeldFiles(FileSystem store, int mostBytes) {
+    this.mostBytes = mostBytes;
     this.store = store;
   }
 
@@ -58,7 +59,7 @@ public final class HeldFiles implements FileSystem {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
-      if (stored == null && length <= MOST_BYTES - held.length()) {
+      if (stored == null && length <= mostBytes - held.length()) {
         held.writeBytes(bytes, offset, offset + length);
         return;
       }

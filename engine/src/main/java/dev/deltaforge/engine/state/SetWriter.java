@@ -13,15 +13,16 @@ import java.util.List;
 
 /** Writes ascending rows as segments, cut between partitions so that no later merge is huge. */
 public final class SetWriter {
-  private static final long SEGMENT_BYTES = 16 << 20;
 
   private final SegmentFile file;
   private final Layout layout;
+  private final long segmentBytes;
   private final List<Segment> segments = new ArrayList<>();
   private SegmentWriter segment;
   private int partition = -1;
 
-  SetWriter(SegmentFile file, Layout layout) {
+  SetWriter(SegmentFile file, Layout layout, long segmentBytes) {
+    this.segmentBytes = segmentBytes;
     this.file = file;
     this.layout = layout;
     this.segment = file.segment(layout);
@@ -35,7 +36,7 @@ public final class SetWriter {
   public void add(byte[] row, int length, long weight) {
     if (Partitions.of(row) != partition) {
       partition = Partitions.of(row);
-      if (segment.size() >= SEGMENT_BYTES) {
+      if (segment.size() >= segmentBytes) {
         cut();
       }
     }

@@ -20,9 +20,11 @@ public final class TaskFiles implements AutoCloseable {
   private final FileSystem files;
   private final Destination destination;
   private final String name;
+  private final long segmentBytes;
   private final Map<Optional<String>, SegmentFile> byFolder = new HashMap<>();
 
-  public TaskFiles(FileSystem files, Destination destination, int lane) {
+  public TaskFiles(FileSystem files, Destination destination, int lane, long segmentBytes) {
+    this.segmentBytes = segmentBytes;
     this.files = files;
     this.destination = destination;
     this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "") + ".seg";
@@ -30,7 +32,8 @@ public final class TaskFiles implements AutoCloseable {
 
   /** Starts to write rows that will be added to {@code set}. */
   public SetWriter writer(String set) {
-    return new SetWriter(fileOf(set), Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED);
+    return new SetWriter(
+        fileOf(set), Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED, segmentBytes);
   }
 
   /** Makes all finished segments durable. */

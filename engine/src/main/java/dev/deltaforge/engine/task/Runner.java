@@ -35,6 +35,11 @@ public interface Runner extends AutoCloseable {
   /** Hints that the next run will probe this state. Returns at once. */
   default void expect(State state) {}
 
+  /** Returns the sizes at which a run changes its methods. Only tests have others. */
+  default Thresholds thresholds() {
+    return Thresholds.DEFAULT;
+  }
+
   /** Starts a sequence of stages, whose tasks run {@code job}'s code. */
   Workflow open(JobCode job, int lanes);
 

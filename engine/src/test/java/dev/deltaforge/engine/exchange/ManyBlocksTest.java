@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.sorted.Cursor;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ class ManyBlocksTest {
 
     List<Map.Entry<String, Long>> found = new ArrayList<>();
     try (Spool spool = new Spool(scratch, new AtomicLong())) {
-      for (Cursor rows = new Inbox(blocks, 0, memoryBytes, spool).open(0); rows.next(); ) {
+      Inbox inbox = new Inbox(blocks, 0, memoryBytes, spool, Thresholds.Spills.DEFAULT);
+      for (Cursor rows = inbox.open(0); rows.next(); ) {
         found.add(Map.entry(new String(rows.row(), 0, rows.length(), UTF_8), rows.weight()));
       }
     }

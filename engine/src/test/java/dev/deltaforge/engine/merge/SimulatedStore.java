@@ -2,6 +2,7 @@ package dev.deltaforge.engine.merge;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
@@ -78,7 +79,7 @@ final class SimulatedStore {
     Lanes now = new Lanes(lanes.getAsInt(), partitions);
     long bytes = 0;
     jobs++;
-    for (MergeJob job : policy.choose(state, budgetBytes)) {
+    for (MergeJob job : policy.choose(state, budgetBytes, Thresholds.Compaction.DEFAULT)) {
       String file = jobs + "-" + now.of(job.middlePartition()) + job.set().equals("0");
       edit.remove(job.set(), job.segments());
       edit.add(job.set(), cut(sum(job), 0, job.steps(), now, file));

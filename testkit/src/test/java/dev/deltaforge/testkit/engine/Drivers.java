@@ -31,7 +31,24 @@ final class Drivers {
   static JobDriver anyShape(Job job, Path folder, Random random, UnaryOperator<Runner> wrap) {
     int partitions = new int[] {1, 2, 7, 64, 2000}[random.nextInt(5)];
     long memory = random.nextBoolean() ? 6 << 10 : 32 << 20;
-    Store store = newStore(folder, partitions);
+    return start(job, newStore(folder, partitions), memory, random, wrap);
+  }
+
+  /** Starts a job whose thresholds are drawn anew for each run, mostly in ample memory. */
+  static JobDriver anyThresholds(Job job, Path folder, Random random) {
+    int partitions = 1 + random.nextInt(12);
+    long memory = random.nextInt(5) == 0 ? 6 << 10 << random.nextInt(4) : 32 << 20;
+    long seed = random.nextLong();
+    return start(
+        job,
+        newStore(folder, partitions),
+        memory,
+        random,
+        runner -> new AnyThresholds(runner, seed));
+  }
+
+  private static JobDriver start(
+      Job job, Store store, long memory, Random random, UnaryOperator<Runner> wrap) {
     Runner threads = new ThreadRunner(store.storage(), 3, memory);
     return new JobDriver(job, store, wrap.apply(new AnyLanes(threads, random.nextLong())));
   }

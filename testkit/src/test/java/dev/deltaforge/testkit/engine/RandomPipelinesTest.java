@@ -30,7 +30,7 @@ class RandomPipelinesTest {
   @AfterAll
   static void theSeedsSpreadKeysInEveryWay() {
     if (seeds().count() >= 80) {
-      assertThat(SPREAD).containsExactlyInAnyOrder("join", "ordered", "mergeable");
+      assertThat(SPREAD).containsExactlyInAnyOrder("join", "ordered", "mergeable", "invertible");
     }
   }
 
@@ -38,7 +38,18 @@ class RandomPipelinesTest {
   @MethodSource("seeds")
   void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
     Random random = new Random(~seed);
-    try (JobDriver driver = Drivers.anyShape(new RandomJob(seed), folder, random, same -> same)) {
+    checkEveryVersion(Drivers.anyShape(new RandomJob(seed), folder, random, same -> same), random);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void soDoesEveryVersionWhateverThresholdsItCrosses(long seed, @TempDir Path folder) {
+    Random random = new Random(~seed);
+    checkEveryVersion(Drivers.anyThresholds(new RandomTotals(seed), folder, random), random);
+  }
+
+  private static void checkEveryVersion(JobDriver driver, Random random) {
+    try (driver) {
       RunReport report = null;
       for (int version = 1; version <= 14; version++) {
         submitSome(driver, random);

@@ -17,6 +17,7 @@ final class HeldRows {
 
   private final RowWriter bytes = new RowWriter();
   private final RowWriter released = new RowWriter();
+  private final int mostRows;
   private Row[] rows = {};
   private int count;
 
@@ -28,6 +29,10 @@ final class HeldRows {
     int end;
     int slot;
     long weight;
+  }
+
+  HeldRows(int mostRows) {
+    this.mostRows = Math.min(mostRows, MOST_ROWS);
   }
 
   /** Adds the weight to the same row if that is held, and says whether. */
@@ -46,7 +51,7 @@ final class HeldRows {
 
   /** Holds a row that has no twin, if there is room, and says whether. */
   boolean add(long hash, int channel, int via, RowWriter row, long weight) {
-    if (count == MOST_ROWS || row.length() > MOST_BYTES - bytes.length()) {
+    if (count == mostRows || row.length() > MOST_BYTES - bytes.length()) {
       return false;
     }
     if (count == rows.length) {

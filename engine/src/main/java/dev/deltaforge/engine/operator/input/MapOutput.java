@@ -3,6 +3,7 @@ package dev.deltaforge.engine.operator.input;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.operator.Assignment;
 import dev.deltaforge.engine.operator.Outlet;
 import dev.deltaforge.store.sorted.Partitions;
 
@@ -19,16 +20,17 @@ final class MapOutput implements Outlet {
   private final Outlet next;
   private final Outlet counted = this::passOn;
   private final Hasher64 secretHash;
-  private final HeldRows held = new HeldRows();
+  private final HeldRows held;
   private boolean holding;
   private boolean holdsAll;
   private long hash;
   private long rows;
   private long passedOn;
 
-  MapOutput(Outlet next, long salt) {
+  MapOutput(Outlet next, Assignment assignment) {
+    this.held = new HeldRows(assignment.thresholds().spills().heldRows());
     this.next = next;
-    this.secretHash = Hashing.polymurHash2_0(0, salt);
+    this.secretHash = Hashing.polymurHash2_0(0, assignment.salt());
   }
 
   /** Starts on a record. */

@@ -99,7 +99,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     Pass(Step step) {
       this.step = step;
       boolean dry = step.assignment().sampleEvery() > 0;
-      made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment().salt());
+      made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment());
       step.divertTo(made);
       sink = output.open(step);
       records = step.saved(Sets.records(input));

@@ -10,8 +10,6 @@ import dev.deltaforge.store.sorted.Partitions;
  * in the one that it hashes to, and a row of the small side in all.
  */
 final class Shards {
-  /** More would multiply the small side for little gain. */
-  private static final int MOST = 256;
 
   private final Step step;
   private final int partitions;
@@ -21,7 +19,7 @@ final class Shards {
   Shards(Step step) {
     this.step = step;
     this.partitions = step.assignment().lanes().partitions();
-    this.count = Math.min(MOST, partitions);
+    this.count = Math.min(step.thresholds().layout().joinShards(), partitions);
   }
 
   int count() {

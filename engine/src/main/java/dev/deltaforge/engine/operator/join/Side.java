@@ -46,7 +46,7 @@ final class Side<V> {
   boolean take(boolean standing) {
     Tags.after(group.key(), tag, prefix);
     groupHasRow = standing;
-    change = SpooledRows.of(new OwnRows(), step.spool());
+    change = step.spool(new OwnRows());
     rowsRead = 0;
     return groupHasRow;
   }
@@ -72,7 +72,7 @@ final class Side<V> {
 
   /** Makes the change the loss of all saved rows. */
   void loseAll() {
-    change = SpooledRows.of(new Negated(savedRows()), step.spool());
+    change = step.spool(new Negated(savedRows()));
   }
 
   void saveTo(SetWriter writer) {

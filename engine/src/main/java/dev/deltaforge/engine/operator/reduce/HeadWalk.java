@@ -12,7 +12,6 @@ import java.util.Arrays;
 
 /** Brings a {@link HeadAndTail} up to date, in one pass over the change. */
 final class HeadWalk<V> implements Contraction.Pass<V> {
-  private static final int FEWEST_SPARES = 16;
 
   private final Group group;
   private final long capacity;
@@ -29,7 +28,8 @@ final class HeadWalk<V> implements Contraction.Pass<V> {
 
   HeadWalk(Reducer.Ordered<?, V, ?> reducer, Step step, String set, Group group) {
     this.group = group;
-    capacity = (long) reducer.limit() + Math.max(reducer.limit(), FEWEST_SPARES);
+    capacity =
+        (long) reducer.limit() + Math.max(reducer.limit(), step.thresholds().topK().headSpares());
     head = step.saved(set);
     tail = step.saved(HeadAndTail.tailOf(set));
     headChanges = step.changes(set);

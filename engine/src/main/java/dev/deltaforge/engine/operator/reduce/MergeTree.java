@@ -11,12 +11,11 @@ import java.util.List;
 
 /**
  * A mergeable reducer. A value is saved under a path of digits taken from its hash. Each prefix of
- * a path that has more than {@link #LEAF} values below it, and no other, has a saved node with
+ * a path that has more than a leaf's worth of values below it, and no other, has a saved node with
  * their count and their merge. So a small key saves only its values, and a change to a big key
  * merges again only along its path.
  */
 public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Contraction<V, R> {
-  static final int LEAF = 32;
   static final int FAN_OUT = 8;
   static final int DEPTH = 7;
 

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.operator.reduce;
 
 import static dev.deltaforge.engine.operator.reduce.MergeTree.DEPTH;
 import static dev.deltaforge.engine.operator.reduce.MergeTree.FAN_OUT;
-import static dev.deltaforge.engine.operator.reduce.MergeTree.LEAF;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
@@ -24,6 +23,7 @@ final class TreeWalk<V> implements Contraction.Pass<V> {
 
   private final Reducer.Mergeable<?, V, ?> reducer;
   private final Group group;
+  private final int leafValues;
   private final SetCursor values;
   private final SetCursor nodes;
   private final SetWriter nodeChanges;
@@ -40,6 +40,7 @@ final class TreeWalk<V> implements Contraction.Pass<V> {
   TreeWalk(Reducer.Mergeable<?, V, ?> reducer, Step step, String set, Group group) {
     this.reducer = reducer;
     this.group = group;
+    leafValues = step.thresholds().layout().treeLeafValues();
     values = step.saved(set);
     nodes = step.saved(MergeTree.nodesOf(set));
     nodeChanges = step.changes(MergeTree.nodesOf(set));
@@ -82,12 +83,12 @@ final class TreeWalk<V> implements Contraction.Pass<V> {
   /** Takes the changes below the path, and returns what lies there after them. */
   private Summary<V> updated(Summary<V> before) {
     int end = path.length();
-    int changes = delta.countBelow(path, LEAF + 1);
+    int changes = delta.countBelow(path, leafValues + 1);
     if (changes == 0) {
       return before;
     }
     Summary<V> after = new Summary<>(0, null);
-    if (before.count() + changes <= LEAF || end == group.key().length() + DEPTH) {
+    if (before.count() + changes <= leafValues || end == group.key().length() + DEPTH) {
       BeforeAfter both = new BeforeAfter(values.select(path.bytes(), end), delta.below(path));
       while (both.next()) {
         after = with(after, both.row(), both.after());
@@ -121,7 +122,7 @@ final class TreeWalk<V> implements Contraction.Pass<V> {
 
   private RowWriter node(Summary<V> summary, RowWriter row) {
     row.truncate(0);
-    if (summary.count() > LEAF) {
+    if (summary.count() > leafValues) {
       row.writeBytes(path.bytes(), 0, path.length());
       row.writeByte(NODE);
       row.writeLong(summary.count());

@@ -63,7 +63,7 @@ public record WholeGroup<K, V, R>(
     }
 
     void reduceKey() {
-      change = SpooledRows.of(group, step.spool());
+      change = step.spool(group);
       rowsRead = 0;
       reduce(BeforeAfter::before, -1);
       reduce(BeforeAfter::after, 1);

@@ -23,10 +23,8 @@ public record Shortlist<T>(
     BiConsumer<RowWriter, T> rank,
     Sink.Factory<T> output) {
 
-  private static final int FEWEST_SPARES = 32;
-
   /** Returns how many rows a cutoff lets pass when it is chosen. */
-  long length() {
-    return (long) limit + Math.max(limit, FEWEST_SPARES);
+  long length(int fewestSpares) {
+    return (long) limit + Math.max(limit, fewestSpares);
   }
 }

@@ -21,7 +21,6 @@ import java.util.function.BiConsumer;
  * one that is big, or whose changes do not fit in memory, has all its rows listed.
  */
 public final class ShortlistWalk<T> {
-  private static final long MOST_ROWS = 100_000;
 
   /** About what the objects of a waiting change take, beside their contents. */
   private static final int CHANGE_BYTES = 192;
@@ -33,6 +32,8 @@ public final class ShortlistWalk<T> {
   private final SetCursor cutoffs;
   private final SetWriter cutoffChanges;
   private final Digest.Sum digest;
+  private final long listLength;
+  private final long mostRows;
   private final long mostWaitingBytes;
   private final List<Change<T>> waiting = new ArrayList<>();
   private final RowWriter family = new RowWriter();
@@ -58,6 +59,8 @@ public final class ShortlistWalk<T> {
     totals = step.saved(totalsSet);
     cutoffs = step.saved(shortlist.set());
     cutoffChanges = step.changes(shortlist.set());
+    listLength = shortlist.length(step.thresholds().topK().shortlistSpares());
+    mostRows = step.thresholds().topK().shortlistFamilyRows();
     mostWaitingBytes = step.memoryBytes() / 8;
   }
 
@@ -87,7 +90,7 @@ public final class ShortlistWalk<T> {
     }
     waiting.add(new Change<>(row, rank, weight));
     waitingBytes += CHANGE_BYTES + bytes + rank.length;
-    if (cutoff.rows() > MOST_ROWS || waitingBytes > mostWaitingBytes) {
+    if (cutoff.rows() > mostRows || waitingBytes > mostWaitingBytes) {
       tooBig = true;
       if (!cutoff.listsAll()) {
         moveTo(Cutoff.at(Optional.empty()));
@@ -112,14 +115,13 @@ public final class ShortlistWalk<T> {
 
   /** Ties can make a list long for good, so it is cut again only when it passes a power of two. */
   private boolean hasGrownLong() {
-    return cutoff.listed() > 2 * shortlist.length()
-        && Long.highestOneBit(cutoff.listed()) > listedBefore;
+    return cutoff.listed() > 2 * listLength && Long.highestOneBit(cutoff.listed()) > listedBefore;
   }
 
   /** Each change adds one row or takes one back, so their balance tells how many do which. */
   private Cutoff choose() {
     long takenBack = (waiting.size() - (cutoff.rows() - rowsBefore)) / 2;
-    FirstRanks ranks = new FirstRanks(shortlist.length(), takenBack);
+    FirstRanks ranks = new FirstRanks(listLength, takenBack);
     forEachSaved((row, rank) -> ranks.add(rank, 1));
     waiting.forEach(change -> ranks.add(change.rank(), change.weight()));
     return Cutoff.at(ranks.find());

@@ -1,0 +1,83 @@
+package dev.deltaforge.engine.task;
+
+import java.io.Serializable;
+
+/**
+ * The sizes at which the engine changes from one way of doing a thing to another. They decide what
+ * a run costs, and never what it publishes.
+ *
+ * <p>Every real runner uses {@link #DEFAULT}. Tests set them low, so that a hundred records reach
+ * the code that otherwise takes millions. They may differ from one run of a store to the next,
+ * except for the {@link Layout}.
+ */
+public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Compaction compaction)
+    implements Serializable {
+
+  public static final Thresholds DEFAULT =
+      new Thresholds(
+          Layout.DEFAULT, Skew.DEFAULT, TopK.DEFAULT, Spills.DEFAULT, Compaction.DEFAULT);
+
+  /**
+   * The sizes that saved state depends on, which must stay the same until the next full run.
+   *
+   * @param joinShards the most shards of a join's hot key, each of which has a copy of the small
+   *     side
+   * @param treeLeafValues the most values that a mergeable reducer merges without a saved node
+   */
+  public record Layout(int joinShards, int treeLeafValues) implements Serializable {
+    public static final Layout DEFAULT = new Layout(256, 32);
+  }
+
+  /**
+   * When a key counts as hot.
+   *
+   * @param hotRows spreading pays only for a key that has this many rows, over all lanes
+   * @param leastShrinkage and only if a reducer shrinks its rows in each partition by this factor
+   * @param toleratedSkew and only if it would add this fraction to a lane's fair share of all rows
+   * @param sketchCells how many keys a sender counts at once; a power of two
+   */
+  public record Skew(long hotRows, long leastShrinkage, double toleratedSkew, int sketchCells)
+      implements Serializable {
+    public static final Skew DEFAULT = new Skew(100_000, 20, 0.25, 1 << 12);
+  }
+
+  /**
+   * How much an ordered reducer keeps at hand beyond the values that its result shows.
+   *
+   * @param headSpares the fewest spare values in a key's head
+   * @param shortlistSpares the fewest spare rows on a shortlist
+   * @param shortlistFamilyRows a family of more rows than this is sent to the reducer whole
+   */
+  public record TopK(int headSpares, int shortlistSpares, long shortlistFamilyRows)
+      implements Serializable {
+    public static final TopK DEFAULT = new TopK(16, 32, 100_000);
+  }
+
+  /**
+   * When rows leave a buffer. The rest follows from {@link TaskContext#memoryBytes}.
+   *
+   * @param heldRows how many of a record's rows wait for those of its old version to cancel them
+   * @param sortBufferBytes how much a task sorts before it sends, unless there are very many lanes
+   * @param blockBytes the size at which a block of sorted rows is sent, or may spill to disk
+   * @param smallBlocks a task that receives more small blocks than this merges them in two passes
+   * @param handoverBytes the largest file that is handed to the last stage instead of the store
+   */
+  public record Spills(
+      int heldRows, long sortBufferBytes, int blockBytes, int smallBlocks, int handoverBytes)
+      implements Serializable {
+    public static final Spills DEFAULT = new Spills(1 << 13, 24 << 20, 1 << 20, 2048, 2 << 20);
+  }
+
+  /**
+   * When segments are cut and merged.
+   *
+   * @param segmentBytes a segment of this size ends with its partition, so that no merge is huge
+   * @param fanIn fewer segments than this are not worth a merge
+   * @param overdueDepth a stack of so many segments is merged even though a batch has to wait
+   * @param roundBytes how much a round merges in each lane, which is lost if a run cuts in
+   */
+  public record Compaction(long segmentBytes, int fanIn, int overdueDepth, long roundBytes)
+      implements Serializable {
+    public static final Compaction DEFAULT = new Compaction(16 << 20, 6, 20, 32 << 20);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.io.Spot;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * Gives each run other thresholds, most of them within reach of a hundred records. So a key crosses
+ * one both when it grows or shrinks and when the threshold moves, and often several in one run.
+ *
+ * <p>A key that turned hot or outgrew its shortlist stays that way for long. So most runs are calm
+ * in these two respects, and leave cold keys and short lists for the next run to overturn.
+ */
+final class AnyThresholds implements Runner {
+  private final Runner runner;
+  private final Random random;
+  private final Thresholds.Layout layout;
+
+  AnyThresholds(Runner runner, long seed) {
+    this.runner = runner;
+    this.random = new Random(seed);
+    this.layout = new Thresholds.Layout(upTo(256), upTo(32));
+  }
+
+  @Override
+  public Thresholds thresholds() {
+    boolean calm = random.nextInt(3) > 0;
+    return new Thresholds(
+        layout,
+        calm
+            ? Thresholds.Skew.DEFAULT
+            : new Thresholds.Skew(
+                upTo(16), upTo(4) / 4, random.nextDouble(), Integer.highestOneBit(upTo(4))),
+        new Thresholds.TopK(upTo(8) - 1, upTo(8) - 1, calm ? Long.MAX_VALUE : upTo(64)),
+        new Thresholds.Spills(
+            upTo(32) - 1, 64L * upTo(1 << 12), 16 * upTo(1 << 10), upTo(64), 64 * upTo(1 << 12)),
+        new Thresholds.Compaction(
+            64L * upTo(1 << 12), 1 + upTo(5), 1 + upTo(19), 1024L * upTo(1 << 10)));
+  }
+
+  /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
+  private int upTo(int most) {
+    return (int) StrictMath.pow(most + 1, random.nextDouble());
+  }
+
+  @Override
+  public int lanes(long inputBytes, int partitions) {
+    return runner.lanes(inputBytes, partitions);
+  }
+
+  @Override
+  public int[] readers(List<Spot> spots, int lanes) {
+    return runner.readers(spots, lanes);
+  }
+
+  @Override
+  public Workflow open(JobCode job, int lanes) {
+    return runner.open(job, lanes);
+  }
+
+  @Override
+  public void close() {
+    runner.close();
+  }
+}

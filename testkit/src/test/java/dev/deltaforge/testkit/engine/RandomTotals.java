@@ -1,0 +1,65 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.api.Groups;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.testkit.engine.RandomJob.Item;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+
+/**
+ * A {@link RandomJob}, and over some of its steps totals with ordered reducers behind them. That is
+ * the shape which the planner gives shortlists, if the totals are published.
+ */
+record RandomTotals(long seed) implements Job {
+  record Cell(long row, long column) {}
+
+  record Total(long row, long column, long count, long amount) {}
+
+  @Override
+  public void define(Pipeline pipeline) {
+    List<Rows<Item>> steps = new RandomJob(seed).steps(pipeline);
+    Random random = new Random(seed).longs(2).mapToObj(Random::new).toList().get(1);
+    for (int i = 0, count = 1 + random.nextInt(3); i < count; i++) {
+      Rows<Item> items = steps.get(random.nextInt(1 + random.nextInt(steps.size())));
+      int rows = 1 + random.nextInt(4);
+      int columns = 16 << random.nextInt(4);
+      Rows<Total> totals =
+          items
+              .groupBy(Cell.class, item -> new Cell(item.id() % rows, item.id() / rows % columns))
+              .totals("totals", Total.class, Item::amount);
+      if (random.nextInt(8) > 0) {
+        pipeline.output("totals" + i, totals, "row", "column");
+      }
+      for (int j = 0, reducers = 1 + random.nextInt(3); j < reducers; j++) {
+        Groups<Long, Total> groups = totals.groupBy(Long.class, anyKey(random));
+        Rows<Item> ranked =
+            groups.reduce("ranked", anyOrder(random)).map(Item.class, RandomJob::itemOf);
+        pipeline.output("ranked" + i + "_" + j, ranked, "id");
+      }
+    }
+  }
+
+  /** The key equals the totals' first field always, by chance, or for most columns. */
+  private static Function<Total, Long> anyKey(Random random) {
+    int n = 2 + random.nextInt(4);
+    return switch (random.nextInt(4)) {
+      case 0 -> Total::row;
+      case 1 -> total -> total.column % n;
+      case 2 -> total -> (long) Math.floorMod(total.amount, n);
+      default -> total -> total.column % n == 0 ? total.row + 1 : total.row;
+    };
+  }
+
+  private static Reducer<Total, ?> anyOrder(Random random) {
+    return switch (random.nextInt(3)) {
+      case 0 -> Reducers.min(Long.class, Total::amount);
+      case 1 -> Reducers.max(Long.class, total -> total.amount * 128 + total.column);
+      default -> Reducers.top(1 + random.nextInt(4), Total.class, total -> total);
+    };
+  }
+}
