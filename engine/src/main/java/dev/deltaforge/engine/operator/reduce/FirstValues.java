@@ -33,6 +33,7 @@ final class FirstValues<V> {
   void add(Cursor row, int keyEnd, long copies) {
     for (long copy = 0; copy < copies && !isFull(); copy++, count++) {
       bytes.writeBytes(row.row(), keyEnd, row.length());
+      Survivors.endValue(bytes);
     }
   }
 
@@ -47,6 +48,7 @@ final class FirstValues<V> {
     List<V> values = new ArrayList<>(count);
     while (values.size() < count) {
       values.add(reducer.values().read(in));
+Survivors.skipEnd(in);
     }
     return values;
   }

@@ -56,6 +56,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
     for (V survivor : survivors) {
       row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
       contraction.writeValue(row, survivor);
+      Survivors.mark(row);
       step.route(row, group.key().length());
       step.send(home, row, weight);
     }
