@@ -3,11 +3,12 @@ package dev.deltaforge.engine.operator;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.sorted.Partitions;
-import java.util.Arrays;
 
 /**
- * Tells one sender which keys' rows are to be spread: those that are spread already, and those that
- * the sender finds so frequent that they would overload one lane.
+ * Tells one sender which keys it finds so frequent that they would overload one lane.
+ *
+ * <p>The answer for a key can change from row to row, in both directions. That is harmless where
+ * either route is right for any row, as for joins and totals. Reducers need a {@link SpreadRouter}.
  */
 public final class HotKeys {
 
@@ -20,7 +21,6 @@ public final class HotKeys {
    */
   private static final int FEWEST_SOURCES = 4;
 
-  private final long[] spread;
   private final Step step;
   private final double leastShare;
   private final int partitions;
@@ -34,9 +34,7 @@ public final class HotKeys {
   private final byte[] sources;
   private final long[] lastSources;
 
-  /** Takes the sorted hashes of the keys that are spread already. */
-  public HotKeys(long[] spread, Step step, int mostSurvivors) {
-    this.spread = spread;
+  public HotKeys(Step step, int mostSurvivors) {
     this.step = step;
     int lanes = step.assignment().lanes().count();
     this.partitions = step.assignment().lanes().partitions();
@@ -64,9 +62,12 @@ public final class HotKeys {
    * spread instead.
    */
   public boolean route(RowWriter row, int keyEnd) {
-    long hash = Partitions.hash(row.bytes(), keyEnd);
+    return routeByHash(row, Partitions.hash(row.bytes(), keyEnd));
+  }
+
+  boolean routeByHash(RowWriter row, long hash) {
     Partitions.place(row.bytes(), hash, partitions);
-    return countsAsHot(hash) || Arrays.binarySearch(spread, hash) >= 0;
+    return countsAsHot(hash);
   }
 
   private boolean countsAsHot(long hash) {

@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.HotKeys;
 import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.SpreadRouter;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.join.Entrance;
 import java.util.List;
@@ -59,14 +60,10 @@ final class Feeds {
       Node.Grouped<K, S> groups, Value<S> value, int home, Detour detour) {
     return step -> {
       RowWriter out = new RowWriter();
-      HotKeys hot =
-          new HotKeys(
-              step.assignment().spreadKeys().getOrDefault(detour.operator(), new long[0]),
-              step,
-              detour.mostSurvivors());
+      SpreadRouter router = new SpreadRouter(step, detour.operator(), detour.mostSurvivors());
       return (row, weight) -> {
         groups.keys().write(Step.begin(out), groups.key().apply(row));
-        boolean spread = hot.route(out, out.length());
+        boolean spread = router.route(out, out.length());
         value.write(out, row);
         if (spread) {
           step.route(out, out.length());
@@ -81,7 +78,7 @@ final class Feeds {
       Node.Grouped<K, S> groups, Shape firstField, Value<S> value, int home, int gather) {
     return step -> {
       RowWriter out = new RowWriter();
-      HotKeys hot = new HotKeys(new long[0], step, 0);
+      HotKeys hot = new HotKeys(step, 0);
       return (row, weight) -> {
         groups.keys().write(Step.begin(out), groups.key().apply(row));
         boolean isHot = hot.route(out, step.endOf(firstField, out));

@@ -24,7 +24,7 @@ public final class Entrance {
     this.side = side;
     this.home = home;
     this.relay = relay;
-    this.hot = new HotKeys(new long[0], step, 0);
+    this.hot = new HotKeys(step, 0);
     this.shards = new Shards(step);
   }
 

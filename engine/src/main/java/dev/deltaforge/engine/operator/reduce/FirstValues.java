@@ -48,7 +48,7 @@ final class FirstValues<V> {
     List<V> values = new ArrayList<>(count);
     while (values.size() < count) {
       values.add(reducer.values().read(in));
-Survivors.skipEnd(in);
+      Survivors.skipEnd(in);
     }
     return values;
   }

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.SpreadRouter;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
@@ -12,9 +13,9 @@ import java.util.List;
 /**
  * Contracts the values of hot keys where they hash to, and sends only the survivors home.
  *
- * <p>A sender may bring an addition here or take it straight home, as it likes. Once a key has
- * values here, all its retractions come here first, and one that finds no match goes on home. So a
- * retraction meets its addition, and a key turns hot without moving any state or asking anyone.
+ * <p>An addition may come here or go straight home. Once a key has values here, {@link
+ * SpreadRouter} brings all its retractions here first, and one that finds no match goes on home. So
+ * a retraction meets its addition, and a key turns hot without moving any state or asking anyone.
  */
 public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, int home)
     implements Operator {
