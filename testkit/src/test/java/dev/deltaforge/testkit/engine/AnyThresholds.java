@@ -1,12 +1,8 @@
 package dev.deltaforge.testkit.engine;
 
-import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Thresholds;
-import dev.deltaforge.engine.task.Workflow;
-import dev.deltaforge.store.io.Spot;
-import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
 
 /**
  * Gives each run other thresholds, most of them within reach of a hundred records. So a key crosses
@@ -15,19 +11,17 @@ import java.util.Random;
  * <p>A key that turned hot or outgrew its shortlist stays that way for long. So most runs are calm
  * in these two respects, and leave cold keys and short lists for the next run to overturn.
  */
-final class AnyThresholds implements Runner {
-  private final Runner runner;
+final class AnyThresholds implements Supplier<Thresholds> {
   private final Random random;
   private final Thresholds.Layout layout;
 
-  AnyThresholds(Runner runner, long seed) {
-    this.runner = runner;
+  AnyThresholds(long seed) {
     this.random = new Random(seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
   @Override
-  public Thresholds thresholds() {
+  public Thresholds get() {
     boolean calm = random.nextInt(3) > 0;
     return new Thresholds(
         layout,
@@ -45,25 +39,5 @@ final class AnyThresholds implements Runner {
   /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
   private int upTo(int most) {
     return (int) StrictMath.pow(most + 1, random.nextDouble());
-  }
-
-  @Override
-  public int lanes(long inputBytes, int partitions) {
-    return runner.lanes(inputBytes, partitions);
-  }
-
-  @Override
-  public int[] readers(List<Spot> spots, int lanes) {
-    return runner.readers(spots, lanes);
-  }
-
-  @Override
-  public Workflow open(JobCode job, int lanes) {
-    return runner.open(job, lanes);
-  }
-
-  @Override
-  public void close() {
-    runner.close();
   }
 }

@@ -44,7 +44,7 @@ final class Drivers {
         newStore(folder, partitions),
         memory,
         random,
-        runner -> new AnyThresholds(runner, seed));
+        runner -> new WithThresholds(runner, new AnyThresholds(seed)));
   }
 
   private static JobDriver start(

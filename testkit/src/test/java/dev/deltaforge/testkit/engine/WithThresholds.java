@@ -1,0 +1,47 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.io.Spot;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Asks a test for the thresholds whenever a run or a round of merges starts. */
+record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Runner {
+  /** Returns the default thresholds, but for these. */
+  static Thresholds of(Thresholds.Skew skew, Thresholds.TopK topK) {
+    return new Thresholds(
+        Thresholds.Layout.DEFAULT,
+        skew,
+        topK,
+        Thresholds.Spills.DEFAULT,
+        Thresholds.Compaction.DEFAULT);
+  }
+
+  @Override
+  public Thresholds thresholds() {
+    return source.get();
+  }
+
+  @Override
+  public int lanes(long inputBytes, int partitions) {
+    return runner.lanes(inputBytes, partitions);
+  }
+
+  @Override
+  public int[] readers(List<Spot> spots, int lanes) {
+    return runner.readers(spots, lanes);
+  }
+
+  @Override
+  public Workflow open(JobCode job, int lanes) {
+    return runner.open(job, lanes);
+  }
+
+  @Override
+  public void close() {
+    runner.close();
+  }
+}
