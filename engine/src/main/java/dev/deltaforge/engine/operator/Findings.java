@@ -30,6 +30,9 @@ public final class Findings implements Serializable {
   /** The change to its results or to the kept input, if that is what it saves. */
   public Digest results = Digest.EMPTY;
 
+  /** By set, the digest of all that it wrote. */
+  public final Map<String, Digest> written = new HashMap<>();
+
   /** By key, how many more values are now saved away from home. */
   public final Map<SpreadKey, Long> spread = new HashMap<>();
 
@@ -67,6 +70,7 @@ public final class Findings implements Serializable {
     rowsOut += other.rowsOut;
     passedOn = passedOn.plus(other.passedOn);
     results = results.plus(other.results);
+    other.written.forEach((set, digest) -> written.merge(set, digest, Digest::plus));
     born += other.born;
     died += other.died;
     edited += other.edited;

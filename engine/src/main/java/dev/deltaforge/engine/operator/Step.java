@@ -146,6 +146,7 @@ public final class Step {
   public Map<String, List<Segment>> finish() {
     Map<String, List<Segment>> written = new HashMap<>();
     writers.forEach((set, writer) -> written.put(set, writer.finish()));
+    written.forEach((set, segments) -> findings.written.put(set, Segment.digestOf(segments)));
     return written;
   }
 

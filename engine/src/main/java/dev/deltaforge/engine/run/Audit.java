@@ -1,6 +1,10 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.operator.input.Mapper;
+import dev.deltaforge.engine.operator.reduce.Spread;
 import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.State;
@@ -44,6 +48,23 @@ final class Audit {
   }
 
   static void checkState(Plan plan, Tally tally, State start, State next) {
+    checkMirrors(plan, tally, start, next);
+    checkAllWrittenIsKept(plan, tally, start, next);
+    SpreadKeys spreadKeys = SpreadKeys.of(next);
+    for (Plan.Station station : plan.stations()) {
+      if (station.operator() instanceof Mapper<?> mapper) {
+        long records = next.digest(Sets.records(mapper.input())).rows();
+        checkRows(next, List.of(Sets.fingerprints(mapper.input())), records, "kept records");
+      } else if (station.operator() instanceof Spread<?> spread) {
+        // A key that is missing from that list would have its retractions sent to the wrong place.
+        long listed = spreadKeys.valuesOf(spread.name());
+        checkRows(next, spread.mirror(), listed, "values in the list of spread keys");
+      }
+    }
+  }
+
+  /** Holds the sets that keep rows as they come to what their operators received. */
+  private static void checkMirrors(Plan plan, Tally tally, State start, State next) {
     for (Plan.Station station : plan.stations()) {
       List<String> sets = station.operator().mirror();
       Tally.Account account = tally.of(station.channel());
@@ -52,6 +73,28 @@ final class Audit {
       if (!sets.isEmpty() && (!sum(next, sets).equals(expected) || expected.rows() < 0)) {
         throw refusal("%s should now be %s, but is %s".formatted(sets, expected, sum(next, sets)));
       }
+    }
+  }
+
+  /** Holds every set, whatever its rows mean, to its old self plus what the tasks wrote to it. */
+  private static void checkAllWrittenIsKept(Plan plan, Tally tally, State start, State next) {
+    Findings all = new Findings();
+    plan.stations().forEach(station -> all.add(tally.of(station.channel()).findings));
+    for (Plan.Station station : plan.stations()) {
+      for (String set : station.operator().sets()) {
+        Digest expected = start.digest(set).plus(all.written.getOrDefault(set, Digest.EMPTY));
+        if (!next.digest(set).equals(expected)) {
+          throw refusal(
+              "%s was written to be %s, but is %s".formatted(set, expected, next.digest(set)));
+        }
+      }
+    }
+  }
+
+  private static void checkRows(State state, List<String> sets, long expected, String what) {
+    long rows = sum(state, sets).rows();
+    if (rows != expected) {
+      throw refusal("there are %d %s, but %d rows in %s".formatted(expected, what, rows, sets));
     }
   }
 

@@ -37,6 +37,11 @@ final class SpreadKeys {
         });
   }
 
+  /** Returns how many values the operator has saved, over all its keys. */
+  long valuesOf(String operator) {
+    return byOperator.getOrDefault(operator, Map.of()).values().stream().mapToLong(n -> n).sum();
+  }
+
   Map<String, long[]> hashes() {
     Map<String, long[]> hashes = new HashMap<>();
     byOperator.forEach(

@@ -13,15 +13,8 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.testkit.JobDriver;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.ObjectInputStream;
-import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,34 +58,9 @@ class LostSegmentsTest {
     }
   }
 
-  @SuppressWarnings("unchecked") // A copy has the type of its original.
+  /** Leaves the victim out of the maps in which a step lists what it wrote. */
   private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
-    R result = task.run(context);
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (ObjectOutputStream out = new Forgetful(bytes)) {
-      out.writeObject(result);
-      out.flush();
-      return (R) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
-    } catch (IOException | ClassNotFoundException e) {
-      throw new AssertionError(e);
-    }
-  }
-
-  /** Leaves the victim out of the map in which a step lists its new segments. */
-  private final class Forgetful extends ObjectOutputStream {
-    Forgetful(ByteArrayOutputStream bytes) throws IOException {
-      super(bytes);
-      enableReplaceObject(true);
-    }
-
-    @Override
-    protected Object replaceObject(Object part) {
-      if (part instanceof Map<?, ?> bySet && bySet.containsKey(victim)) {
-        Map<?, ?> others = new HashMap<>(bySet);
-        others.remove(victim);
-        return others;
-      }
-      return part;
-    }
+    return Tampering.copy(
+        task.run(context), Tampering.dropping((set, written) -> set.equals(victim)));
   }
 }

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.SpreadRouter;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.List;
 
@@ -27,6 +28,11 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
   @Override
   public List<String> sets() {
     return contraction.sets(set());
+  }
+
+  @Override
+  public List<String> mirror() {
+    return contraction.valueSets(set());
   }
 
   @Override
@@ -51,6 +57,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
           }
           step.findings().spread(group, matched.values);
         });
+    step.findings().passedOn = matched.forwarded.digest();
   }
 
   private void sendHome(List<V> survivors, int weight, Group group, RowWriter row, Step step) {
@@ -69,6 +76,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
     private final Step step;
     private final List<SetCursor> saved;
     private final RowWriter unmatched = new RowWriter();
+    private final Digest.Sum forwarded = new Digest.Sum();
     private long values;
 
     Matched(Group group, Step step) {
@@ -88,6 +96,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
           unmatched.truncate(0).writeBytes(row, 0, length);
           step.route(unmatched, group.key().length());
           step.send(home, unmatched, group.weight() - weight);
+          forwarded.add(row, length, group.weight() - weight);
         }
         if (weight != 0) {
           values += weight;
