@@ -130,7 +130,7 @@ class AuditedStateTest {
     driver.run();
     submitRange(0, 1, Change::delete);
     skew = Thresholds.Skew.DEFAULT;
-    inTasks = part -> part instanceof long[] ? new long[0] : part;
+    inTasks = Tampering.dropping((operator, spreadKeys) -> operator.equals("min (hot keys)"));
 
     assertRefusedUntilLeftAlone("take back a row that it never got");
   }

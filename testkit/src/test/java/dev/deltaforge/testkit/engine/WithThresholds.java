@@ -10,13 +10,15 @@ import java.util.function.Supplier;
 
 /** Asks a test for the thresholds whenever a run or a round of merges starts. */
 record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Runner {
-  /** Returns the default thresholds, but for these. */
+  /** Returns these thresholds, and the usual others, except that each task saves its own files. */
   static Thresholds of(Thresholds.Skew skew, Thresholds.TopK topK) {
+    Thresholds.Spills usual = Thresholds.Spills.DEFAULT;
     return new Thresholds(
         Thresholds.Layout.DEFAULT,
         skew,
         topK,
-        Thresholds.Spills.DEFAULT,
+        new Thresholds.Spills(
+            usual.heldRows(), usual.sortBufferBytes(), usual.blockBytes(), usual.smallBlocks(), 0),
         Thresholds.Compaction.DEFAULT);
   }
 
