@@ -19,8 +19,9 @@ import java.util.Map;
  */
 public final class Outbox {
   /**
-   * A larger buffer misses the processor's caches more than it saves in merging; but it grows with
-   * the lanes, so that the blocks that it is cut into do not get small.
+   * A larger buffer than the usual one misses the processor's caches more than it saves in merging.
+   * But beyond so many lanes it grows with them, so that the blocks that it is cut into do not get
+   * small.
    */
   private static final int LANES_OF_USUAL_BUFFER = 48;
 
