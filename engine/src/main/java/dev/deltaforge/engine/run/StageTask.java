@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Inbox;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.exchange.Received;
@@ -43,13 +45,16 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
   public TaskResult run(TaskContext context) {
     long wallStart = System.nanoTime();
     long cpuStart = cpuNanos();
-    Plan plan = Plan.of(context.graph());
+    Graph graph = context.graph();
+    Plan plan = Plan.of(graph);
+    FileSystem store = EngineFiles.of(context.files());
     Thresholds.Spills spills = assignment.thresholds().spills();
     long segmentBytes = assignment.thresholds().compaction().segmentBytes();
-    Handovers handovers = new Handovers(context, spills.handoverBytes());
-    FileSystem target = handsOver ? handovers.holdingFiles() : context.files();
+    Handovers handovers = new Handovers(context, store, spills.handoverBytes());
+    FileSystem target = handsOver ? handovers.holdingFiles() : store;
     long memory = context.memoryBytes();
-    try (SegmentReader reader = new SegmentReader(context.files());
+    try (var unused = ContextLoader.set(graph.loader());
+        SegmentReader reader = new SegmentReader(store);
         TaskFiles files = new TaskFiles(target, destination, lane(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       List<Addition> copies = handovers.saveReceived(files);
