@@ -14,47 +14,40 @@ import java.util.Set;
  */
 enum MergePolicy {
   /** What is worth doing while no batch waits. */
-  WORTHWHILE(0.1),
+  WORTHWHILE,
 
   /** What has been put off so long that a batch must wait for it. */
-  OVERDUE(0.5);
+  OVERDUE;
 
   /** Merging may cost this many times what runs write, which is above its average need. */
   static final long BUDGET_FACTOR = 6;
 
-  /** A whole stack is merged once it has this {@link Stack#waste}. */
-  private static final double MOST_WASTE = 0.4;
-
   /** Towards being overdue, a stack's waste counts as so many segments. */
   private static final int DEPTH_OF_WASTE = 4;
-
-  private final double toleratedDeadShare;
-
-  MergePolicy(double toleratedDeadShare) {
-    this.toleratedDeadShare = toleratedDeadShare;
-  }
 
   /** Returns merges with no segment in common. Only the last may go beyond the budget. */
   List<MergeJob> choose(State state, long budgetBytes, Thresholds.Compaction thresholds) {
     int leastDepth = this == OVERDUE ? thresholds.overdueDepth() : 0;
+    double toleratedDeadShare =
+        this == OVERDUE ? thresholds.overdueDeadShare() : thresholds.idleDeadShare();
     List<Stack> stacks = new ArrayList<>();
     state.sets().forEach((set, segments) -> stacks.addAll(Stack.allOf(set, segments)));
-    Selection selection = new Selection(state, budgetBytes);
+    Selection selection = new Selection(state, budgetBytes, thresholds.mergeBytes());
     stacks.stream()
         .filter(stack -> stack.depth() >= leastDepth)
         .sorted(Comparator.comparingInt(Stack::depth).reversed())
         .forEach(stack -> selection.addWithNeighbours(stack.set(), stack.tier(thresholds.fanIn())));
     empty(new DeadBytes(state).worthEmptying(state, toleratedDeadShare), state, selection);
     stacks.stream()
-        .filter(stack -> isWasteful(stack, leastDepth))
+        .filter(stack -> isWasteful(stack, thresholds.mostWaste(), leastDepth))
         .sorted(Comparator.comparingDouble(Stack::waste).reversed())
         .forEach(stack -> selection.addWithNeighbours(stack.set(), stack.segments()));
     return selection.jobs();
   }
 
-  private static boolean isWasteful(Stack stack, int leastDepth) {
+  private static boolean isWasteful(Stack stack, double mostWaste, int leastDepth) {
     double waste = stack.waste();
-    return waste >= MOST_WASTE && stack.depth() + DEPTH_OF_WASTE * waste >= leastDepth;
+    return waste >= mostWaste && stack.depth() + DEPTH_OF_WASTE * waste >= leastDepth;
   }
 
   /** File by file, so that a budget that runs out leaves only one of them half done. */

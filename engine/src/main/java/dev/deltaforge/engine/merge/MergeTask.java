@@ -20,10 +20,7 @@ record MergeTask(
     int lane, Lanes lanes, Destination destination, long segmentBytes, List<MergeJob> jobs)
     implements Task<ArrayList<List<Segment>>> {
 
-  /**
-   * A segment with this fraction (as a divisor) of the full size ends with its lane, so that lanes
-   * can merge apart.
-   */
+  /** A segment of a sixteenth of the full size ends with its lane, so that lanes merge apart. */
   private static final long WORTH_A_CUT = 16;
 
   private static final int ROWS_BETWEEN_CHECKS = 1 << 10;

@@ -10,16 +10,15 @@ import java.util.Set;
 
 /** Collects merges that have no segment in common, until a budget is spent. */
 final class Selection {
-  /** A merge takes in no more neighbours once it is this big, so that tasks stay short. */
-  private static final long ENOUGH_BYTES = 32 << 20;
-
   private final State state;
+  private final long mergeBytes;
   private final List<MergeJob> jobs = new ArrayList<>();
   private final Set<Segment> taken = Collections.newSetFromMap(new IdentityHashMap<>());
   private long budgetBytes;
 
-  Selection(State state, long budgetBytes) {
+  Selection(State state, long budgetBytes, long mergeBytes) {
     this.state = state;
+    this.mergeBytes = mergeBytes;
     this.budgetBytes = budgetBytes;
   }
 
@@ -43,7 +42,7 @@ final class Selection {
     int first = chosen.stream().mapToInt(Segment::firstPartition).min().orElseThrow();
     int last = chosen.stream().mapToInt(Segment::lastPartition).max().orElseThrow();
     double heaviest = Stack.density(chosen.get(chosen.size() - 1));
-    long room = Math.min(ENOUGH_BYTES, budgetBytes) - Segment.bytesOf(chosen);
+    long room = Math.min(mergeBytes, budgetBytes) - Segment.bytesOf(chosen);
     List<Segment> all = new ArrayList<>();
     for (Segment segment : state.segments(set)) {
       if (first <= segment.firstPartition()

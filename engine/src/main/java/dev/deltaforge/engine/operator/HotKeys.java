@@ -11,21 +11,15 @@ import dev.deltaforge.store.sorted.Partitions;
  * either route is right for any row, as for joins and totals. Reducers need a {@link SpreadRouter}.
  */
 public final class HotKeys {
-
   /** Any key is spread whose rows, at this size each, would fill the memory of a task. */
   private static final long ROW_BYTES = 256;
-
-  /**
-   * Other lanes are taken to have as many rows of a key only if these came from so many records, or
-   * keys of the sender's. What one of them makes, no other lane has.
-   */
-  private static final int FEWEST_SOURCES = 4;
 
   private final Step step;
   private final double leastShare;
   private final int partitions;
   private final long fewestRows;
   private final long fewestRowsALane;
+  private final int fewestSources;
   private long rows;
 
   // Each cell holds the key that leads there, and by how many rows it leads all its rivals.
@@ -41,6 +35,7 @@ public final class HotKeys {
     this.fewestRows = fewestRows(step, mostSurvivors);
     this.fewestRowsALane = fewestRows / lanes;
     this.leastShare = step.thresholds().skew().toleratedSkew() / lanes;
+    this.fewestSources = step.thresholds().skew().fewestSources();
     int cells = step.thresholds().skew().sketchCells();
     this.leaders = new long[cells];
     this.leads = new int[cells];
@@ -81,13 +76,13 @@ public final class HotKeys {
       leads[cell] = 0;
       sources[cell] = 0;
     }
-    if (sources[cell] < FEWEST_SOURCES
+    if (sources[cell] < fewestSources
         && (sources[cell] == 0 || lastSources[cell] != step.source())) {
       sources[cell]++;
       lastSources[cell] = step.source();
     }
     long lead = ++leads[cell];
-    return lead >= (sources[cell] < FEWEST_SOURCES ? fewestRows : fewestRowsALane)
+    return lead >= (sources[cell] < fewestSources ? fewestRows : fewestRowsALane)
         && lead >= leastShare * rows;
   }
 }

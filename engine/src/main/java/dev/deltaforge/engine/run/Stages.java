@@ -15,12 +15,6 @@ import java.util.TreeSet;
 
 /** Takes one workflow through a plan's stages, and audits each before the next builds on it. */
 final class Stages implements AutoCloseable {
-  /**
-   * A run is small if it maps no more than this for each lane. A bigger one hands no files over,
-   * which would keep all else that their stages sent on disk until the end.
-   */
-  private static final long SMALL_RUN_BYTES = 4 << 20;
-
   private final Plan plan;
   private final Workflow workflow;
   private final Progress progress;
@@ -98,6 +92,7 @@ final class Stages implements AutoCloseable {
     return Plan.MAP <= stage
         && stage < plan.savingStage()
         && !tasks.full()
-        && tally.changes().work.mappedBytes() <= SMALL_RUN_BYTES * tasks.lanes().count();
+        && tally.changes().work.mappedBytes()
+            <= tasks.thresholds().spills().smallRunBytes() * tasks.lanes().count();
   }
 }

@@ -35,10 +35,13 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
    * @param leastShrinkage and only if a reducer shrinks its rows in each partition by this factor
    * @param toleratedSkew and only if it would add this fraction to a lane's fair share of all rows
    * @param sketchCells how many keys a sender counts at once; a power of two
+   * @param fewestSources a sender assumes that other lanes have as many rows of a key as it has
+   *     only if its own came from this many records or upstream keys, at most 127
    */
-  public record Skew(long hotRows, long leastShrinkage, double toleratedSkew, int sketchCells)
+  public record Skew(
+      long hotRows, long leastShrinkage, double toleratedSkew, int sketchCells, int fewestSources)
       implements Serializable {
-    public static final Skew DEFAULT = new Skew(100_000, 20, 0.25, 1 << 12);
+    public static final Skew DEFAULT = new Skew(100_000, 20, 0.25, 1 << 12, 4);
   }
 
   /**
@@ -57,15 +60,25 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
    * When rows leave a buffer. The rest follows from {@link TaskContext#memoryBytes}.
    *
    * @param heldRows how many of a record's rows wait for those of its old version to cancel them
+   * @param heldBytes and how many bytes these may take
    * @param sortBufferBytes how much a task sorts before it sends, unless there are very many lanes
    * @param blockBytes the size at which a block of sorted rows is sent, or may spill to disk
    * @param smallBlocks a task that receives more small blocks than this merges them in two passes
    * @param handoverBytes the largest file that is handed to the last stage instead of the store
+   * @param smallRunBytes files are handed over only in a run that maps at most this much for each
+   *     lane, because handing over keeps all else that a stage sent on disk until the run ends
    */
   public record Spills(
-      int heldRows, long sortBufferBytes, int blockBytes, int smallBlocks, int handoverBytes)
+      int heldRows,
+      int heldBytes,
+      long sortBufferBytes,
+      int blockBytes,
+      int smallBlocks,
+      int handoverBytes,
+      long smallRunBytes)
       implements Serializable {
-    public static final Spills DEFAULT = new Spills(1 << 13, 24 << 20, 1 << 20, 2048, 2 << 20);
+    public static final Spills DEFAULT =
+        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20);
   }
 
   /**
@@ -75,9 +88,23 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
    * @param fanIn fewer segments than this are not worth a merge
    * @param overdueDepth a stack of so many segments is merged even though a batch has to wait
    * @param roundBytes how much a round merges in each lane, which is lost if a run cuts in
+   * @param mergeBytes a merge of this size takes in no more neighbours, so that tasks stay short
+   * @param mostWaste a whole stack is merged once this many bytes would cancel for each one left
+   * @param idleDeadShare files are rewritten while no batch waits if their dead bytes exceed this
+   *     share of the live ones
+   * @param overdueDeadShare and beyond this share even though a batch has to wait
    */
-  public record Compaction(long segmentBytes, int fanIn, int overdueDepth, long roundBytes)
+  public record Compaction(
+      long segmentBytes,
+      int fanIn,
+      int overdueDepth,
+      long roundBytes,
+      long mergeBytes,
+      double mostWaste,
+      double idleDeadShare,
+      double overdueDeadShare)
       implements Serializable {
-    public static final Compaction DEFAULT = new Compaction(16 << 20, 6, 20, 32 << 20);
+    public static final Compaction DEFAULT =
+        new Compaction(16 << 20, 6, 20, 32 << 20, 32 << 20, 0.4, 0.1, 0.5);
   }
 }

@@ -28,12 +28,29 @@ final class AnyThresholds implements Supplier<Thresholds> {
         calm
             ? Thresholds.Skew.DEFAULT
             : new Thresholds.Skew(
-                upTo(16), upTo(4) / 4, random.nextDouble(), Integer.highestOneBit(upTo(4))),
+                upTo(16),
+                upTo(4) / 4,
+                random.nextDouble(),
+                Integer.highestOneBit(upTo(4)),
+                upTo(8)),
         new Thresholds.TopK(upTo(8) - 1, upTo(8) - 1, calm ? Long.MAX_VALUE : upTo(64)),
         new Thresholds.Spills(
-            upTo(32) - 1, 64L * upTo(1 << 12), 16 * upTo(1 << 10), upTo(64), 64 * upTo(1 << 12)),
+            upTo(32) - 1,
+            16 * upTo(1 << 8),
+            64L * upTo(1 << 12),
+            16 * upTo(1 << 10),
+            upTo(64),
+            64 * upTo(1 << 12),
+            256L * upTo(1 << 12)),
         new Thresholds.Compaction(
-            64L * upTo(1 << 12), 1 + upTo(5), 1 + upTo(19), 1024L * upTo(1 << 10)));
+            64L * upTo(1 << 12),
+            1 + upTo(5),
+            1 + upTo(19),
+            1024L * upTo(1 << 10),
+            256L * upTo(1 << 10),
+            0.05 + random.nextDouble(),
+            random.nextDouble() / 2,
+            random.nextDouble()));
   }
 
   /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */

@@ -84,7 +84,7 @@ class AuditedStateTest {
     submitRange(100, 200, Change::upsert);
     driver.run();
     submitRange(0, 100, Change::upsert);
-    skew = new Thresholds.Skew(1, 0, 0, 1);
+    skew = new Thresholds.Skew(1, 0, 0, 1, 4);
   }
 
   @AfterEach

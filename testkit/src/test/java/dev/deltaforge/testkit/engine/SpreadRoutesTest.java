@@ -45,7 +45,8 @@ class SpreadRoutesTest {
   @Test
   void aRetractionFollowsItsAdditionThoughTheKeyCooledDownBetweenThem(@TempDir Path folder) {
     Thresholds low =
-        WithThresholds.of(new Thresholds.Skew(50, 0, 0.25, 4096), new Thresholds.TopK(16, 2, 100));
+        WithThresholds.of(
+            new Thresholds.Skew(50, 0, 0.25, 4096, 4), new Thresholds.TopK(16, 2, 100));
     Store store = Drivers.newStore(folder, 1);
     Runner runner = new WithThresholds(new ThreadRunner(store.storage(), 1), () -> low);
     try (JobDriver driver = new JobDriver(SpreadRoutesTest::define, store, runner)) {

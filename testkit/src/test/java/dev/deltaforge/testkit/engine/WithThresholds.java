@@ -18,7 +18,13 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         skew,
         topK,
         new Thresholds.Spills(
-            usual.heldRows(), usual.sortBufferBytes(), usual.blockBytes(), usual.smallBlocks(), 0),
+            usual.heldRows(),
+            usual.heldBytes(),
+            usual.sortBufferBytes(),
+            usual.blockBytes(),
+            usual.smallBlocks(),
+            0,
+            0),
         Thresholds.Compaction.DEFAULT);
   }
 

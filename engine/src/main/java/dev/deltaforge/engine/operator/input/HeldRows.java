@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.operator.Outlet;
+import dev.deltaforge.engine.task.Thresholds;
 import java.util.Arrays;
 
 /**
@@ -10,7 +11,6 @@ import java.util.Arrays;
  */
 final class HeldRows {
   private static final int MOST_ROWS = 1 << 13;
-  private static final int MOST_BYTES = 256 << 10;
 
   /** Open addressing, at most half full: one more than a row's number, or zero. */
   private final char[] slots = new char[2 * MOST_ROWS];
@@ -18,6 +18,7 @@ final class HeldRows {
   private final RowWriter bytes = new RowWriter();
   private final RowWriter released = new RowWriter();
   private final int mostRows;
+  private final int mostBytes;
   private Row[] rows = {};
   private int count;
 
@@ -31,8 +32,9 @@ final class HeldRows {
     long weight;
   }
 
-  HeldRows(int mostRows) {
-    this.mostRows = Math.min(mostRows, MOST_ROWS);
+  HeldRows(Thresholds.Spills spills) {
+    this.mostRows = Math.min(spills.heldRows(), MOST_ROWS);
+    this.mostBytes = spills.heldBytes();
   }
 
   /** Adds the weight to the same row if that is held, and says whether. */
@@ -51,7 +53,7 @@ final class HeldRows {
 
   /** Holds a row that has no twin, if there is room, and says whether. */
   boolean add(long hash, int channel, int via, RowWriter row, long weight) {
-    if (count == mostRows || row.length() > MOST_BYTES - bytes.length()) {
+    if (count == mostRows || row.length() > mostBytes - bytes.length()) {
       return false;
     }
     if (count == rows.length) {

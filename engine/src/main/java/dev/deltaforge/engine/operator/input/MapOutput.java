@@ -28,7 +28,7 @@ final class MapOutput implements Outlet {
   private long passedOn;
 
   MapOutput(Outlet next, Assignment assignment) {
-    this.held = new HeldRows(assignment.thresholds().spills().heldRows());
+    this.held = new HeldRows(assignment.thresholds().spills());
     this.next = next;
     this.secretHash = Hashing.polymurHash2_0(0, assignment.salt());
   }
