@@ -28,6 +28,10 @@ and nothing checked it. The random pipelines could not notice: they had no total
 The first two were weighed by reasoning only. The rule is now weaker: a sender may take back a row that the last version had, or that it has itself sent before.
 The format of saved state was raised, both for the mark and because a store of 0.1 may hold such a lost value. Its first run is a full one.
 
+Senders need not agree with each other. Until a sender starts to spread a key, what it sends home takes back only rows of the last version or its own additions, so no row at home falls below zero.
+`Spread` forwards a retraction only when it has no copy of that value left, and then all remaining copies are at home.
+A sender's list of spread keys stays short, because each new key must bring a fixed share of all the rows that the sender has seen.
+
 ## Other places with two routes
 
 We read each of them for the same mistake, and found none.
@@ -37,6 +41,7 @@ We read each of them for the same mistake, and found none.
 | `Gather`, and sums that combine at the sender | Nothing is saved on the way. Both routes end at home in the same run, and sums commute. |
 | A join's relay | Both routes end in the same shards, which depend on the row and the saved census alone. Home is told of every relayed row, by a notice that cannot cancel. |
 | A join's key that turns hot, or swaps sides | Each saved row is taken back from the place where it was read. |
+| A join's results, on their way to a reducer | Under [its delta rule](join-delta-rule.md), all that it takes back is pairs that the last version had, so their order does not matter. |
 | `HeadAndTail` | The saved head decides where a value lies, not a count. All copies of a value move together. |
 | `MergeTree` | A value's path is its hash. Nodes only summarize values, which stay where they are. |
 | `HeldRows` | Two rows cancel only if their routes are equal too. Otherwise both are sent, and the retraction is of a row that the last version had. |
@@ -56,7 +61,11 @@ totals and ordered reducers behind them. These are the seeds that found the bug 
 | The same, with survivors marked and the routes not yet fixed | the same 3 of 80; 34 of 1,000 |
 
 All of these failed with a row below zero, which is the loud form of the bug. `SpreadRoutesTest` has the silent one, in 1,120 records.
-On the fixed code 4,000 seeds pass, and nothing else appeared.
+On the fixed code 4,000 seeds passed, and nothing else appeared.
+
+An independent review then made the remaining thresholds of compaction, handovers, held rows and hot keys settable, which changed what each seed draws.
+So it put the bug back, and did not tune the generator again: seeds 17, 27 and 74 of the 80 fail, and 11 of 400 with the mark removed as well.
+It also added `ManySendersTest`, where maps, a join and totals send equal values to the same keys. One of its 10 seeds finds the bug.
 
 **Wrong guess.** We expected low thresholds to be enough. But a key that has been spread stays so, and a family that was too big stays fully listed, so with thresholds that are always low
 everything crosses once, in the first run, and never again. The generator names no particular sequence of events, but we did tune it while knowing the bug.
@@ -75,7 +84,7 @@ With temporary counters we checked that the 80 seeds do cross the thresholds: 17
 | Fingerprints | There are as many as kept records |
 | A shortlist's cutoffs | Were already part of the digest of their totals |
 
-This hashes no more rows than before, except for the forwarded retractions.
+This hashes no more rows than before, except for the forwarded retractions. We did not measure the effect of these changes on speed.
 
 Some things cannot be audited by digests. A digest is linear in rows, and a sum, a tree node or a cutoff is not: the hash of the row "total 7" has no relation to those of
 "total 3" and "add 4". To check such a row means to compute it again from all of its key's values, which is what an incremental run exists to avoid, and for a sum those values are not even saved.
