@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
@@ -21,6 +22,7 @@ import java.util.Set;
  * @param sampleEvery in a dry run, of how many changed records one is mapped; otherwise 0
  */
 public record Assignment(
+    Thresholds thresholds,
     Lanes lanes,
     int lane,
     boolean full,
@@ -38,6 +40,6 @@ public record Assignment(
 
   public Assignment sampling(int stride) {
     return new Assignment(
-        lanes, lane, full, saved, parts, replaced, timelines, spreadKeys, salt, stride);
+        thresholds, lanes, lane, full, saved, parts, replaced, timelines, spreadKeys, salt, stride);
   }
 }

@@ -16,6 +16,7 @@ import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -47,16 +48,19 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     Graph graph = context.graph();
     Plan plan = Plan.of(graph);
     FileSystem store = EngineFiles.of(context.files());
-    Handovers handovers = new Handovers(context, store);
+    Thresholds.Spills spills = assignment.thresholds().spills();
+    long segmentBytes = assignment.thresholds().compaction().segmentBytes();
+    Handovers handovers = new Handovers(context, store, spills.handoverBytes());
     FileSystem target = handsOver ? handovers.holdingFiles() : store;
     long memory = context.memoryBytes();
     try (var unused = ContextLoader.set(graph.loader());
         SegmentReader reader = new SegmentReader(store);
-        TaskFiles files = new TaskFiles(target, destination, lane());
+        TaskFiles files = new TaskFiles(target, destination, lane(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       List<Addition> copies = handovers.saveReceived(files);
-      Inbox inbox = new Inbox(handovers.rowBlocks(), lane(), memory, spool);
-      Outbox outbox = new Outbox(context, plan.stations(), assignment.lanes(), stage, inbox);
+      Inbox inbox = new Inbox(handovers.rowBlocks(), lane(), memory, spool, spills);
+      Outbox outbox =
+          new Outbox(context, plan.stations(), assignment.lanes(), stage, inbox, spills);
       Function<String, Step> newStep =
           name -> new Step(name, assignment, reader, files, outbox, spool, memory);
       List<TaskResult.OfStep> steps = runSteps(plan, inbox, outbox, newStep);

@@ -2,8 +2,10 @@ package dev.deltaforge.engine.operator.join;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.exchange.SpooledRows;
 import dev.deltaforge.engine.operator.BeforeAfter;
 import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.sorted.Cursor;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -24,7 +26,11 @@ class PartnersTest {
   @Test
   void savedRowsAreReadOnlyAFewTimesHoweverManyPassesThereAre() {
     try (Spool spool = new Spool(folder, new AtomicLong())) {
-      Partners partners = new Partners(this::side, BeforeAfter::after, spool);
+      Partners partners =
+          new Partners(
+              this::side,
+              BeforeAfter::after,
+              rows -> SpooledRows.of(rows, spool, Thresholds.Spills.DEFAULT.blockBytes()));
 
       for (int pass = 0; pass < 100; pass++) {
         assertThat(read(partners.cursor())).isEqualTo(Map.of("aa", 1L, "abc", 2L, "abd", 1L));
