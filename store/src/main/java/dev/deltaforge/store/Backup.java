@@ -15,10 +15,13 @@ import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.Version;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -121,15 +124,21 @@ record Backup(Store store, Ledger ledger, Storage target) {
         : kind == Kind.FILE && store.storage().isUnfinished(path);
   }
 
-  /** Requires the files that cannot be computed again: kept input, and pending batches. */
+  /**
+   * Requires the files that cannot be computed again: kept input, pending batches, and the input of
+   * the version that a pending rollback returns to.
+   */
   private void checkCopy(Version head) {
+    List<Batch> pending = Ledger.batchesOfCopy(target, ASIDE, head.inputVersion());
+    Set<String> kept = new HashSet<>(store.state(head.number()).files());
+    Rewind.of(pending).toVersion().ifPresent(version -> kept.addAll(store.state(version).files()));
     Map<String, Long> leastBytes = new TreeMap<>();
-    for (String file : store.state(head.number()).files()) {
+    for (String file : kept) {
       if (!Folders.isDerived(file)) {
         leastBytes.put(file, 0L);
       }
     }
-    for (Batch batch : Ledger.batchesOfCopy(target, ASIDE, head.inputVersion())) {
+    for (Batch batch : pending) {
       for (Part part : batch.parts()) {
         leastBytes.merge(part.index().file(), part.index().rootOffset(), Math::max);
         leastBytes.merge(part.bodies().file(), part.bodies().rootOffset(), Math::max);

@@ -176,6 +176,17 @@ class RollbackTest {
   }
 
   @Test
+  void aBackupIsRefusedIfInputThatAPendingRollbackNeedsIsMissing() {
+    advance(store, "b", 6);
+    store.rollBack("back", 1, false);
+    String file = store.state(1).segments(Fixtures.WORDS).get(0).file();
+    assertThat(store.state(6).files()).doesNotContain(file);
+    store.storage().delete(List.of(file));
+
+    assertFails(ErrorCode.DAMAGED_FILE, () -> store.copyTo(new Disk(1).connect()));
+  }
+
+  @Test
   void listsEveryBatchInPagesWhetherItsEntryIsLoggedOrFolded() {
     List<String> ids = new ArrayList<>();
     for (int round = 0; round < 10; round++) {
