@@ -78,7 +78,7 @@ public record Shard(Table table, List<Segment> segments, int first, int end, boo
   public Digest writeTo(OutputStream out, Format format, FileSystem files) throws IOException {
     Digest.Sum written = new Digest.Sum();
     RowSink sink = format.sink(table, out);
-    KeptRecords records = new KeptRecords(table.shape().first(table.keyFields()));
+    KeptRecords records = new KeptRecords(table.shape(), table.shape().first(table.keyFields()));
     RowWriter record = new RowWriter();
     try (SegmentReader reader = new SegmentReader(files)) {
       SetCursor rows = reader.set(segments);

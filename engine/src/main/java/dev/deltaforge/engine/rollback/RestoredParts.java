@@ -22,7 +22,6 @@ final class RestoredParts {
 
   private final SegmentFile file;
   private final Shape key;
-  private final KeptRecords records;
   private final List<Part> parts = new ArrayList<>();
   private final Digest.Sum read = new Digest.Sum();
   private final RowWriter line = new RowWriter();
@@ -34,7 +33,6 @@ final class RestoredParts {
   RestoredParts(SegmentFile file, Shape key) {
     this.file = file;
     this.key = key;
-    this.records = new KeptRecords(key);
   }
 
   /**
@@ -47,7 +45,7 @@ final class RestoredParts {
       while (rows.next()) {
         read.add(rows.row(), rows.length(), rows.weight());
         if (rows.weight() > 0) {
-          records.writeBody(rows, line);
+          KeptRecords.writeBody(rows, line);
         }
       }
       addLine(rows.key());

@@ -62,4 +62,24 @@ class ExportInputTest {
           .isZero();
     }
   }
+
+  record Rate(BigDecimal percent, String name) {}
+
+  @Test
+  void aDecimalKeyKeepsItsScale(@TempDir Path folder) throws IOException {
+    Input<Rate> rates = Input.of("rates", Rate.class, "percent");
+    try (Site from = new Site(folder.resolve("from"), rates, "percent");
+        Site to = new Site(folder.resolve("to"), rates, "percent")) {
+      from.file("first", "{\"percent\":1.50,\"name\":\"low\"}");
+      from.submit("first");
+      from.records();
+
+      new Exporter(from.store, from.runner, from.job)
+          .exportInputs(1, List.of("rates"), to.folder.toString());
+      to.submit("rates");
+
+      assertThat(to.records()).hasSize(1);
+      assertThat(to.store.head().tables()).isEqualTo(from.store.head().tables());
+    }
+  }
 }
