@@ -6,10 +6,9 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.ingest.json.KeyScales;
 import dev.deltaforge.engine.ingest.part.Parts;
-import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.input.KeyHistory;
+import dev.deltaforge.engine.state.KeptRecords;
 import dev.deltaforge.engine.state.QuarantineNote;
 import dev.deltaforge.engine.state.QuarantinedRow;
 import dev.deltaforge.engine.state.Sets;
@@ -65,19 +64,10 @@ final class QuarantineReader implements AutoCloseable {
 
   /** Returns the record as a JSON object, which {@code submit} would take. */
   Optional<byte[]> json(RecordKey key) {
-    int keyEnd = key.routed().length;
+    KeptRecords records = new KeptRecords(input.shape(), input.keyShape());
     return key.findIn(reader.set(segments))
-        .map(
-            row -> {
-              RowWriter fields = new RowWriter();
-              fields.writeBytes(row.row(), Partitions.PREFIX, keyEnd);
-              fields.writeBytes(
-                  row.row(), keyEnd + Parts.FINGERPRINT, QuarantinedRow.recordEnd(row));
-              new KeyScales(input.shape(), input.keyShape()).restore(fields);
-              RowWriter whole = Step.begin(new RowWriter());
-              whole.writeBytes(fields.bytes(), 0, fields.length());
-              return render(input.shape(), whole.bytes());
-            });
+        .map(row -> records.asTableRow(row, QuarantinedRow.recordEnd(row), new RowWriter()))
+        .map(record -> render(input.shape(), record.bytes()));
   }
 
   @Override

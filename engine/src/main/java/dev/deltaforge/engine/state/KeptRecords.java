@@ -30,9 +30,14 @@ public final class KeptRecords {
 
   /** Makes {@code out} the row's partition and all the record's fields, as a table's row is. */
   public RowWriter asTableRow(Cursor kept, RowWriter out) {
+    return asTableRow(kept, kept.length(), out);
+  }
+
+  /** The same for a row whose record ends at {@code end}, such as a {@link QuarantinedRow}. */
+  public RowWriter asTableRow(Cursor kept, int end, RowWriter out) {
     key.skip(in.reset(kept.row(), Partitions.PREFIX));
     fields.truncate(0).writeBytes(kept.row(), Partitions.PREFIX, in.position());
-    fields.writeBytes(kept.row(), in.position() + Parts.FINGERPRINT, kept.length());
+    fields.writeBytes(kept.row(), in.position() + Parts.FINGERPRINT, end);
     keyScales.restore(fields);
     out.truncate(0).writeBytes(kept.row(), 0, Partitions.PREFIX);
     out.writeBytes(fields.bytes(), 0, fields.length());
