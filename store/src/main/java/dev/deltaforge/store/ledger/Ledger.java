@@ -9,6 +9,7 @@ import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.List;
@@ -93,6 +94,24 @@ public record Ledger(
     try (BatchLog batches = open(storage, folder).batches()) {
       return batches.between(after, batches.head().accepted());
     }
+  }
+
+  /**
+   * Returns whether logs that were {@linkplain #copy copied} to a folder hold the version of each
+   * of their pending rollbacks. One that was accepted during the copy may lack its hold, or even
+   * its version.
+   */
+  public static boolean copyHoldsItsRollbacks(Storage storage, String folder) {
+    Upkeep upkeep = new Register<>(storage, folder + UPKEEP, Upkeep.class).get();
+    long place = headOfCopy(storage, folder).inputVersion();
+    for (Batch batch : batchesOfCopy(storage, folder, place)) {
+      place++;
+      if (batch.operation() instanceof Operation.Rollback rollback
+          && !upkeep.isHeld(rollback.toVersion(), place)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean exists(Storage storage) {
