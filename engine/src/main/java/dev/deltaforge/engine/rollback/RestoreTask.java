@@ -25,7 +25,12 @@ import java.util.function.Consumer;
  * Writes one lane's share of what a rollback changes. A declared input's share becomes parts, which
  * the run reads like any batch's. Any other kept set gets a segment that is simply added to it.
  */
-record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Destination destination)
+record RestoreTask(
+    int lane,
+    Lanes lanes,
+    List<SetDifference> differences,
+    Destination destination,
+    long segmentBytes)
     implements Task<RestoreTask.Result> {
   record Result(List<Written> written, long bytesRead, long cpuNanos, long wallNanos)
       implements Serializable {}
@@ -52,13 +57,14 @@ record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Desti
     }
   }
 
-  static RestoreTask of(int lane, Lanes lanes, List<SetDifference> all, Destination destination) {
+  static RestoreTask of(
+      int lane, Lanes lanes, List<SetDifference> all, Destination destination, long segmentBytes) {
     List<SetDifference> own =
         all.stream()
             .map(difference -> difference.within(lanes.first(lane), lanes.last(lane)))
             .filter(difference -> difference.bytes() > 0)
             .toList();
-    return new RestoreTask(lane, lanes, own, destination);
+    return new RestoreTask(lane, lanes, own, destination, segmentBytes);
   }
 
   @Override
@@ -68,7 +74,7 @@ record RestoreTask(int lane, Lanes lanes, List<SetDifference> differences, Desti
     // No version names this file, so the clean-up after the run deletes it.
     String path = destination.stateFolder() + "/restore-" + lane + "-" + UUID.randomUUID() + ".seg";
     try (SegmentReader reader = new SegmentReader(context.files());
-        TaskFiles kept = new TaskFiles(context.files(), destination, lane);
+        TaskFiles kept = new TaskFiles(context.files(), destination, lane, segmentBytes);
         SegmentFile parts = new SegmentFile(context.files(), path)) {
       List<Written> written = new ArrayList<>();
       for (SetDifference difference : differences) {

@@ -124,9 +124,10 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
     }
     Lanes lanes =
         new Lanes(runner.lanes(bytes * EXPANSION, store.partitions()), store.partitions());
+    long segmentBytes = runner.thresholds().compaction().segmentBytes();
     List<RestoreTask> tasks =
         IntStream.range(0, lanes.count())
-            .mapToObj(lane -> RestoreTask.of(lane, lanes, differences, destination))
+            .mapToObj(lane -> RestoreTask.of(lane, lanes, differences, destination, segmentBytes))
             .filter(task -> !task.differences().isEmpty())
             .toList();
     String name = "restore version " + version;
