@@ -58,7 +58,18 @@ class RandomQuarantinesTest {
   @MethodSource("seeds")
   void everyVersionEqualsARerunOverWhatIsNotSetAside(long seed, @TempDir Path folder) {
     random = new Random(~seed);
-    try (JobDriver started = Drivers.anyShape(new RandomJob(seed), folder, random, same -> same);
+    checkAHistory(Drivers.anyShape(new RandomJob(seed), folder, random, same -> same), folder);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void theSameHoldsWhateverTheThresholds(long seed, @TempDir Path folder) {
+    random = new Random(seed);
+    checkAHistory(Drivers.anyThresholds(new RandomJob(seed), folder, random), folder);
+  }
+
+  private void checkAHistory(JobDriver started, Path folder) {
+    try (started;
         Store opened = Store.open(new LocalStorage(folder.resolve("store")))) {
       driver = started;
       store = opened;
