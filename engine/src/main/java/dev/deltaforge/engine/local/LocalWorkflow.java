@@ -10,6 +10,7 @@ import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.io.FileSystem;
 import java.io.Serializable;
 import java.nio.file.Path;
@@ -84,7 +85,7 @@ final class LocalWorkflow implements Workflow {
   /** Returns the task's result; or null, once this or another task has failed for good. */
   private <R extends Serializable> R attempt(
       Stage<R> stage, Task<R> task, AtomicReference<Throwable> failure) {
-    for (int attempt = 1; failure.get() == null; attempt++) {
+    for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
       try {
         Context context = new Context(stage.number(), task.lane());
         context.checkWanted();
@@ -98,11 +99,25 @@ final class LocalWorkflow implements Workflow {
             e instanceof DeltaForgeException known
                 && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE;
         if (!passing || attempt == ATTEMPTS) {
-          failure.compareAndSet(null, e);
+          failure.accumulateAndGet(e, LocalWorkflow::either);
+          return null;
         }
       }
     }
     return null;
+  }
+
+  /** After a poison record the other tasks still run, so that one run names all such records. */
+  private static boolean stopsOthers(Throwable failure) {
+    return failure instanceof PoisonRecordException poison ? poison.isFull() : failure != null;
+  }
+
+  private static Throwable either(Throwable first, Throwable second) {
+    if (first instanceof PoisonRecordException some
+        && second instanceof PoisonRecordException more) {
+      return some.plus(more);
+    }
+    return first == null ? second : first;
   }
 
   private synchronized void deliver(List<Letter> letters) {

@@ -5,6 +5,9 @@ import dev.deltaforge.store.error.ErrorCode;
 
 /** Turns what goes wrong deep inside a step into a message that names the step and the key. */
 public final class Failures {
+  /** An exception's message may quote all of a hostile record. */
+  private static final int LONGEST_DETAIL = 500;
+
   private Failures() {}
 
   /** Says that one of the job's maps threw. */
@@ -12,6 +15,34 @@ public final class Failures {
     return thrown instanceof DeltaForgeException || thrown instanceof MapFailed
         ? thrown
         : new MapFailed(map, thrown);
+  }
+
+  /**
+   * Returns whether an input record is to blame for what was thrown while it was being mapped. A
+   * class that cannot be loaded would fail any record, and a full heap may be a neighbour's doing.
+   *
+   * @param whileSending whether it was thrown on a row's way out of the task, where the disk, the
+   *     cluster and the reducers that combine at the sender can fail
+   */
+  public static boolean isOfRecord(Throwable thrown, boolean whileSending) {
+    return thrown instanceof StackOverflowError
+        || !(whileSending
+            || thrown instanceof DeltaForgeException
+            || thrown instanceof LinkageError
+            || thrown instanceof VirtualMachineError);
+  }
+
+  /** Returns what the job's own code threw. */
+  public static Throwable unwrap(Throwable thrown) {
+    return thrown instanceof MapFailed ? thrown.getCause() : thrown;
+  }
+
+  /** Says what the job's code threw, and in which map if that is known. */
+  public static String describe(Throwable thrown) {
+    String what = unwrap(thrown).toString();
+    return (thrown instanceof MapFailed ? "its map to " + thrown.getMessage() : "its code")
+        + " threw "
+        + (what.length() <= LONGEST_DETAIL ? what : what.substring(0, LONGEST_DETAIL) + "…");
   }
 
   /** Says that a row was taken back more often than it was added. */
@@ -42,7 +73,7 @@ public final class Failures {
           A full run (run --mode full) takes nothing back, and so gets past this."""
               .formatted(step, key, thrown.getMessage()));
     }
-    Throwable cause = thrown instanceof MapFailed ? thrown.getCause() : thrown;
+    Throwable cause = unwrap(thrown);
     return new DeltaForgeException(
         ErrorCode.USER_CODE,
         """

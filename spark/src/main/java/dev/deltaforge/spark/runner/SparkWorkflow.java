@@ -13,6 +13,7 @@ import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.spark.worker.StageWork;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.PoisonRecordException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,9 +98,10 @@ final class SparkWorkflow implements Workflow {
           if (abandoned) {
             throw new CancellationException("The workflow was abandoned.");
           }
-          finished.forEach(SparkWorkflow::throwFailure);
-          throwFailure(outcomes);
+          finished.forEach(earlier -> throwFailure(earlier, true));
+          throwFailure(outcomes, false);
         });
+    throwFailure(outcomes, true);
     jobs += running.submissions();
     finished.add(outcomes);
 
@@ -154,11 +156,20 @@ final class SparkWorkflow implements Workflow {
         outcomes);
   }
 
-  private static void throwFailure(CollectionAccumulator<? extends Outcome<?>> outcomes) {
+  /** Poison records wait for the stage to end, so that one run names all of them. */
+  private static void throwFailure(
+      CollectionAccumulator<? extends Outcome<?>> outcomes, boolean ended) {
+    PoisonRecordException all = null;
     for (Outcome<?> outcome : outcomes.value()) {
       if (outcome instanceof Outcome.Failed<?> failed) {
-        throw failed.failure();
+        if (!(failed.failure() instanceof PoisonRecordException poison)) {
+          throw failed.failure();
+        }
+        all = all == null ? poison : all.plus(poison);
       }
+    }
+    if (all != null && (ended || all.isFull())) {
+      throw all;
     }
   }
 }

@@ -16,10 +16,11 @@ import dev.deltaforge.store.sorted.Partitions;
 final class MapOutput implements Outlet {
   private static final Hasher64 MIXER = Hashing.komihash5_0();
 
-  private final Outlet next;
   private final Outlet counted = this::passOn;
   private final Hasher64 secretHash;
   private final HeldRows held = new HeldRows();
+  private Outlet next;
+  private boolean sending;
   private boolean holding;
   private boolean holdsAll;
   private long hash;
@@ -76,6 +77,18 @@ final class MapOutput implements Outlet {
     }
   }
 
+  /** Returns whether a row is on its way out, or was when the way out threw. */
+  boolean isSending() {
+    return sending;
+  }
+
+  /** Drops what is held, and every row from now on. */
+  void discardAll() {
+    next = Outlet.NOWHERE;
+    sending = false;
+    held.clear();
+  }
+
   long hash() {
     return hash;
   }
@@ -92,6 +105,8 @@ final class MapOutput implements Outlet {
 
   private void passOn(int channel, int via, RowWriter row, long weight) {
     passedOn += channel == ASIDE ? 0 : Math.abs(weight);
+    sending = true;
     next.send(channel, via, row, weight);
+    sending = false;
   }
 }

@@ -60,6 +60,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   public void run(Cursor delta, Step step) {
     Pass pass = new Pass(step);
     walk(new Group(delta, key), pass, step);
+    pass.failed.throwIfAny();
     step.findings().results = pass.keptChange.digest();
   }
 
@@ -82,7 +83,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   private final class Pass {
     private final Step step;
     private final MapOutput made;
-    private final Sink<T> sink;
+    private final FailedRecords failed = new FailedRecords(input, name(), key);
     private final SetCursor records;
     private final SetCursor fingerprints;
     private final SetWriter recordChanges;
@@ -95,6 +96,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final RowWriter newPrint = new RowWriter();
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
+    private Sink<T> sink;
 
     Pass(Step step) {
       this.step = step;
@@ -138,8 +140,9 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
     private Volume takeBack(int keyEnd) {
       Volume old = map(oldRecord, keyEnd, -1, oldPrint);
-      if (!Arrays.equals(
-          oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
+      if (failed.isEmpty()
+          && !Arrays.equals(
+              oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
         throw Failures.mapsDifferently();
       }
       return old;
@@ -169,7 +172,18 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       int rest = keyEnd + Parts.FINGERPRINT;
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
       fields.writeBytes(record.bytes(), rest, record.length());
-      sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+      try {
+        sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+      } catch (Throwable e) {
+        if (!Failures.isOfRecord(e, made.isSending())) {
+          throw e;
+        }
+        // The task has failed. It sends nothing more, and goes on only to find other such records.
+        failed.add(record, keyEnd, weight < 0, e);
+        made.discardAll();
+        sink = output.open(step);
+        return Volume.NONE;
+      }
       Volume volume = new Volume(record.length(), made.rows());
       print.writeBytes(record.bytes(), 0, rest);
       Trace.write(print, made.hash(), volume);

@@ -1,0 +1,110 @@
+package dev.deltaforge.testkit.engine;
+
+import static dev.deltaforge.testkit.Change.upsert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.store.error.FailedRecord;
+import dev.deltaforge.store.error.PoisonRecordException;
+import dev.deltaforge.testkit.JobDriver;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A run that fails on particular input records says which they are. */
+class PoisonRecordTest {
+  record Item(long id, long value) {}
+
+  @Test
+  void oneRunNamesEveryRecordThatThrows() {
+    try (JobDriver driver =
+        JobDriver.of(mapping(item -> item.id() % 40 == 7 ? dive(item) : item))) {
+      submit(driver, 100);
+
+      List<FailedRecord> failed = poisonOf(driver).records();
+
+      assertThat(failed).extracting(FailedRecord::key).containsExactlyInAnyOrder("7", "47", "87");
+      for (FailedRecord record : failed) {
+        assertThat(new RowReader().reset(record.keyBytes(), 0).readLong())
+            .hasToString(record.key());
+        assertThat(record.fingerprintBytes()).hasSize(16);
+        assertThat(record.step()).isEqualTo("map items");
+        assertThat(record.detail()).contains("StackOverflowError");
+      }
+    }
+  }
+
+  @Test
+  void aJobThatFailsOnEverythingNamesABoundedNumber() {
+    try (JobDriver driver = JobDriver.of(mapping(item -> new Item(1 / item.value(), 0)))) {
+      submit(driver, 1000);
+
+      assertThat(poisonOf(driver).records()).hasSize(PoisonRecordException.MOST_RECORDS);
+    }
+  }
+
+  @Test
+  void aFailedRetractionNamesTheOldRecord() {
+    AtomicBoolean armed = new AtomicBoolean();
+    Job job = mapping(item -> armed.get() && item.value() == 0 ? dive(item) : item);
+    try (JobDriver driver = JobDriver.of(job)) {
+      submit(driver, 10);
+      driver.run();
+      armed.set(true);
+      driver.submit("items", List.of(upsert(new Item(3, 1))));
+
+      assertThat(poisonOf(driver).records())
+          .extracting(FailedRecord::key, FailedRecord::retraction)
+          .containsExactly(tuple("3", true));
+    }
+  }
+
+  @Test
+  void aReducersFailureBlamesNoRecord() {
+    Job job =
+        jobOf(
+            items ->
+                items
+                    .groupBy(Long.class, item -> 5L)
+                    .reduceWhole("all", Item.class, (key, all, out) -> dive(new Item(0, 0))));
+    try (JobDriver driver = JobDriver.of(job)) {
+      submit(driver, 10);
+
+      assertThatThrownBy(driver::run)
+          .isNotInstanceOf(PoisonRecordException.class)
+          .hasMessageContainingAll("step 'all'", "at key 5");
+    }
+  }
+
+  private static PoisonRecordException poisonOf(JobDriver driver) {
+    return catchThrowableOfType(PoisonRecordException.class, () -> driver.run(Mode.INCREMENTAL));
+  }
+
+  private static Item dive(Item item) {
+    return item.id() < 0 ? item : new Item(dive(item).id() + 1, 0);
+  }
+
+  private static void submit(JobDriver driver, long count) {
+    driver.submit(
+        "items", LongStream.range(0, count).mapToObj(id -> upsert(new Item(id, 0))).toList());
+  }
+
+  private static Job mapping(UnaryOperator<Item> map) {
+    return jobOf(items -> items.map(Item.class, map));
+  }
+
+  private static Job jobOf(UnaryOperator<Rows<Item>> steps) {
+    return pipeline ->
+        pipeline.output(
+            "out", steps.apply(pipeline.input(Input.of("items", Item.class, "id"))), "id");
+  }
+}
