@@ -4,6 +4,7 @@ import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
 import dev.deltaforge.cli.command.operate.BackupCommand;
+import dev.deltaforge.cli.command.operate.CancelCommand;
 import dev.deltaforge.cli.command.operate.CleanCommand;
 import dev.deltaforge.cli.command.operate.DeployCommand;
 import dev.deltaforge.cli.command.operate.InitCommand;
@@ -43,6 +44,7 @@ public final class Main {
           InitCommand.class,
           SubmitCommand.class,
           RunCommand.class,
+          CancelCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
           GetCommand.class,

@@ -126,6 +126,12 @@ public final class Client {
         new Request("POST", "/v1/versions/%s/verifications", version), JsonNode.class);
   }
 
+  /** Stops the run and the verifications under way. Returns "run" or "verify" for each. */
+  public List<String> cancel() {
+    record Cancelled(List<String> cancelled) {}
+    return servers.ask(new Request("POST", "/v1/cancellations"), Cancelled.class).cancelled();
+  }
+
   /** Keeps a version from clean-up for {@code lease}. To keep it longer, pin it again. */
   public void pin(long version, Duration lease) {
     servers.ask(

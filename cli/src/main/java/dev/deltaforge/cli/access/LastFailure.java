@@ -2,10 +2,12 @@ package dev.deltaforge.cli.access;
 
 import static dev.deltaforge.store.json.Json.WIRE;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.RecordAtFault;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +22,12 @@ final class LastFailure {
   private static final Logger LOG = LoggerFactory.getLogger(LastFailure.class);
   private static final String PREFIX = "last-failure-";
 
-  private record Note(Instant at, ErrorCode code, String message, int attempts) {}
+  private record Note(
+      Instant at,
+      ErrorCode code,
+      String message,
+      int attempts,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecordAtFault> records) {}
 
   private LastFailure() {}
 
@@ -29,7 +36,13 @@ final class LastFailure {
       long head = store.head().number();
       int attempts = find(store, head).map(note -> note.path("attempts").asInt()).orElse(0) + 1;
       byte[] note =
-          WIRE.write(new Note(Instant.now(), failure.code(), failure.getMessage(), attempts));
+          WIRE.write(
+              new Note(
+                  Instant.now(),
+                  failure.code(),
+                  failure.getMessage(),
+                  attempts,
+                  RecordAtFault.in(failure)));
       forget(store);
       // A reader must know a file's size, so the name tells it.
       store.storage().putIfAbsent(PREFIX + head + "-" + note.length, note);

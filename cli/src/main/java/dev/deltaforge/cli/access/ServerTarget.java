@@ -87,6 +87,11 @@ record ServerTarget(Client client) implements Target {
   }
 
   @Override
+  public List<String> cancel() {
+    return client.cancel();
+  }
+
+  @Override
   public Explanation explain() {
     return WIRE.read(client.explain(), Explanation.class);
   }

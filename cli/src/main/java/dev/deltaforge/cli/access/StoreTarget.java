@@ -22,8 +22,11 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.report.VersionReport;
+import dev.deltaforge.engine.task.CancelRequests;
+import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
+import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.CleanUp;
 import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.Store;
@@ -40,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,11 +54,13 @@ final class StoreTarget implements Target {
 
   private final Store store;
   private final Optional<String> sparkUrl;
+  private final Optional<Duration> recordBudget;
   private Tables tables;
 
-  StoreTarget(String location, Optional<String> sparkUrl) {
+  StoreTarget(String location, Optional<String> sparkUrl, Optional<Duration> recordBudget) {
     this.store = Store.open(Storage.at(location));
     this.sparkUrl = sparkUrl;
+    this.recordBudget = recordBudget;
   }
 
   @Override
@@ -69,10 +75,12 @@ final class StoreTarget implements Target {
   @Override
   public RunReport run(Mode mode, Progress progress) {
     Jobs.followUpgrade(store);
-    try (Runner runner = runner()) {
-      return new Engine(store, runner).run(() -> Jobs.current(store), mode, progress);
+    try {
+      return cancellable("run", engine -> engine.run(() -> Jobs.current(store), mode, progress));
     } catch (DeltaForgeException failure) {
-      LastFailure.record(store, failure);
+      if (failure.code() != ErrorCode.CANCELLED) {
+        LastFailure.record(store, failure);
+      }
       throw failure;
     }
   }
@@ -130,9 +138,12 @@ final class StoreTarget implements Target {
 
   @Override
   public Verification verify(long version) {
-    try (Runner runner = runner()) {
-      return new Engine(store, runner).verify(Jobs.current(store), version);
-    }
+    return cancellable("verify", engine -> engine.verify(Jobs.current(store), version));
+  }
+
+  @Override
+  public List<String> cancel() {
+    return CancelRequests.cancelAll(store.storage());
   }
 
   @Override
@@ -162,10 +173,24 @@ final class StoreTarget implements Target {
     }
   }
 
+  private <T> T cancellable(String name, Function<Engine, T> work) {
+    Cancellations cancellations = new Cancellations(store.storage());
+    return cancellations.during(
+        name,
+        () -> {
+          try (Runner runner = cancellations.cancellable(runner())) {
+            return work.apply(new Engine(store, runner));
+          }
+        });
+  }
+
   private Runner runner() {
     return sparkUrl
-        .map(url -> RunnerProvider.find().connect(url, store))
-        .orElseGet(() -> new ThreadRunner(store.storage(), THREADS));
+        .map(url -> RunnerProvider.find().connect(url, store, recordBudget))
+        .orElseGet(
+            () ->
+                new ThreadRunner(store.storage(), THREADS)
+                    .withRecordBudget(recordBudget.orElse(Supervision.DEFAULT_RECORD_BUDGET)));
   }
 
   private Tables tables() {

@@ -27,8 +27,17 @@ import java.util.Optional;
 public interface Target extends AutoCloseable {
   /** Opens a store's location, or servers' URLs joined by commas. */
   static Target open(String name, Optional<String> sparkUrl) {
+    return open(name, sparkUrl, Optional.empty());
+  }
+
+  /** As {@link #open(String, Optional)}, with the CPU time that one input record may take. */
+  static Target open(String name, Optional<String> sparkUrl, Optional<Duration> recordBudget) {
     if (!name.startsWith("http://") && !name.startsWith("https://")) {
-      return new StoreTarget(name, sparkUrl);
+      return new StoreTarget(name, sparkUrl, recordBudget);
+    }
+    if (recordBudget.isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "Servers use their own budget. Give --record-budget to serve.");
     }
     if (sparkUrl.isPresent()) {
       throw new DeltaForgeException(
@@ -60,6 +69,9 @@ public interface Target extends AutoCloseable {
   Export export(long version, List<String> tables, Format format, String out);
 
   Verification verify(long version);
+
+  /** Stops the runs and verifications under way. Returns "run" or "verify" for each. */
+  List<String> cancel();
 
   Explanation explain();
 

@@ -2,6 +2,7 @@ package dev.deltaforge.cli.command;
 
 import dev.deltaforge.cli.access.Target;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Parameters;
 
@@ -15,7 +16,7 @@ public abstract class TargetCommand extends Subcommand {
 
   @Override
   public final Integer call() throws IOException {
-    try (Target target = Target.open(targetName, sparkUrl())) {
+    try (Target target = Target.open(targetName, sparkUrl(), recordBudget())) {
       return call(target);
     }
   }
@@ -23,6 +24,10 @@ public abstract class TargetCommand extends Subcommand {
   protected abstract int call(Target target) throws IOException;
 
   Optional<String> sparkUrl() {
+    return Optional.empty();
+  }
+
+  protected Optional<Duration> recordBudget() {
     return Optional.empty();
   }
 

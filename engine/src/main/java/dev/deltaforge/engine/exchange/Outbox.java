@@ -2,6 +2,7 @@ package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.engine.exchange.Channel.Way;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.Cursor;
@@ -56,7 +57,7 @@ public final class Outbox {
     }
     held += buffers[channel].add(row, length, weight);
     if (held > budget) {
-      flush();
+      TaskWatch.current().flush(this::flush);
     }
   }
 

@@ -4,6 +4,8 @@ import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.watch.JobHooks;
+import dev.deltaforge.engine.watch.JobRewriter;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.File;
@@ -74,7 +76,7 @@ final class JobLoader extends ClassLoader {
       throw e;
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
       throw unfit(className, String.valueOf(e.getCause()), e);
-    } catch (RuntimeException | LinkageError e) {
+    } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
     }
   }
@@ -86,13 +88,15 @@ final class JobLoader extends ClassLoader {
       return Job.class.getClassLoader().loadClass(name);
     } else if (name.equals(Lambdas.class.getName())) {
       return Lambdas.class;
+    } else if (name.equals(JobHooks.class.getName())) {
+      return JobHooks.class;
     }
     URL resource = findResource(classFile(name));
     if (resource == null) {
       throw new ClassNotFoundException(name);
     }
     try (InputStream in = resource.openStream()) {
-      byte[] bytes = LambdaLinking.redirect(in.readAllBytes());
+      byte[] bytes = LambdaLinking.redirect(JobRewriter.rewrite(in.readAllBytes()));
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);

@@ -8,12 +8,14 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.io.FileSystem;
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +33,7 @@ final class LocalWorkflow implements Workflow {
   private final ExecutorService pool;
   private final ThreadRunner.Resources resources;
   private final Graph graph;
+  private final Duration recordBudget;
   private final Map<Integer, Mailbox> mailboxes = new ConcurrentHashMap<>();
   private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
   private volatile boolean abandoned;
@@ -40,10 +43,12 @@ final class LocalWorkflow implements Workflow {
 
   private record Letter(int stage, int lane, Block block) {}
 
-  LocalWorkflow(ExecutorService pool, ThreadRunner.Resources resources, Graph graph) {
+  LocalWorkflow(
+      ExecutorService pool, ThreadRunner.Resources resources, Graph graph, Duration recordBudget) {
     this.pool = pool;
     this.resources = resources;
     this.graph = graph;
+    this.recordBudget = recordBudget;
   }
 
   @Override
@@ -88,8 +93,13 @@ final class LocalWorkflow implements Workflow {
     for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
       try {
         Context context = new Context(stage.number(), task.lane());
-        context.checkWanted();
-        R result = task.run(context);
+        R result =
+            new Supervision(recordBudget, context::checkWanted, null)
+                .run(
+                    () -> {
+                      context.sent.clear();
+                      return task.run(context);
+                    });
         deliver(context.sent);
         counts.accumulateAndGet(
             new TaskCounts(1, attempt - 1, 0, context.sent.size()), TaskCounts::plus);

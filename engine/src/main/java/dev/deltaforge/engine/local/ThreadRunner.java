@@ -3,8 +3,10 @@ package dev.deltaforge.engine.local;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.io.FileSystem;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -25,6 +27,7 @@ public final class ThreadRunner implements Runner {
   private final int threads;
   private final ExecutorService pool;
   private final Resources resources;
+  private volatile Duration recordBudget = Supervision.DEFAULT_RECORD_BUDGET;
 
   /** What the tasks of all workflows draw on. */
   record Resources(FileSystem files, long taskMemory, AtomicLong blockMemory, Path scratch) {}
@@ -56,6 +59,12 @@ public final class ThreadRunner implements Runner {
             (tooLate, closed) -> tooLate.run());
   }
 
+  /** Sets how much CPU time the maps may spend on one input record, and returns this runner. */
+  public ThreadRunner withRecordBudget(Duration budget) {
+    recordBudget = budget;
+    return this;
+  }
+
   @Override
   public int lanes(long inputBytes, int partitions) {
     long worthwhile = Math.max(1, inputBytes / LEAST_LANE_BYTES);
@@ -67,7 +76,7 @@ public final class ThreadRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int lanes) {
-    return new LocalWorkflow(pool, resources, job.graph());
+    return new LocalWorkflow(pool, resources, job.graph(), recordBudget);
   }
 
   /** Tasks that have not begun, or come later, are still run: they fail at once, and say why. */

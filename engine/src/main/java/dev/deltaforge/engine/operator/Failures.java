@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.engine.watch.OutOfHeapException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 
@@ -7,6 +8,8 @@ import dev.deltaforge.store.error.ErrorCode;
 public final class Failures {
   /** An exception's message may quote all of a hostile record. */
   private static final int LONGEST_DETAIL = 500;
+
+  private static final int DEEPEST_CAUSE = 16;
 
   private Failures() {}
 
@@ -18,18 +21,27 @@ public final class Failures {
   }
 
   /**
-   * Returns whether an input record is to blame for what was thrown while it was being mapped. A
-   * class that cannot be loaded would fail any record, and a full heap may be a neighbour's doing.
-   *
-   * @param whileSending whether it was thrown on a row's way out of the task, where the disk, the
-   *     cluster and the reducers that combine at the sender can fail
+   * Returns whether an input record is to blame for what its maps threw. A class that cannot be
+   * loaded would fail any record, and the JVM's own errors say nothing about this one.
    */
-  public static boolean isOfRecord(Throwable thrown, boolean whileSending) {
+  public static boolean isOfRecord(Throwable thrown) {
     return thrown instanceof StackOverflowError
-        || !(whileSending
-            || thrown instanceof DeltaForgeException
+        || !(thrown instanceof DeltaForgeException
             || thrown instanceof LinkageError
-            || thrown instanceof VirtualMachineError);
+            || thrown instanceof VirtualMachineError
+            || thrown instanceof ThreadDeath);
+  }
+
+  /** Returns whether the heap ran out, even if the job's code has wrapped that error. */
+  public static boolean isOutOfMemory(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++) {
+      if (cause instanceof OutOfMemoryError) {
+        return true;
+      }
+      cause = cause.getCause();
+    }
+    return false;
   }
 
   /** Returns what the job's own code threw. */
@@ -63,6 +75,9 @@ public final class Failures {
   public static DeltaForgeException explain(Throwable thrown, String step, String key) {
     if (thrown instanceof DeltaForgeException known) {
       return known;
+    }
+    if (isOutOfMemory(thrown)) {
+      return new OutOfHeapException(step, key, thrown);
     }
     if (thrown instanceof Inconsistent inconsistent) {
       return new DeltaForgeException(

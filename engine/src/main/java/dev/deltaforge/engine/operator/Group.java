@@ -103,7 +103,9 @@ public final class Group extends Cursor {
   public void withKey(String operator, Runnable work) {
     try {
       work.run();
-    } catch (Exception | StackOverflowError | AssertionError | LinkageError e) {
+    } catch (ThreadDeath stopped) {
+      throw stopped;
+    } catch (Throwable e) {
       throw Failures.explain(e, operator, keyText());
     }
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.engine.watch.TaskWatch;
 import java.util.function.Supplier;
 
 /**
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
  */
 public final class Guard {
   private final Thread task = Thread.currentThread();
+  private final TaskWatch watch = TaskWatch.current();
   private Throwable failure;
 
   /** Passes a row on for the function. */
@@ -48,5 +50,6 @@ public final class Guard {
       failure = new IllegalStateException("rows were read or passed on in another thread");
     }
     check();
+    watch.check();
   }
 }

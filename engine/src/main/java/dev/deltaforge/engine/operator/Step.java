@@ -7,6 +7,7 @@ import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
+import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -26,6 +27,7 @@ public final class Step {
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
   private final RowReader in = new RowReader();
+  private final TaskWatch watch = TaskWatch.current();
   private Outlet outlet;
   private long source;
 
@@ -80,6 +82,7 @@ public final class Step {
 
   /** Runs {@code work} for the group's current key, which is a source of its own. */
   public void withKey(Group group, Runnable work) {
+    watch.check();
     nextSource();
     group.withKey(operator, work);
   }

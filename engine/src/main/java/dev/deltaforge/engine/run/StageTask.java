@@ -74,6 +74,11 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     }
   }
 
+  @Override
+  public boolean mapsRecords() {
+    return stage == Plan.MAP;
+  }
+
   /** Runs the stage's own operators, and any later one whose rows have stayed in this task. */
   private List<TaskResult.OfStep> runSteps(
       Plan plan, Inbox inbox, Outbox outbox, Function<String, Step> newStep) {

@@ -4,6 +4,8 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.ServiceLoader;
 
 /** The way to a cluster, whose libraries are on the class path only when one is used. */
@@ -11,8 +13,10 @@ public interface RunnerProvider {
   /**
    * Returns a runner on the cluster at {@code masterUrl}. It takes the cluster from any earlier
    * runner of this store, so call it only as the leader, and close it when deposed.
+   *
+   * @param recordBudget the CPU time for one input record, if not as Spark's settings say
    */
-  Runner connect(String masterUrl, Store store);
+  Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget);
 
   /** Returns the store's files through this machine's disk cache, unless they are local anyway. */
   FileSystem cached(Store store);

@@ -7,5 +7,10 @@ public interface Task<R extends Serializable> extends Serializable {
   /** Returns its lane, which decides the blocks it gets and the machine that suits it best. */
   int lane();
 
+  /** Returns whether it runs the job's maps on input records. */
+  default boolean mapsRecords() {
+    return false;
+  }
+
   R run(TaskContext context);
 }

@@ -22,7 +22,7 @@ public interface TaskContext {
   /** Returns the blocks sent to this task, in any order. */
   List<Block> inbox();
 
-  /** Throws if nobody waits for this attempt any more. A long task asks now and then. */
+  /** Throws if nobody waits for this attempt any more. Any thread may ask. */
   void checkWanted();
 
   /** Sends bytes, which now belong to the runner, to a lane of a later stage. */

@@ -17,6 +17,7 @@ import java.util.List;
   @Type(Order.Explain.class),
   @Type(Order.ListWorkers.class),
   @Type(Order.Verify.class),
+  @Type(Order.Cancel.class),
   @Type(Order.Export.class)
 })
 public sealed interface Order {
@@ -32,6 +33,9 @@ public sealed interface Order {
   record ListWorkers() implements Order {}
 
   record Verify(long version) implements Order {}
+
+  /** Stops the run and the verifications under way. */
+  record Cancel() implements Order {}
 
   record Export(long version, List<String> tables, Format format, String folder) implements Order {}
 }

@@ -48,6 +48,9 @@ public final class OrderRoutes {
             errands,
             ask(this::takeOver)),
         new Route(POST, "/v1/runs", Role.WRITE, gates.waits(), ask(OrderRoutes::run)),
+        // Not behind the gate of the verifications that it is to stop.
+        new Route(
+            POST, "/v1/cancellations", Role.ADMIN, gates.waits(), ask(any -> new Order.Cancel())),
         new Route(GET, "/v1/workers", Role.READ, errands, ask(any -> new Order.ListWorkers())),
         new Route(GET, "/v1/explanation", Role.READ, errands, ask(any -> new Order.Explain())),
         new Route(POST, version + "/verifications", Role.ADMIN, errands, ask(OrderRoutes::verify)),

@@ -6,6 +6,7 @@ import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.server.election.Activity.Running;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.RecordAtFault;
 import java.time.Instant;
 
 /** Tells all servers what the leader is doing and how its last run ended. Thread-safe. */
@@ -40,7 +41,9 @@ final class Announcer {
   /** Returns what it announced, which says how many runs have failed in a row. */
   synchronized Failure failed(DeltaForgeException cause) {
     int attempts = lastFailure == null ? 1 : lastFailure.attempts() + 1;
-    lastFailure = new Failure(Instant.now(), cause.code(), cause.getMessage(), attempts);
+    lastFailure =
+        new Failure(
+            Instant.now(), cause.code(), cause.getMessage(), attempts, RecordAtFault.in(cause));
     idle();
     return lastFailure;
   }

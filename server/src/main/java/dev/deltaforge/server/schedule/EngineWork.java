@@ -11,6 +11,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.server.election.Order;
 import dev.deltaforge.server.metrics.Metrics;
@@ -35,6 +36,7 @@ public final class EngineWork implements Work {
   private final int keepVersions;
   private final Logbook logbook;
   private final Bell publications;
+  private final Cancellations cancellations;
   private volatile Connection connection;
   private volatile boolean closed;
 
@@ -53,6 +55,7 @@ public final class EngineWork implements Work {
     this.runners = runners;
     this.keepVersions = keepVersions;
     this.publications = publications;
+    cancellations = new Cancellations(store.storage());
     logbook = new Logbook(store, metrics);
   }
 
@@ -110,10 +113,10 @@ public final class EngineWork implements Work {
     } else if (order instanceof Order.ListWorkers) {
       return Map.of("workers", connected().runner().workers());
     } else if (order instanceof Order.Verify verify) {
-      return store
-          .kept()
-          .holding(
-              verify.version(), () -> connected().engine().verify(job.get(), verify.version()));
+      Supplier<Object> check = () -> connected().engine().verify(job.get(), verify.version());
+      return cancellations.during("verify", () -> store.kept().holding(verify.version(), check));
+    } else if (order instanceof Order.Cancel) {
+      return Map.of("cancelled", cancellations.cancelAll());
     } else if (order instanceof Order.Export export) {
       Exporter exporter = new Exporter(store, connected().runner(), job.get());
       return store
@@ -130,7 +133,7 @@ public final class EngineWork implements Work {
   private synchronized Connection connected() {
     if (connection == null && !closed) {
       Runner runner = runners.get();
-      connection = new Connection(runner, new Engine(store, runner));
+      connection = new Connection(runner, new Engine(store, cancellations.cancellable(runner)));
       if (closed) {
         runner.close();
       }
@@ -145,7 +148,7 @@ public final class EngineWork implements Work {
     Instant started = Instant.now();
     RunReport report;
     try {
-      report = run.apply(connected().engine());
+      report = cancellations.during("run", () -> run.apply(connected().engine()));
     } catch (RuntimeException e) {
       logbook.failed(started);
       throw e;

@@ -9,6 +9,8 @@ import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.Order;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.FailedRecord;
+import dev.deltaforge.store.error.RecordAtFault;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -123,10 +125,12 @@ public final class Scheduler implements Leader {
     var asked = runs.take();
     CompletableFuture<JsonNode> result =
         asked.isPresent() ? asked.get().getValue() : new CompletableFuture<>();
+    long pendingBefore = 0;
     try {
       if (asked.isEmpty() && !timetable.isDue(Instant.now(), work::seemsPending)) {
         return false;
       }
+      pendingBefore = work.seemsPending();
       long start = System.nanoTime();
       JsonNode report = run(asked.isPresent() ? asked.get().getKey() : new Order.Run(Mode.AUTO));
       timetable.succeeded(Duration.ofNanos(System.nanoTime() - start));
@@ -134,7 +138,14 @@ public final class Scheduler implements Leader {
       result.complete(report);
     } catch (Throwable e) {
       DeltaForgeException failure = explain(e);
-      fail(failure);
+      if (failure.code() == ErrorCode.CANCELLED) {
+        cancelled(pendingBefore);
+      } else {
+        fail(failure);
+        if (isCostlyToRepeat(failure)) {
+          timetable.hold(Instant.now(), pendingBefore);
+        }
+      }
       result.completeExceptionally(failure);
     }
     return true;
@@ -158,6 +169,25 @@ public final class Scheduler implements Leader {
     } catch (Throwable e) {
       result.completeExceptionally(explain(e));
     }
+  }
+
+  /** Batches that came during the cancelled run must not start it again at once. */
+  private void cancelled(long pendingBefore) {
+    LOG.info("A run was cancelled.");
+    long pending = pendingBefore;
+    try {
+      pending = work.seemsPending();
+    } catch (DeltaForgeException e) {
+      LOG.debug("The pending batches cannot be counted.", e);
+    }
+    timetable.cancelled(Instant.now(), pending);
+    announcer.idle();
+  }
+
+  /** A retry would fill the heap, kill executors or use up the budget again, to the same end. */
+  private static boolean isCostlyToRepeat(DeltaForgeException failure) {
+    return RecordAtFault.in(failure).stream()
+        .anyMatch(record -> record.cause() != FailedRecord.Cause.THREW);
   }
 
   private void fail(DeltaForgeException failure) {

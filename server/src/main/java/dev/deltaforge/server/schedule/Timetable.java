@@ -19,6 +19,9 @@ final class Timetable {
   private Instant nextTick;
   private Instant retry;
 
+  /** While runs are held back, how many batches were pending when that began; otherwise -1. */
+  private long pendingWhenHeld = -1;
+
   /** The first period counts from {@code start}. */
   Timetable(Schedule schedule, Instant start) {
     this.schedule = schedule;
@@ -27,6 +30,13 @@ final class Timetable {
 
   /** Asks {@code pending} only if its answer matters. */
   boolean isDue(Instant now, LongSupplier pending) {
+    if (pendingWhenHeld >= 0) {
+      boolean wantsNews = retry != null || schedule.equals(Schedule.NOW);
+      if (now.isBefore(nextTick) && !(wantsNews && pending.getAsLong() != pendingWhenHeld)) {
+        return false;
+      }
+      pendingWhenHeld = -1;
+    }
     if (retry != null && !schedule.equals(Schedule.OFF)) {
       return !now.isBefore(retry) || retry.isAfter(now.plus(LONGEST_BACK_OFF));
     }
@@ -49,9 +59,23 @@ final class Timetable {
   void succeeded(Duration took) {
     burst.runTook(took);
     retry = null;
+    pendingWhenHeld = -1;
+  }
+
+  /** Starts no run before the next period; or on the schedule "now", before the next batch. */
+  void cancelled(Instant now, long pending) {
+    retry = null;
+    hold(now, pending);
+  }
+
+  /** Puts off the retry of a failure until the next period, or until another batch has come. */
+  void hold(Instant now, long pending) {
+    pendingWhenHeld = pending;
+    nextTick = nextTick.isAfter(now) ? nextTick : schedule.period().map(now::plus).orElseThrow();
   }
 
   void failed(Instant now, int attempts) {
+    pendingWhenHeld = -1;
     Duration backOff = FIRST_BACK_OFF.multipliedBy(1L << Math.min(attempts - 1, 16));
     retry = now.plus(backOff.compareTo(LONGEST_BACK_OFF) < 0 ? backOff : LONGEST_BACK_OFF);
   }

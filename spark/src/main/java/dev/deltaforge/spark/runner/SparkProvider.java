@@ -3,14 +3,21 @@ package dev.deltaforge.spark.runner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
 import dev.deltaforge.spark.cache.CacheSettings;
+import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FileSystem;
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.spark.SparkConf;
 
 /** Offers Spark to the rest of DeltaForge. */
 public final class SparkProvider implements RunnerProvider {
   @Override
-  public Runner connect(String masterUrl, Store store) {
-    return new SparkRunner(masterUrl, store, Settings.load());
+  public Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget) {
+    SparkConf settings = Settings.load();
+    recordBudget.ifPresent(
+        time -> settings.set(WorkerPlugin.RECORD_BUDGET, time.toMillis() + "ms"));
+    return new SparkRunner(masterUrl, store, settings);
   }
 
   @Override

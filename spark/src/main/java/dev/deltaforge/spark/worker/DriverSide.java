@@ -8,11 +8,13 @@ import java.util.Map;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.util.Utils;
 
 /** The other end of every executor's {@link Pulse}: tells the roster, and answers from it. */
 final class DriverSide implements DriverPlugin {
   private Roster roster;
+  private MapAttempts mapAttempts;
 
   @Override
   public Map<String, String> init(SparkContext spark, PluginContext context) {
@@ -20,6 +22,8 @@ final class DriverSide implements DriverPlugin {
         new Roster(
             InstantSource.system(), Integer.parseInt(context.conf().get(WorkerPlugin.PARTITIONS)));
     spark.addSparkListener(roster);
+    TaskSchedulerImpl scheduler = (TaskSchedulerImpl) spark.taskScheduler();
+    mapAttempts = new MapAttempts(scheduler::isExecutorAlive);
     return Map.of();
   }
 
@@ -28,6 +32,10 @@ final class DriverSide implements DriverPlugin {
     if (message instanceof Pulse.Introduction first) {
       roster.introduce(first.executor(), first.cache());
       return null;
+    }
+    if (message instanceof MapAttempts.Report report) {
+      MapAttempts.Briefing briefing = mapAttempts.receive(report);
+      return briefing == null ? null : Utils.serialize(briefing);
     }
     Pulse.Beat beat = (Pulse.Beat) message;
     String executor = beat.executor();

@@ -28,7 +28,7 @@ final class ExecutorSide implements ExecutorPlugin {
       OptimizingCompiler.skip(conf.get("spark.deltaforge.unoptimized"));
     }
     CacheSettings cache = CacheSettings.of(conf);
-    site = Site.open(conf.get(WorkerPlugin.STORE), conf.get(WorkerPlugin.STORE_ID), cache);
+    site = Site.open(conf.get(WorkerPlugin.STORE), conf.get(WorkerPlugin.STORE_ID), cache, context);
     // A storage's client takes seconds to load. If this fails, the first task says why.
     CompletableFuture.runAsync(site::files);
     try {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.api.plugin.PluginContext;
 
 /** What the tasks in one executor share, for as long as it lives. Thread-safe. */
 final class Site {
@@ -21,19 +22,21 @@ final class Site {
   private final String location;
   private final String storeId;
   private final CacheSettings cache;
+  private final PluginContext driver;
   private final AtomicLong spoolBudget = new AtomicLong(SPOOLS_BYTES);
   private Storage storage;
   private volatile FileSystem files;
 
-  private Site(String location, String storeId, CacheSettings cache) {
+  private Site(String location, String storeId, CacheSettings cache, PluginContext driver) {
+    this.driver = driver;
     this.location = location;
     this.storeId = storeId;
     this.cache = cache;
   }
 
   /** Sets up this process, which serves one application at a time. */
-  static Site open(String location, String storeId, CacheSettings cache) {
-    current = new Site(location, storeId, cache);
+  static Site open(String location, String storeId, CacheSettings cache, PluginContext driver) {
+    current = new Site(location, storeId, cache, driver);
     return current;
   }
 
@@ -52,6 +55,10 @@ final class Site {
   /** Returns the cache, if there is one and the store is open by now. */
   Optional<CachedFiles> cache() {
     return files instanceof CachedFiles cached ? Optional.of(cached) : Optional.empty();
+  }
+
+  PluginContext driver() {
+    return driver;
   }
 
   long cacheBytes() {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.CollectionAccumulator;
 import org.apache.spark.util.TaskCompletionListener;
@@ -47,8 +48,16 @@ public record StageWork<R extends Serializable>(
       List<Block> inbox = new ArrayList<>();
       parcels.forEachRemaining(
           parcel -> Parcels.unpack(parcel, block -> inbox.add(received.add(block))));
-      Outbox outbox = new Outbox(task.lane(), sendsTo, lanes, sent);
-      R result = task.run(new Attempt(site, reads, job, tasksPerHeap, inbox, outbox, spark));
+      record Ran<T>(T result, Outbox outbox) {}
+      Supplier<Ran<R>> attempt =
+          () -> {
+            Outbox empty = new Outbox(task.lane(), sendsTo, lanes, sent);
+            return new Ran<>(
+                task.run(new Attempt(site, reads, job, tasksPerHeap, inbox, empty, spark)), empty);
+          };
+      Ran<R> ran = new SupervisedAttempt(site.driver(), spark, outcomes.id(), task).run(attempt);
+      Outbox outbox = ran.outbox();
+      R result = ran.result();
       faults.strike(Faults.Moment.AFTER_WORK, spark);
       outcomes.add(
           new Outcome.Done<>(task.lane(), result, outbox.blocks(), outbox.finish(driverBytes)));

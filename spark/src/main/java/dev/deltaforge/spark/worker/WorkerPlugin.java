@@ -13,6 +13,8 @@ import scala.reflect.ClassTag;
  * Has Spark start our code with its processes: a {@link DriverSide}, and each {@link ExecutorSide}.
  */
 public final class WorkerPlugin implements SparkPlugin {
+  public static final String RECORD_BUDGET = "spark.deltaforge.recordBudget";
+
   static final String STORE = "spark.deltaforge.store";
   static final String STORE_ID = "spark.deltaforge.store.id";
   static final String PARTITIONS = "spark.deltaforge.store.partitions";

@@ -25,13 +25,16 @@ public enum ErrorCode {
   /** The storage or the cluster failed, or cannot promise durability now. */
   UNAVAILABLE(Blame.CIRCUMSTANCE),
   /** There is too much to do now. */
-  OVERLOADED(Blame.CIRCUMSTANCE);
+  OVERLOADED(Blame.CIRCUMSTANCE),
+  /** An operator cancelled the work. */
+  CANCELLED(Blame.OPERATOR);
 
   /** Who is at fault. Only {@code CIRCUMSTANCE} is worth a plain retry. */
   public enum Blame {
     CALLER,
     JOB,
     DATA,
+    OPERATOR,
     CIRCUMSTANCE
   }
 

@@ -1,10 +1,13 @@
 package dev.deltaforge.cli.command.cluster;
 
+import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cluster.description.Description;
 import dev.deltaforge.server.schedule.Schedule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that go into a cluster's description. */
@@ -48,6 +51,8 @@ final class DescriptionOptions {
       description = "JVM options for a role, or for 'executor'.")
   Map<String, String> jvm;
 
+  @Mixin RecordBudgetOption recordBudget;
+
   Description description() {
     List<String> jarPaths =
         jars == null ? null : jars.stream().map(jar -> jar.toAbsolutePath().toString()).toList();
@@ -63,7 +68,16 @@ final class DescriptionOptions {
         cores,
         null,
         null,
-        settings,
+        settings(),
         jvm);
+  }
+
+  /** The budget is kept as the setting of Spark's that it is. */
+  private Map<String, String> settings() {
+    Map<String, String> all = new TreeMap<>(settings == null ? Map.of() : settings);
+    recordBudget
+        .budget()
+        .ifPresent(time -> all.put("spark.deltaforge.recordBudget", time.toMillis() + "ms"));
+    return all;
   }
 }

@@ -1,12 +1,14 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.KeepOption;
+import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
+import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.server.Server;
 import dev.deltaforge.server.Settings;
 import dev.deltaforge.server.election.Council;
@@ -20,6 +22,7 @@ import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.sorted.NativeCode;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +63,8 @@ public final class ServeCommand extends Subcommand {
 
   @Mixin KeepOption keep;
 
+  @Mixin RecordBudgetOption recordBudget;
+
   @Option(names = "--spark", paramLabel = "URL", description = "Run on this Spark master.")
   Optional<String> spark;
 
@@ -96,6 +101,8 @@ public final class ServeCommand extends Subcommand {
     var address = new Address(host, port, new Tokens(environment), tls);
     var settings = new Settings(address, Schedule.parse(every), keep.versions(), exportRoot);
 
+    Optional<Duration> budget = recordBudget.budget();
+
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
     Store store = Store.open(Storage.at(location));
@@ -105,7 +112,7 @@ public final class ServeCommand extends Subcommand {
             files(store),
             new Ingest(store, threads),
             () -> Jobs.current(store),
-            () -> runner(store));
+            () -> runner(store, budget));
     // Not a shutdown hook, which would race with those by which Spark and HDFS shut down.
     var stop = new CountDownLatch(1);
     List.of("TERM", "INT")
@@ -123,11 +130,12 @@ public final class ServeCommand extends Subcommand {
   }
 
   /** Is called as the server begins to lead, so a follower never changes the leader's job. */
-  private Runner runner(Store store) {
+  private Runner runner(Store store, Optional<Duration> budget) {
     Jobs.followUpgrade(store);
     return spark.isPresent()
-        ? RunnerProvider.find().connect(spark.get(), store)
-        : new ThreadRunner(store.storage(), threads);
+        ? RunnerProvider.find().connect(spark.get(), store, budget)
+        : new ThreadRunner(store.storage(), threads)
+            .withRecordBudget(budget.orElse(Supervision.DEFAULT_RECORD_BUDGET));
   }
 
   private Council council(Store store) {

@@ -2,11 +2,14 @@ package dev.deltaforge.cli.command.publish;
 
 import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.command.KeepOption;
+import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.WorkCommand;
 import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
+import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +36,13 @@ public final class RunCommand extends WorkCommand {
   boolean steps;
 
   @Mixin KeepOption keep;
+
+  @Mixin RecordBudgetOption recordBudget;
+
+  @Override
+  protected Optional<Duration> recordBudget() {
+    return recordBudget.budget();
+  }
 
   @Override
   protected int call(Target target) {

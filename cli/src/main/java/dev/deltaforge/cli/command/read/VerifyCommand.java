@@ -1,11 +1,15 @@
 package dev.deltaforge.cli.command.read;
 
 import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.WorkCommand;
 import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.text.ReportText;
 import dev.deltaforge.engine.report.Verification;
+import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -15,6 +19,13 @@ import picocli.CommandLine.Option;
 public final class VerifyCommand extends WorkCommand {
   @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
   Long version;
+
+  @Mixin RecordBudgetOption recordBudget;
+
+  @Override
+  protected Optional<Duration> recordBudget() {
+    return recordBudget.budget();
+  }
 
   @Override
   protected int call(Target target) {

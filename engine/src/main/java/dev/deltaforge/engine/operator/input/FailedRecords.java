@@ -6,52 +6,114 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.KeyText;
+import dev.deltaforge.engine.watch.Heap;
+import dev.deltaforge.engine.watch.JobHooks;
+import dev.deltaforge.engine.watch.OutOfHeapException;
+import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.error.FailedRecord;
+import dev.deltaforge.store.error.FailedRecord.Cause;
 import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.sorted.Partitions;
+import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
 
-/** Collects the records on which one task's maps threw, so that a single run can name them all. */
+/**
+ * Knows which record one task is mapping, and decides whether that record is to blame for a
+ * failure. It collects the records that throw, so that a single run can name them all.
+ */
 final class FailedRecords {
+  private final TaskWatch watch = TaskWatch.current();
   private final String input;
   private final String step;
   private final Shape key;
   private PoisonRecordException failure;
+  private RowWriter record;
+  private int keyEnd;
+  private boolean retraction;
 
   FailedRecords(String input, String step, Shape key) {
     this.input = input;
     this.step = step;
     this.key = key;
+    watch.beginRecords(
+        () ->
+            current(
+                Cause.EXECUTOR_DIED,
+                "the executor died each time that it mapped this record, last with no other task"
+                    + " running. It may have run out of memory"));
   }
 
   boolean isEmpty() {
     return failure == null;
   }
 
-  /** Adds a row of the kept input. Throws at once if a failure has no room for any more. */
-  void add(RowWriter record, int keyEnd, boolean retraction, Throwable thrown) {
-    byte[] bytes = record.bytes();
-    FailedRecord failed =
-        new FailedRecord(
-            input,
-            KeyText.of(key, new RowReader().reset(bytes, Partitions.PREFIX)),
-            HexFormat.of().formatHex(bytes, Partitions.PREFIX, keyEnd),
-            HexFormat.of().formatHex(bytes, keyEnd, keyEnd + Parts.FINGERPRINT),
-            step,
-            retraction,
-            FailedRecord.Cause.THREW,
-            Failures.describe(thrown));
-    PoisonRecordException one = new PoisonRecordException(List.of(failed), Failures.unwrap(thrown));
-    failure = failure == null ? one : failure.plus(one);
+  /** Says that this row of the kept input is about to be mapped. */
+  void enter(RowWriter row, int endOfKey, boolean isRetraction) {
+    record = row;
+    keyEnd = endOfKey;
+    retraction = isRetraction;
+    watch.enterRecord();
+  }
+
+  void leave() {
+    watch.leaveRecord();
+  }
+
+  /**
+   * Takes what was thrown since {@link #enter}, and returns whether the record is to blame. Throws
+   * if the task is not to go on to other records.
+   */
+  boolean blame(Throwable thrown) {
+    TaskWatch.Alarm alarm = watch.abandonRecord().orElse(null);
+    if (watch.isFlushing()) {
+      // The disk, the cluster, or a reducer that combines the rows of many records has failed.
+      return false;
+    } else if (alarm == TaskWatch.Alarm.TIME) {
+      String detail = "it took more than %s s of CPU time, the limit that --record-budget sets";
+      BigDecimal seconds = BigDecimal.valueOf(watch.budgetMillis(), 3).stripTrailingZeros();
+      add(current(Cause.TIME, detail.formatted(seconds.toPlainString())), thrown);
+      throw failure;
+    } else if (alarm == TaskWatch.Alarm.HEAP || Failures.isOutOfMemory(thrown)) {
+      String detail = "it exhausted the heap of %d MiB, with no other task running";
+      throw new OutOfHeapException(
+          current(Cause.HEAP, detail.formatted(Heap.MAX_BYTES >> 20)), thrown);
+    } else if (thrown instanceof JobHooks.ExitError) {
+      add(current(Cause.EXECUTOR_DIED, thrown.getMessage()), thrown);
+    } else if (Failures.isOfRecord(thrown)) {
+      add(current(Cause.THREW, Failures.describe(thrown)), thrown);
+    } else {
+      return false;
+    }
     if (failure.isFull()) {
+      throw failure;
+    }
+    return true;
+  }
+
+  /** Says that no more records follow, and throws if any has failed. */
+  void finish() {
+    watch.endRecords();
+    if (failure != null) {
       throw failure;
     }
   }
 
-  void throwIfAny() {
-    if (failure != null) {
-      throw failure;
-    }
+  private void add(FailedRecord failed, Throwable thrown) {
+    PoisonRecordException one = new PoisonRecordException(List.of(failed), Failures.unwrap(thrown));
+    failure = failure == null ? one : failure.plus(one);
+  }
+
+  private FailedRecord current(Cause cause, String detail) {
+    byte[] bytes = record.bytes();
+    return new FailedRecord(
+        input,
+        KeyText.of(key, new RowReader().reset(bytes, Partitions.PREFIX)),
+        HexFormat.of().formatHex(bytes, Partitions.PREFIX, keyEnd),
+        HexFormat.of().formatHex(bytes, keyEnd, keyEnd + Parts.FINGERPRINT),
+        step,
+        retraction,
+        cause,
+        detail);
   }
 }

@@ -20,7 +20,6 @@ final class MapOutput implements Outlet {
   private final Hasher64 secretHash;
   private final HeldRows held = new HeldRows();
   private Outlet next;
-  private boolean sending;
   private boolean holding;
   private boolean holdsAll;
   private long hash;
@@ -77,15 +76,9 @@ final class MapOutput implements Outlet {
     }
   }
 
-  /** Returns whether a row is on its way out, or was when the way out threw. */
-  boolean isSending() {
-    return sending;
-  }
-
   /** Drops what is held, and every row from now on. */
   void discardAll() {
     next = Outlet.NOWHERE;
-    sending = false;
     held.clear();
   }
 
@@ -105,8 +98,6 @@ final class MapOutput implements Outlet {
 
   private void passOn(int channel, int via, RowWriter row, long weight) {
     passedOn += channel == ASIDE ? 0 : Math.abs(weight);
-    sending = true;
     next.send(channel, via, row, weight);
-    sending = false;
   }
 }

@@ -60,7 +60,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   public void run(Cursor delta, Step step) {
     Pass pass = new Pass(step);
     walk(new Group(delta, key), pass, step);
-    pass.failed.throwIfAny();
+    pass.failed.finish();
     step.findings().results = pass.keptChange.digest();
   }
 
@@ -172,14 +172,15 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       int rest = keyEnd + Parts.FINGERPRINT;
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
       fields.writeBytes(record.bytes(), rest, record.length());
+      failed.enter(record, keyEnd, weight < 0);
       try {
         sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+        failed.leave();
       } catch (Throwable e) {
-        if (!Failures.isOfRecord(e, made.isSending())) {
+        if (!failed.blame(e)) {
           throw e;
         }
         // The task has failed. It sends nothing more, and goes on only to find other such records.
-        failed.add(record, keyEnd, weight < 0, e);
         made.discardAll();
         sink = output.open(step);
         return Volume.NONE;

@@ -1,0 +1,28 @@
+package dev.deltaforge.cli.command.operate;
+
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.TargetCommand;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "cancel",
+    header = "Stop the run or the verify under way. Batches stay pending.",
+    description = {
+      "On a store, it stops what any process is running there, and takes a few seconds.",
+      "Servers then start no run until the next is due, or is asked for."
+    })
+public final class CancelCommand extends TargetCommand {
+  @Override
+  protected int call(Target target) {
+    List<String> cancelled = target.cancel();
+    return report(
+        Map.of("cancelled", cancelled),
+        () ->
+            cancelled.isEmpty()
+                ? "There was no run or verify to stop."
+                : "Cancelled the %s. Batches stay pending."
+                    .formatted(String.join(" and the ", cancelled)));
+  }
+}

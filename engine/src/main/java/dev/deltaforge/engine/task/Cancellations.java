@@ -1,0 +1,172 @@
+package dev.deltaforge.engine.task;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Spot;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.State;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The runs and verifications that one process has under way, which an operator may cancel.
+ *
+ * <p>To cancel one abandons the workflows that its thread has opened, or opens later. It is never
+ * interrupted, so a run that has finished its last stage still commits. Thread-safe.
+ */
+public final class Cancellations {
+  /** How long a cancellation waits to see its effect. */
+  static final long PATIENCE_SECONDS = 30;
+
+  private final Storage storage;
+  private final Map<Thread, Operation> underWay = new ConcurrentHashMap<>();
+
+  /** Its operations also obey the {@link CancelRequests} in this store. */
+  public Cancellations(Storage storage) {
+    this.storage = storage;
+  }
+
+  /** Returns a view of {@code runner} whose workflows can be cancelled. */
+  public Runner cancellable(Runner runner) {
+    return new CancellableRunner(runner);
+  }
+
+  /** Does the work, which must use a {@link #cancellable} runner on this thread. */
+  public <T> T during(String name, Supplier<T> work) {
+    Operation operation = new Operation(name);
+    underWay.put(Thread.currentThread(), operation);
+    CancelRequests.Listener requests = CancelRequests.listen(storage, name, operation::cancel);
+    boolean stopped = false;
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      stopped = operation.isCancelled();
+      throw stopped ? cancelled(name, e) : e;
+    } finally {
+      underWay.remove(Thread.currentThread());
+      requests.ended(stopped);
+      operation.stopped.complete(stopped);
+    }
+  }
+
+  /** Cancels all that is under way, and returns the names of what did not finish all the same. */
+  public List<String> cancelAll() {
+    List<Operation> operations = List.copyOf(underWay.values());
+    operations.forEach(Operation::cancel);
+    return operations.stream()
+        .filter(Operation::awaitStop)
+        .map(operation -> operation.name)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns the failure for an operation that has been told to stop, and has not. */
+  static DeltaForgeException stillRunning(String name) {
+    return new DeltaForgeException(
+        ErrorCode.CANCELLED,
+        "The %s is cancelled, but has not stopped after %d s. It may be waiting for the storage."
+            .formatted(name, PATIENCE_SECONDS));
+  }
+
+  private static DeltaForgeException cancelled(String name, Throwable cause) {
+    return new DeltaForgeException(
+        ErrorCode.CANCELLED,
+        "The %s was cancelled. Accepted batches are safe, and stay pending.".formatted(name),
+        cause);
+  }
+
+  private static final class Operation {
+    private final String name;
+    private final List<Workflow> workflows = new ArrayList<>();
+    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+    private boolean cancelled;
+
+    Operation(String name) {
+      this.name = name;
+    }
+
+    synchronized void add(Workflow workflow) {
+      workflows.add(workflow);
+      if (cancelled) {
+        workflow.abandon();
+      }
+    }
+
+    synchronized void cancel() {
+      cancelled = true;
+      workflows.forEach(Workflow::abandon);
+    }
+
+    synchronized boolean isCancelled() {
+      return cancelled;
+    }
+
+    boolean awaitStop() {
+      Boolean result =
+          stopped.copy().completeOnTimeout(null, PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+      if (result == null) {
+        throw stillRunning(name);
+      }
+      return result;
+    }
+  }
+
+  private final class CancellableRunner implements Runner {
+    private final Runner runner;
+
+    CancellableRunner(Runner runner) {
+      this.runner = runner;
+    }
+
+    @Override
+    public Workflow open(JobCode job, int lanes) {
+      Workflow workflow = runner.open(job, lanes);
+      Operation operation = underWay.get(Thread.currentThread());
+      if (operation != null) {
+        operation.add(workflow);
+      }
+      return workflow;
+    }
+
+    @Override
+    public Runner uncached() {
+      return new CancellableRunner(runner.uncached());
+    }
+
+    @Override
+    public int lanes(long inputBytes, int partitions) {
+      return runner.lanes(inputBytes, partitions);
+    }
+
+    @Override
+    public int roamingLanes(long inputBytes, int partitions) {
+      return runner.roamingLanes(inputBytes, partitions);
+    }
+
+    @Override
+    public int[] readers(List<Spot> spots, int lanes) {
+      return runner.readers(spots, lanes);
+    }
+
+    @Override
+    public void expect(State state) {
+      runner.expect(state);
+    }
+
+    @Override
+    public List<String> workers() {
+      return runner.workers();
+    }
+
+    @Override
+    public void close() {
+      runner.close();
+    }
+  }
+}

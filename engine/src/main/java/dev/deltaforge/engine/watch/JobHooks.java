@@ -1,0 +1,39 @@
+package dev.deltaforge.engine.watch;
+
+/** What a job's classes call once {@link JobRewriter} has rewritten them. */
+public final class JobHooks {
+  private JobHooks() {}
+
+  /** The job's code tried to end the process. */
+  public static final class ExitError extends Error {
+    private static final long serialVersionUID = 1;
+
+    private ExitError(String call, int status) {
+      super("it called %s(%d), which would have ended the process".formatted(call, status));
+    }
+
+    @Override
+    public String toString() {
+      return getMessage();
+    }
+  }
+
+  public static void exit(int status) {
+    throw new ExitError("System.exit", status);
+  }
+
+  public static void exit(Runtime unused, int status) {
+    throw new ExitError("Runtime.exit", status);
+  }
+
+  public static void halt(Runtime unused, int status) {
+    throw new ExitError("Runtime.halt", status);
+  }
+
+  /** Throws again what the job's code has caught, if that was meant to stop it. */
+  public static void caught(Object thrown) {
+    if (thrown instanceof ThreadDeath || thrown instanceof ExitError) {
+      throw (Error) thrown;
+    }
+  }
+}

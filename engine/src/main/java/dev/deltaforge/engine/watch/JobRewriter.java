@@ -1,0 +1,147 @@
+package dev.deltaforge.engine.watch;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+/**
+ * Rewrites a job's classes as they are loaded, in two ways. {@code System.exit}, {@code
+ * Runtime.exit} and {@code Runtime.halt} throw instead of ending the process. And {@code catch
+ * (Throwable)} no longer swallows that error, or the one by which a task is stopped.
+ *
+ * <p>This guards against careless code. It is no sandbox: reflection gets past it.
+ */
+public final class JobRewriter {
+  private static final String HOOKS = JobHooks.class.getName().replace('.', '/');
+  private static final Set<String> CATCH_ALLS =
+      Set.of("java/lang/Throwable", "java/lang/Error", "java/lang/ThreadDeath");
+
+  /** For each method that ends the process, the descriptor of its namesake among the hooks. */
+  private static final Map<String, String> EXITS =
+      Map.of(
+          "java/lang/System.exit", "(I)V",
+          "java/lang/Runtime.exit", "(Ljava/lang/Runtime;I)V",
+          "java/lang/Runtime.halt", "(Ljava/lang/Runtime;I)V");
+
+  private JobRewriter() {}
+
+  /** Returns the class file to define. Most have nothing to rewrite, and are not even parsed. */
+  public static byte[] rewrite(byte[] classFile) {
+    String text = new String(classFile, ISO_8859_1);
+    // A constant is preceded by its length.
+    boolean mayExit = text.contains("\0\4exit") || text.contains("\0\4halt");
+    return mayExit || CATCH_ALLS.stream().anyMatch(text::contains)
+        ? Rewriter.apply(classFile)
+        : classFile;
+  }
+
+  private static final class Rewriter extends ClassVisitor {
+    private Rewriter(ClassWriter writer) {
+      super(Opcodes.ASM9, writer);
+    }
+
+    static byte[] apply(byte[] classFile) {
+      try {
+        ClassReader reader = new ClassReader(classFile);
+        ClassWriter writer = new ClassWriter(reader, 0);
+        reader.accept(new Rewriter(writer), 0);
+        return writer.toByteArray();
+      } catch (IllegalArgumentException | IndexOutOfBoundsException damagedOrTooLarge) {
+        // If it is damaged, the JVM will say so better.
+        return classFile;
+      }
+    }
+
+    @Override
+    public MethodVisitor visitMethod(
+        int access, String name, String descriptor, String signature, String[] exceptions) {
+      return new MethodRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
+    }
+  }
+
+  private record CatchAll(Label start, Label end, Label handler) {}
+
+  private static final class MethodRewriter extends MethodVisitor {
+    private final List<CatchAll> catchAlls = new ArrayList<>();
+    private final Set<Label> passed = new HashSet<>();
+    private boolean atHandler;
+
+    MethodRewriter(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitTryCatchBlock(Label start, Label end, Label handler, String type) {
+      if (type != null && CATCH_ALLS.contains(type)) {
+        catchAlls.add(new CatchAll(start, end, handler));
+      }
+      super.visitTryCatchBlock(start, end, handler, type);
+    }
+
+    /** A handler that covers itself is left alone, as it would catch the error for ever. */
+    @Override
+    public void visitLabel(Label label) {
+      passed.add(label);
+      List<CatchAll> here = catchAlls.stream().filter(block -> block.handler == label).toList();
+      atHandler =
+          !here.isEmpty()
+              && here.stream().noneMatch(b -> passed.contains(b.start) && !passed.contains(b.end));
+      super.visitLabel(label);
+    }
+
+    /** Compilers begin a handler by storing what it caught. */
+    @Override
+    public void visitVarInsn(int opcode, int variable) {
+      if (atHandler && opcode == Opcodes.ASTORE) {
+        super.visitInsn(Opcodes.DUP);
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC, HOOKS, "caught", "(Ljava/lang/Object;)V", false);
+      }
+      atHandler = false;
+      super.visitVarInsn(opcode, variable);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      String hook = EXITS.get(owner + "." + name);
+      if (hook == null) {
+        super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+      } else {
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOKS, name, hook, false);
+      }
+    }
+
+    /** Covers method references, such as {@code System::exit}. */
+    @Override
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle bootstrap, Object... arguments) {
+      Object[] rewritten = arguments.clone();
+      for (int i = 0; i < rewritten.length; i++) {
+        if (rewritten[i] instanceof Handle method) {
+          String hook = EXITS.get(method.getOwner() + "." + method.getName());
+          if (hook != null) {
+            rewritten[i] = new Handle(Opcodes.H_INVOKESTATIC, HOOKS, method.getName(), hook, false);
+          }
+        }
+      }
+      super.visitInvokeDynamicInsn(name, descriptor, bootstrap, rewritten);
+    }
+
+    @Override
+    public void visitMaxs(int stack, int locals) {
+      super.visitMaxs(catchAlls.isEmpty() ? stack : stack + 1, locals);
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package dev.deltaforge.engine.watch;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.FailedRecord;
+import dev.deltaforge.store.error.PoisonRecordException;
+import java.util.List;
+
+/**
+ * The heap ran out while a step worked on a key. That blames nobody yet: the error strikes whoever
+ * allocates next. {@link Supervision} finds out whose fault it was.
+ */
+public final class OutOfHeapException extends DeltaForgeException {
+  private static final long serialVersionUID = 1;
+
+  private final FailedRecord suspect;
+
+  public OutOfHeapException(String step, String key, Throwable cause) {
+    this(step, key, null, cause);
+  }
+
+  /** The heap ran out while this input record was being mapped. */
+  public OutOfHeapException(FailedRecord suspect, Throwable cause) {
+    this(suspect.step(), suspect.key(), suspect, cause);
+  }
+
+  private OutOfHeapException(String step, String key, FailedRecord suspect, Throwable cause) {
+    super(
+        ErrorCode.USER_CODE,
+        """
+        Out of memory in step '%s', at key %s, although no other task was running. Nothing was \
+        published, and the batches stay pending. Look for a leak in the job, or give it a larger \
+        heap, such as DELTAFORGE_JAVA_OPTS=-Xmx8g or a higher spark.executor.memory."""
+            .formatted(step, key),
+        cause);
+    this.suspect = suspect;
+  }
+
+  /** Returns the failure to report if nothing but this task can have filled the heap. */
+  DeltaForgeException confirmed() {
+    return suspect == null ? this : new PoisonRecordException(List.of(suspect), getCause());
+  }
+}

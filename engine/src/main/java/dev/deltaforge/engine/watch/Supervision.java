@@ -1,0 +1,80 @@
+package dev.deltaforge.engine.watch;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+
+/**
+ * How a runner runs one task: under a {@link TaskWatch}, and a second time in isolation if the heap
+ * runs out. Isolation means that no other task runs in this process. A task whose neighbour filled
+ * the heap then succeeds. A record is blamed only if it fails again, and the heap has room as soon
+ * as the task has ended, which it would not have if the job leaked memory.
+ *
+ * @param recordBudget how much CPU time the maps may spend on one input record
+ * @param checkWanted throws if nobody waits for the task any more. Any thread may call it
+ * @param witness null, unless an earlier attempt may have killed its process
+ */
+public record Supervision(Duration recordBudget, Runnable checkWanted, Witness witness) {
+  public static final Duration DEFAULT_RECORD_BUDGET = Duration.ofSeconds(20);
+
+  /** There is one for the process, as there is one heap. */
+  private static final ReadWriteLock ISOLATION = new ReentrantReadWriteLock(true);
+
+  /** Runs the task beside others. Each call of {@code attempt} must start it afresh. */
+  public <R> R run(Supplier<R> attempt) {
+    try {
+      return holding(ISOLATION.readLock(), () -> watched(attempt));
+    } catch (OutOfMemoryError | OutOfHeapException e) {
+      return runIsolated(attempt);
+    }
+  }
+
+  /** Runs the task once no other is running in this process. */
+  public <R> R runIsolated(Supplier<R> attempt) {
+    return holding(
+        ISOLATION.writeLock(),
+        () -> {
+          // Otherwise the watchdog would go by how full the heap was at the last failure.
+          System.gc();
+          try {
+            return watched(attempt);
+          } catch (OutOfHeapException e) {
+            throw Heap.hasRoom() ? e.confirmed() : e;
+          }
+        });
+  }
+
+  private <R> R watched(Supplier<R> attempt) {
+    try (TaskWatch watch = TaskWatch.start(this)) {
+      watch.check();
+      return attempt.get();
+    } catch (ThreadDeath stopped) {
+      checkWanted.run();
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "A task was stopped. Nothing was published; run again.");
+    }
+  }
+
+  private <R> R holding(Lock lock, Supplier<R> work) {
+    try {
+      do {
+        checkWanted.run();
+      } while (!lock.tryLock(1, TimeUnit.SECONDS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      checkWanted.run();
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "A task was interrupted. Nothing was published; run again.", e);
+    }
+    try {
+      return work.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package dev.deltaforge.engine.watch;
+
+import dev.deltaforge.store.error.FailedRecord;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * What a running task shares with its {@link Watchdog}. The task counts the records that it enters
+ * and leaves, and looks for an alarm whenever the job's code hands it a row. Neither takes a lock
+ * or reads a clock. The public methods are for the task's own thread.
+ */
+public final class TaskWatch implements AutoCloseable {
+  private static final ThreadLocal<TaskWatch> CURRENT =
+      ThreadLocal.withInitial(() -> new TaskWatch(new Supervision(null, () -> {}, null)));
+
+  /** Why the record under way had to stop. */
+  public enum Alarm {
+    TIME,
+    HEAP
+  }
+
+  /** An alarm holds only for as long as the task is at this position. */
+  private record Raised(long position, Alarm alarm) {}
+
+  private final Supervision supervision;
+
+  /** Record n is position 2n + 1. An even position is outside any record. */
+  private final AtomicLong position = new AtomicLong();
+
+  /** How often a flush has begun or ended, and so odd during one. */
+  private final AtomicLong flushes = new AtomicLong();
+
+  private volatile Raised raised;
+  private volatile boolean unwanted;
+  private boolean wasStopped;
+  private boolean closed;
+  private Future<?> watchdog;
+  private Supplier<FailedRecord> currentRecord;
+  private long nextToReport;
+
+  private TaskWatch(Supervision supervision) {
+    this.supervision = supervision;
+    nextToReport = supervision.witness() == null ? Long.MAX_VALUE : 0;
+  }
+
+  static TaskWatch start(Supervision supervision) {
+    TaskWatch watch = new TaskWatch(supervision);
+    watch.watchdog = Watchdog.start(watch, supervision);
+    CURRENT.set(watch);
+    return watch;
+  }
+
+  /** Returns the watch of this thread's task; outside a task, one that never raises an alarm. */
+  public static TaskWatch current() {
+    return CURRENT.get();
+  }
+
+  /** Throws {@link ThreadDeath} if the task, or the record under way, is to stop. */
+  public void check() {
+    if (unwanted || (raised != null && alarm().isPresent())) {
+      throw new ThreadDeath();
+    }
+  }
+
+  /** Begins a run of records. The supplier describes whichever of them is under way. */
+  public void beginRecords(Supplier<FailedRecord> describer) {
+    currentRecord = describer;
+  }
+
+  public void enterRecord() {
+    long before = position.getPlain();
+    if (before / 2 >= nextToReport) {
+      report();
+    }
+    position.setRelease(before + 1);
+  }
+
+  /** Ends a record that was mapped, unless an alarm was raised first. */
+  public void leaveRecord() {
+    check();
+    position.setRelease(position.getPlain() + 1);
+  }
+
+  /** Ends a record that failed, and returns the alarm that stopped it. Throws if unwanted. */
+  public synchronized Optional<Alarm> abandonRecord() {
+    Optional<Alarm> alarm = alarm();
+    position.set(position.get() + 1);
+    clearInterruptOfStop();
+    supervision.checkWanted().run();
+    return alarm;
+  }
+
+  public void endRecords() {
+    if (supervision.witness() != null) {
+      supervision.witness().outsideRecords();
+      nextToReport = 0;
+    }
+  }
+
+  /** Sorts and sends the rows of many records, which is no fault of the one under way. */
+  public void flush(Runnable flush) {
+    check();
+    boolean reported = supervision.witness() != null && position() % 2 == 1;
+    if (reported) {
+      supervision.witness().outsideRecords();
+    }
+    flushes.incrementAndGet();
+    flush.run();
+    flushes.incrementAndGet();
+    if (reported) {
+      report();
+    }
+  }
+
+  /** Returns whether a flush is under way, or has failed. */
+  public boolean isFlushing() {
+    return flushes() % 2 == 1;
+  }
+
+  /** Returns how many milliseconds of CPU time one record may take. */
+  public long budgetMillis() {
+    return supervision.recordBudget().toMillis();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    watchdog.cancel(false);
+    clearInterruptOfStop();
+    CURRENT.remove();
+  }
+
+  long position() {
+    return position.get();
+  }
+
+  long flushes() {
+    return flushes.get();
+  }
+
+  void raise(long at, Alarm alarm) {
+    raised = new Raised(at, alarm);
+  }
+
+  void markUnwanted() {
+    unwanted = true;
+  }
+
+  /** Stops code that will not stop by itself, provided that it is still meant to. */
+  synchronized void force(Thread task) {
+    if (!closed && (unwanted || alarm().isPresent())) {
+      wasStopped |= ForcedStop.attempt(task);
+    }
+  }
+
+  private Optional<Alarm> alarm() {
+    return Optional.ofNullable(raised).filter(at -> at.position == position()).map(Raised::alarm);
+  }
+
+  private void report() {
+    nextToReport = supervision.witness().beforeRecord(position() / 2, currentRecord.get());
+  }
+
+  /** To stop a thread also interrupts it, and an interrupt would close the next file it reads. */
+  private void clearInterruptOfStop() {
+    if (wasStopped) {
+      wasStopped = false;
+      var unused = Thread.interrupted();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.deltaforge.engine.watch;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Looks at one task ten times a second. If it finds the task in the same record as before, it
+ * charges that record with the CPU time and the allocation of the task's thread in between. So a
+ * record is not charged for garbage collection, for waiting on a disk, or for a busy machine.
+ */
+final class Watchdog implements Runnable {
+  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A virtual machine that was frozen may count the whole pause as its threads' CPU time. */
+  private static final long MOST_NANOS_A_SAMPLE = 5 * PERIOD_NANOS;
+
+  /** For how many samples an unwanted task is left to stop by itself. */
+  private static final int GRACE = 10;
+
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  private static final ScheduledThreadPoolExecutor TIMER = newTimer();
+
+  private final TaskWatch watch;
+  private final Supervision supervision;
+  private final Thread task = Thread.currentThread();
+  private int samplesUnwanted;
+  private Charges charges;
+
+  private Watchdog(TaskWatch watch, Supervision supervision) {
+    this.watch = watch;
+    this.supervision = supervision;
+  }
+
+  /** Watches the calling thread until the result is cancelled. */
+  static Future<?> start(TaskWatch watch, Supervision supervision) {
+    return TIMER.scheduleWithFixedDelay(
+        new Watchdog(watch, supervision), PERIOD_NANOS, PERIOD_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void run() {
+    try {
+      if (isWanted()) {
+        sampleRecord();
+      } else {
+        watch.markUnwanted();
+        if (++samplesUnwanted > GRACE) {
+          watch.force(task);
+        }
+      }
+    } catch (OutOfMemoryError ignored) {
+      // To let this through would end the watching, just when it is needed.
+    }
+  }
+
+  private boolean isWanted() {
+    try {
+      supervision.checkWanted().run();
+      return true;
+    } catch (RuntimeException unwanted) {
+      return false;
+    }
+  }
+
+  private void sampleRecord() {
+    long position = watch.position();
+    if (position % 2 == 0) {
+      return;
+    }
+    if (charges == null || charges.position != position) {
+      charges = new Charges(position);
+      return;
+    }
+    boolean flushing = watch.isFlushing();
+    charges.add(flushing);
+    if (flushing) {
+      return;
+    }
+    if (charges.cpuNanos() > supervision.recordBudget().toNanos()) {
+      watch.raise(position, TaskWatch.Alarm.TIME);
+    } else if (charges.allocatedBytes() > Heap.MAX_BYTES / 4 && Heap.isNearlyFull()) {
+      // Before the heap is quite full, when the process's other threads would fail as well.
+      watch.raise(position, TaskWatch.Alarm.HEAP);
+    }
+    watch.force(task);
+  }
+
+  private static ScheduledThreadPoolExecutor newTimer() {
+    ScheduledThreadPoolExecutor timer =
+        new ScheduledThreadPoolExecutor(
+            1,
+            work -> {
+              Thread thread = new Thread(work, "deltaforge-watchdog");
+              thread.setDaemon(true);
+              thread.setContextClassLoader(Watchdog.class.getClassLoader());
+              return thread;
+            });
+    timer.setRemoveOnCancelPolicy(true);
+    return timer;
+  }
+
+  /** What one record has cost since it was first seen. */
+  private final class Charges {
+    private final long position;
+    private final long flushesBefore = watch.flushes();
+    private final long allocatedBefore = THREADS.getThreadAllocatedBytes(task.getId());
+    private long lastCpuNanos = THREADS.getThreadCpuTime(task.getId());
+    private long ownNanos;
+    private long flushNanos;
+
+    Charges(long position) {
+      this.position = position;
+    }
+
+    void add(boolean flushing) {
+      long now = THREADS.getThreadCpuTime(task.getId());
+      long spent = Math.min(now - lastCpuNanos, MOST_NANOS_A_SAMPLE);
+      lastCpuNanos = now;
+      ownNanos += flushing ? 0 : spent;
+      flushNanos += flushing ? spent : 0;
+    }
+
+    /** Flushes count only against a record that has filled the buffer by itself. */
+    long cpuNanos() {
+      return ownNanos + (watch.flushes() - flushesBefore > 2 ? flushNanos : 0);
+    }
+
+    long allocatedBytes() {
+      return THREADS.getThreadAllocatedBytes(task.getId()) - allocatedBefore;
+    }
+  }
+}

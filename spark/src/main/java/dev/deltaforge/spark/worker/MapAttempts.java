@@ -1,0 +1,114 @@
+package dev.deltaforge.spark.worker;
+
+import dev.deltaforge.store.error.FailedRecord;
+import java.io.Serializable;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The driver's account of the attempts of map tasks, by which it finds a record that kills its
+ * executor at the cost of three executors.
+ *
+ * <p>A first attempt reports only that it begins and ends. While one is unfinished, any other
+ * reports each range of records before it maps them. If that one dies as well, the next runs in
+ * isolation, and reports the records of the fatal range one by one. A record is blamed only if that
+ * attempt dies on it too. An executor that dies for another reason does not do so twice in one
+ * place. Confined to the thread of the driver's plugin.
+ */
+final class MapAttempts {
+  /** An entry outlives its stage only if an executor died, so this is seldom reached. */
+  private static final int MOST_TASKS = 20_000;
+
+  /** What an attempt tells the driver. */
+  sealed interface Report extends Serializable {
+    Id id();
+  }
+
+  /** A task, by a stage's number that Spark does not change when the stage is submitted again. */
+  record TaskId(long stage, int lane) implements Serializable {}
+
+  record Id(TaskId task, long attempt, String executor) implements Serializable {}
+
+  /** Is answered with a {@link Briefing}. */
+  record Begins(Id id) implements Report {}
+
+  record Maps(Id id, Range range) implements Report {}
+
+  record Ends(Id id, boolean succeeded) implements Report {}
+
+  /**
+   * The records from one number up to another.
+   *
+   * @param isolated the range's only record, if it has the executor and most of its heap to itself
+   */
+  record Range(long from, long to, FailedRecord isolated) implements Serializable {
+    static final Range NONE = new Range(0, 0, null);
+
+    boolean contains(long number) {
+      return from <= number && number < to;
+    }
+  }
+
+  /**
+   * How an attempt is to run.
+   *
+   * @param reports whether it is to report its ranges
+   * @param waits whether it had better wait to see if another attempt dies, and then ask again
+   * @param suspects the records to report one by one, in isolation; perhaps none
+   * @param culprit the record that is to blame, in which case the attempt only says so; or null
+   */
+  record Briefing(boolean reports, boolean waits, Range suspects, FailedRecord culprit)
+      implements Serializable {}
+
+  private final Predicate<String> isAlive;
+
+  /** For each task, where its unfinished attempts are, oldest first. */
+  private final Map<TaskId, Map<Id, Range>> tasks = new LinkedHashMap<>();
+
+  MapAttempts(Predicate<String> isExecutorAlive) {
+    this.isAlive = isExecutorAlive;
+  }
+
+  /** Returns the answer, if the report has one, and otherwise null. */
+  Briefing receive(Report report) {
+    Id id = report.id();
+    Map<Id, Range> attempts = tasks.computeIfAbsent(id.task(), task -> new LinkedHashMap<>());
+    Briefing briefing = null;
+    if (report instanceof Maps maps) {
+      attempts.replace(id, maps.range());
+    } else if (report instanceof Ends ends && ends.succeeded()) {
+      attempts.clear();
+    } else {
+      attempts.remove(id);
+    }
+    if (report instanceof Begins) {
+      briefing = brief(attempts);
+      attempts.put(id, Range.NONE);
+    }
+    if (attempts.isEmpty()) {
+      tasks.remove(id.task());
+    } else if (tasks.size() > MOST_TASKS) {
+      tasks.remove(tasks.keySet().iterator().next());
+    }
+    return briefing;
+  }
+
+  private Briefing brief(Map<Id, Range> others) {
+    List<Range> deaths =
+        others.keySet().stream()
+            .filter(id -> !isAlive.test(id.executor()))
+            .map(others::get)
+            .toList();
+    Range suspects = Range.NONE;
+    for (Range death : deaths) {
+      if (death.isolated() != null) {
+        return new Briefing(false, false, Range.NONE, death.isolated());
+      }
+      suspects = death.equals(Range.NONE) ? suspects : death;
+    }
+    boolean waits = !deaths.isEmpty() && deaths.size() < others.size();
+    return new Briefing(!others.isEmpty(), waits, suspects, null);
+  }
+}

@@ -1,0 +1,132 @@
+package dev.deltaforge.spark.worker;
+
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.watch.Heap;
+import dev.deltaforge.engine.watch.Supervision;
+import dev.deltaforge.engine.watch.Witness;
+import dev.deltaforge.spark.worker.MapAttempts.Briefing;
+import dev.deltaforge.spark.worker.MapAttempts.Range;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.FailedRecord;
+import dev.deltaforge.store.error.PoisonRecordException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.util.Utils;
+import org.slf4j.LoggerFactory;
+
+/** Runs one attempt under {@link Supervision}. It is the executor's end of {@link MapAttempts}. */
+final class SupervisedAttempt implements Witness {
+  /** A range grows by a record for every so many before it: a million take 1,300 reports. */
+  private static final int RANGE_GROWTH = 128;
+
+  private static final Duration PAUSE = Duration.ofMillis(200);
+
+  /** The attempt that it waits for may only be on a slow machine. */
+  private static final int MOST_PAUSES = 100;
+
+  private final PluginContext driver;
+  private final TaskContext spark;
+  private final Task<?> task;
+  private final MapAttempts.Id id;
+  private Range suspects = Range.NONE;
+  private boolean heapHadRoom;
+
+  /** All attempts of a task must be given the same {@code stage}. */
+  SupervisedAttempt(PluginContext driver, TaskContext spark, long stage, Task<?> task) {
+    this.driver = driver;
+    this.spark = spark;
+    this.task = task;
+    var taskId = new MapAttempts.TaskId(stage, task.lane());
+    id = new MapAttempts.Id(taskId, spark.taskAttemptId(), driver.executorID());
+  }
+
+  <R> R run(Supplier<R> attempt) {
+    if (!task.mapsRecords()) {
+      return supervision(null).run(attempt);
+    }
+    boolean succeeded = false;
+    try {
+      Briefing briefing = awaitBriefing();
+      if (briefing.culprit() != null) {
+        throw new PoisonRecordException(List.of(briefing.culprit()), null);
+      }
+      suspects = briefing.suspects();
+      Supervision supervision = supervision(briefing.reports() ? this : null);
+      R result =
+          suspects.equals(Range.NONE) ? supervision.run(attempt) : supervision.runIsolated(attempt);
+      succeeded = true;
+      return result;
+    } finally {
+      end(succeeded);
+    }
+  }
+
+  @Override
+  public long beforeRecord(long number, FailedRecord record) {
+    if (suspects.contains(number)) {
+      heapHadRoom = number == suspects.from() ? Heap.hasRoom() : heapHadRoom;
+      return report(new Range(number, number + 1, heapHadRoom ? record : null));
+    }
+    long to = number + 1 + number / RANGE_GROWTH;
+    return report(
+        new Range(number, number < suspects.from() ? Math.min(to, suspects.from()) : to, null));
+  }
+
+  @Override
+  public void outsideRecords() {
+    report(Range.NONE);
+  }
+
+  private Supervision supervision(Witness witness) {
+    long budgetMillis =
+        driver
+            .conf()
+            .getTimeAsMs(
+                WorkerPlugin.RECORD_BUDGET, Supervision.DEFAULT_RECORD_BUDGET.toMillis() + "ms");
+    return new Supervision(Duration.ofMillis(budgetMillis), spark::killTaskIfInterrupted, witness);
+  }
+
+  private Briefing awaitBriefing() {
+    for (int pauses = 0; ; pauses++) {
+      byte[] answer = (byte[]) ask(new MapAttempts.Begins(id));
+      Briefing briefing = Utils.deserialize(answer, Briefing.class.getClassLoader());
+      if (!briefing.waits() || pauses == MOST_PAUSES) {
+        return briefing;
+      }
+      // Two attempts that wait must not wait for each other.
+      ask(new MapAttempts.Ends(id, false));
+      LockSupport.parkNanos(PAUSE.toNanos());
+      spark.killTaskIfInterrupted();
+    }
+  }
+
+  private long report(Range range) {
+    ask(new MapAttempts.Maps(id, range));
+    return range.to();
+  }
+
+  private Object ask(MapAttempts.Report report) {
+    try {
+      return driver.ask(report);
+    } catch (Exception e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "A task cannot reach the driver. Nothing was published; run again.",
+          e);
+    }
+  }
+
+  private void end(boolean succeeded) {
+    try {
+      driver.send(new MapAttempts.Ends(id, succeeded));
+    } catch (IOException | RuntimeException e) {
+      LoggerFactory.getLogger(SupervisedAttempt.class).debug("The driver did not hear the end", e);
+    }
+  }
+}
