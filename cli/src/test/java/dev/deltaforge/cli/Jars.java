@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.UnaryOperator;
 import java.util.spi.ToolProvider;
 
 /** Makes jars with the JDK's own tools. */
@@ -16,11 +17,21 @@ final class Jars {
 
   /** Compiles the job {@code com.example.Tally}, which puts {@code prefix} before each word. */
   static void tally(Path jar, String prefix) throws IOException {
+    compile("Tally", jar, text -> text.replace("@PREFIX@", prefix));
+  }
+
+  /** Compiles the job {@code com.example.Hostile}, which misbehaves as each record tells it to. */
+  static void hostile(Path jar) throws IOException {
+    compile("Hostile", jar, UnaryOperator.identity());
+  }
+
+  private static void compile(String name, Path jar, UnaryOperator<String> edit)
+      throws IOException {
     Path classes = Files.createTempDirectory(jar.getParent(), "classes");
-    Path source = Files.createTempDirectory(jar.getParent(), "source").resolve("Tally.java");
-    try (InputStream template = Jars.class.getResourceAsStream("/Tally.java.txt")) {
+    Path source = Files.createTempDirectory(jar.getParent(), "source").resolve(name + ".java");
+    try (InputStream template = Jars.class.getResourceAsStream("/" + name + ".java.txt")) {
       String text = new String(template.readAllBytes(), StandardCharsets.UTF_8);
-      Files.writeString(source, text.replace("@PREFIX@", prefix));
+      Files.writeString(source, edit.apply(text));
     }
     tool("javac", "-cp", homeOf(Job.class).toString(), "-d", classes.toString(), source.toString());
     pack(classes, jar);

@@ -41,6 +41,7 @@ class ConsoleIT extends ServerCase {
       submit(client, "2", "c");
       assertRefused(ErrorCode.USER_CODE, () -> client.run("auto"));
       awaitText(browser, "#problem", HOSTILE);
+      awaitText(browser, "#problem", "step 'map documents', at key 2");
       assertThat(browser.errors()).isEmpty();
     }
   }

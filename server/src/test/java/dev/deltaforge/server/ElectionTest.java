@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Client;
+import dev.deltaforge.client.Status;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
@@ -22,6 +23,7 @@ import java.net.Socket;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryOneTime;
@@ -108,6 +110,27 @@ class ElectionTest extends ServerCase {
       submit(viaSecond, "document " + batch, "a");
       heard.acquire();
     }
+  }
+
+  @Test
+  void anyServerCancelsTheLeadersRunOrVerification() {
+    Runnable run = () -> viaSecond.run("auto");
+    assertCancels("run", run);
+    assertThat(viaSecond.status()).isEqualTo(new Status(0, 0, 1, null));
+
+    run.run();
+    assertCancels("verify", () -> viaSecond.verify(1));
+    assertThat(viaSecond.cancel()).isEmpty();
+  }
+
+  /** The map is held by a wait that ignores interrupts, and is never released. */
+  private void assertCancels(String name, Runnable work) {
+    var asked = new FutureTask<>(work, null);
+    var unused = rig.holdMapsOf(new Thread(asked)::start);
+    rig.onMap = text -> {};
+
+    assertThat(viaSecond.cancel()).containsExactly(name);
+    assertThatThrownBy(asked::get).hasMessageContaining("The " + name + " was cancelled");
   }
 
   @Test

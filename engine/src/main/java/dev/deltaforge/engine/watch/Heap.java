@@ -3,6 +3,7 @@ package dev.deltaforge.engine.watch;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 
 /** How full this process's heap is. */
 public final class Heap {
@@ -13,21 +14,21 @@ public final class Heap {
   /** Collects the garbage, and returns whether at least 40% of the heap is then free. */
   public static boolean hasRoom() {
     System.gc();
-    return usedBytes() < MAX_BYTES * 0.6;
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory() < MAX_BYTES * 0.6;
   }
 
-  /** Returns whether the heap is 80% full, and was so after the last collections too. */
+  /** Returns whether the old generation is nearly full, and was so after its last collection. */
   static boolean isNearlyFull() {
-    long survived = 0;
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-      if (pool.getType() == MemoryType.HEAP && pool.getCollectionUsage() != null) {
-        survived += pool.getCollectionUsage().getUsed();
+      // Young generations support no such threshold, as they fill up all the time.
+      if (pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported()) {
+        MemoryUsage now = pool.getUsage();
+        MemoryUsage collected = pool.getCollectionUsage();
+        return collected != null
+            && now.getMax() > 0
+            && Math.min(now.getUsed(), collected.getUsed()) > now.getMax() * 0.85;
       }
     }
-    return Math.min(survived, usedBytes()) > MAX_BYTES * 0.8;
-  }
-
-  private static long usedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    return false;
   }
 }

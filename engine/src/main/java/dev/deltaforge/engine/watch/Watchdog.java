@@ -81,7 +81,7 @@ final class Watchdog implements Runnable {
     }
     if (charges.cpuNanos() > supervision.recordBudget().toNanos()) {
       watch.raise(position, TaskWatch.Alarm.TIME);
-    } else if (charges.allocatedBytes() > Heap.MAX_BYTES / 4 && Heap.isNearlyFull()) {
+    } else if (charges.hasFilledHeap()) {
       // Before the heap is quite full, when the process's other threads would fail as well.
       watch.raise(position, TaskWatch.Alarm.HEAP);
     }
@@ -108,6 +108,7 @@ final class Watchdog implements Runnable {
     private final long flushesBefore = watch.flushes();
     private final long allocatedBefore = THREADS.getThreadAllocatedBytes(task.getId());
     private long lastCpuNanos = THREADS.getThreadCpuTime(task.getId());
+    private boolean sawRoom = !Heap.isNearlyFull();
     private long ownNanos;
     private long flushNanos;
 
@@ -128,8 +129,12 @@ final class Watchdog implements Runnable {
       return ownNanos + (watch.flushes() - flushesBefore > 2 ? flushNanos : 0);
     }
 
-    long allocatedBytes() {
-      return THREADS.getThreadAllocatedBytes(task.getId()) - allocatedBefore;
+    /** A heap that has been crowded all along says nothing about this record. */
+    boolean hasFilledHeap() {
+      boolean full = Heap.isNearlyFull();
+      sawRoom |= !full;
+      long allocated = THREADS.getThreadAllocatedBytes(task.getId()) - allocatedBefore;
+      return full && sawRoom && allocated > Heap.MAX_BYTES / 4;
     }
   }
 }

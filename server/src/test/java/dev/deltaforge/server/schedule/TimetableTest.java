@@ -57,6 +57,37 @@ class TimetableTest {
   }
 
   @Test
+  void aCancelledRunWaitsForTheNextPeriodEvenIfItOverranSome() {
+    var timetable = new Timetable(Schedule.parse("1m"), EPOCH);
+    timetable.cancelled(EPOCH.plusSeconds(200), 0);
+
+    assertThat(IntStream.of(201, 259, 260).filter(s -> isDue(timetable, s))).containsExactly(260);
+  }
+
+  @Test
+  void onArrivalACancelledRunWaitsForAnotherBatch() {
+    var timetable = new Timetable(Schedule.NOW, EPOCH);
+    timetable.cancelled(EPOCH, 1);
+
+    assertThat(isDue(timetable, 1000)).isFalse();
+    assertThat(timetable.isDue(EPOCH.plusSeconds(1001), () -> 2)).isTrue();
+  }
+
+  @Test
+  void aCostlyFailureIsRetriedOnlyAfterAnotherBatchOrAPeriod() {
+    var timetable = new Timetable(Schedule.parse("30m"), EPOCH);
+    timetable.failed(EPOCH, 1);
+    timetable.hold(EPOCH, 1);
+
+    assertThat(isDue(timetable, 1000)).isFalse();
+    assertThat(timetable.isDue(EPOCH.plusSeconds(1001), () -> 2)).isTrue();
+
+    timetable.failed(EPOCH.plusSeconds(1002), 2);
+    timetable.hold(EPOCH.plusSeconds(1002), 1);
+    assertThat(IntStream.of(1799, 1800).filter(s -> isDue(timetable, s))).containsExactly(1800);
+  }
+
+  @Test
   void offDoesNotEvenRetry() {
     var timetable = new Timetable(Schedule.OFF, EPOCH);
     timetable.failed(EPOCH, 1);

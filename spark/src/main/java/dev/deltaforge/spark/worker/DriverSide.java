@@ -22,8 +22,9 @@ final class DriverSide implements DriverPlugin {
         new Roster(
             InstantSource.system(), Integer.parseInt(context.conf().get(WorkerPlugin.PARTITIONS)));
     spark.addSparkListener(roster);
-    TaskSchedulerImpl scheduler = (TaskSchedulerImpl) spark.taskScheduler();
-    mapAttempts = new MapAttempts(scheduler::isExecutorAlive);
+    // Unlike the roster, the scheduler knows of a loss before it starts the retry.
+    mapAttempts =
+        new MapAttempts(id -> ((TaskSchedulerImpl) spark.taskScheduler()).isExecutorAlive(id));
     return Map.of();
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
@@ -28,6 +29,8 @@ import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.FailedRecord;
+import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Table;
@@ -36,6 +39,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -302,6 +306,66 @@ class StandaloneIT {
     @Override
     public Scratch run(TaskContext context) {
       return new Scratch(context.scratch().toString(), ProcessHandle.current().pid());
+    }
+  }
+
+  @Test
+  void aRecordThatKillsItsExecutorIsNamedAfterThreeDeaths() throws IOException {
+    assertThatThrownBy(() -> runKiller(Integer.MAX_VALUE))
+        .isInstanceOfSatisfying(
+            PoisonRecordException.class,
+            poison ->
+                assertThat(poison.records())
+                    .extracting(FailedRecord::key, FailedRecord::step, FailedRecord::cause)
+                    .containsExactly(tuple("77", "map notes", FailedRecord.Cause.EXECUTOR_DIED)));
+    assertThat(folder.resolve("deaths")).hasSize(3);
+  }
+
+  @Test
+  void aRecordIsNotBlamedForExecutorsThatHappenToDieOnIt() throws IOException {
+    assertThat(runKiller(2).version()).isEqualTo(1);
+    assertThat(folder.resolve("deaths")).hasSize(2);
+  }
+
+  private RunReport runKiller(int mostDeaths) throws IOException {
+    connect();
+    Path deaths = Files.createFile(folder.resolve("deaths"));
+    Stream<String> notes =
+        IntStream.range(0, 3000)
+            .mapToObj(
+                id ->
+                    "{\"id\":%d,\"deaths\":\"%s\",\"most\":%d}"
+                        .formatted(id, deaths, id == 77 ? mostDeaths : 0));
+    JobCode job = Jobs.deploy(store, Killer.class.getName(), List.of(cluster.testJar()));
+    try (Ingest ingest = new Ingest(store, job, 2)) {
+      ingest.submit(
+          Submission.fresh(), List.of(Files.write(folder.resolve("a.jsonl"), notes.toList())));
+    }
+    return new Engine(store, runner).run(job, Mode.AUTO);
+  }
+
+  /** Kills its process as the kernel would, and adds a byte to a file for each death. */
+  public static final class Killer implements Job {
+    public record Note(long id, String deaths, long most) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      Rows<Note> notes = pipeline.input(Input.of("notes", Note.class, "id"));
+      pipeline.output("survivors", notes.map(Note.class, Killer::visit), "id");
+    }
+
+    private static Note visit(Note note) {
+      try {
+        Path deaths = Path.of(note.deaths());
+        if (note.most() > 0 && Files.size(deaths) < note.most()) {
+          Files.writeString(deaths, "x", StandardOpenOption.APPEND);
+          new ProcessBuilder("kill", "-9", "" + ProcessHandle.current().pid()).start();
+          Thread.currentThread().join();
+        }
+        return note;
+      } catch (IOException | InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
     }
   }
 

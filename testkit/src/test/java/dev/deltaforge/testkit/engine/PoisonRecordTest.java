@@ -1,6 +1,7 @@
 package dev.deltaforge.testkit.engine;
 
 import static dev.deltaforge.testkit.Change.upsert;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -10,15 +11,22 @@ import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.FailedRecord;
 import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A run that fails on particular input records says which they are. */
 class PoisonRecordTest {
@@ -82,6 +90,43 @@ class PoisonRecordTest {
       assertThatThrownBy(driver::run)
           .isNotInstanceOf(PoisonRecordException.class)
           .hasMessageContainingAll("step 'all'", "at key 5");
+    }
+  }
+
+  @Test
+  void aRecordThatOnlyWaitsIsNotChargedForIt(@TempDir Path folder) {
+    Job job =
+        mapping(
+            item -> {
+              new CompletableFuture<Item>().completeOnTimeout(item, 1500, MILLISECONDS).join();
+              return item;
+            });
+    Store store = Drivers.newStore(folder, 1);
+    Runner runner = new ThreadRunner(store.storage(), 1).withRecordBudget(Duration.ofMillis(500));
+    try (JobDriver driver = new JobDriver(job, store, runner)) {
+      submit(driver, 1);
+
+      assertThat(driver.run().version()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aRecordThatMetAFullHeapOnceIsNotBlamed() {
+    AtomicBoolean full = new AtomicBoolean(true);
+    Job job =
+        mapping(
+            item -> {
+              if (item.id() == 7 && full.getAndSet(false)) {
+                throw new OutOfMemoryError("A neighbour has filled the heap.");
+              }
+              return item;
+            });
+    try (JobDriver driver = JobDriver.of(job)) {
+      submit(driver, 10);
+      driver.run();
+
+      assertThat(full).isFalse();
+      assertThat(driver.rows("out", Item.class)).hasSize(10);
     }
   }
 

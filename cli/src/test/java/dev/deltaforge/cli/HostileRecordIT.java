@@ -1,0 +1,107 @@
+package dev.deltaforge.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Records whose code would take down its process, which is therefore not the test's own. */
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HostileRecordIT {
+  @TempDir Path folder;
+  private Path store;
+  private Process process;
+
+  /** The hostile record's key, which is a folder that it makes once it spins. */
+  private Path culprit;
+
+  @BeforeEach
+  void createStore() throws IOException {
+    store = folder.resolve("store");
+    culprit = folder.resolve("culprit");
+    Path jar = folder.resolve("job.jar");
+    Jars.hostile(jar);
+    Cli.run("init", store, "--pipeline", "com.example.Hostile", "--jar", jar).succeeded();
+  }
+
+  @AfterEach
+  void stopProcess() throws InterruptedException {
+    process.destroyForcibly().waitFor();
+  }
+
+  @Test
+  void aServerNamesEachSuchRecordAndGetsItsOnlyThreadBack() throws IOException {
+    process =
+        Cli.start(
+            "serve",
+            store,
+            "--port=0",
+            "--every=off",
+            "--threads=1",
+            "--record-budget=3s",
+            "--json");
+    String url = Cli.parse(process.inputReader(UTF_8).readLine()).get("url").asText();
+
+    assertBlamed(url, "exit", "EXECUTOR_DIED");
+    assertBlamed(url, "halt", "EXECUTOR_DIED");
+    assertBlamed(url, "hoard", "HEAP");
+    assertBlamed(url, "spin", "TIME");
+
+    submit(List.of(note(culprit, "mended")));
+    assertThat(Cli.json("run", url).get("version").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void noRecordIsBlamedForALeakToWhichAllContribute() throws Exception {
+    submit(IntStream.range(0, 100).mapToObj(id -> note(id, "leak")).toList());
+
+    process = Cli.start("run", store);
+
+    Cli.finish(process).failed(1, "Out of memory");
+    assertThat(Cli.json("status", store).at("/last_failure/records")).isEmpty();
+  }
+
+  @Test
+  void cancelOnAStoreStopsAnotherProcessAndLeavesTheBatchPending() throws Exception {
+    submit(List.of(note(culprit, "spin")));
+    process = Cli.start("run", store, "--record-budget=1h");
+    while (!Files.exists(culprit)) {
+      Thread.sleep(20);
+    }
+
+    Cli.run("cancel", store).succeeded();
+
+    Cli.finish(process).failed(1, "The run was cancelled");
+    assertThat(Cli.json("status", store))
+        .hasToString("{\"version\":0,\"input_version\":0,\"accepted\":1}");
+    assertThat(store).isDirectoryNotContaining("glob:**/cancel-*");
+  }
+
+  private void assertBlamed(String target, String behaviour, String cause) throws IOException {
+    submit(List.of(note("innocent", "fine"), note(culprit, behaviour)));
+
+    Cli.run("run", target).failed(1, "step 'map notes', at key " + culprit);
+
+    JsonNode records = Cli.json("status", target).at("/last_failure/records");
+    assertThat(records.findValuesAsText("key")).containsExactly(culprit.toString());
+    assertThat(records.findValuesAsText("cause")).containsExactly(cause);
+  }
+
+  private void submit(List<String> lines) throws IOException {
+    Cli.run("submit", store, Files.write(folder.resolve("batch.jsonl"), lines)).succeeded();
+  }
+
+  private static String note(Object id, String text) {
+    return "{\"id\": \"%s\", \"text\": \"%s\"}".formatted(id, text);
+  }
+}
