@@ -12,4 +12,4 @@ known when they were written; `docs/` says how things are now.
 | speed | [ingest](ingest.md), [extraction](extraction.md), [the Spark baseline](baseline.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md), [shortlists](shortlists.md) |
 | a job's code | [its class loader, its plan, and when it changes](job-identity.md) |
 | using it | [what a first user met](first-use.md) |
-| faults | [the checker](fault-checker.md), [earlier campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md) |
+| faults | [the checker](fault-checker.md), [earlier campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md), [hostile records](hostile-records.md) |

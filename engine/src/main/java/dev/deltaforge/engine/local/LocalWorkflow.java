@@ -25,10 +25,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 
 /** Stages on a thread pool. An attempt's blocks are delivered only once it has succeeded. */
 final class LocalWorkflow implements Workflow {
   private static final int ATTEMPTS = 3;
+
+  /** Is made beforehand, since the failure may be that the heap is full. */
+  private static final BinaryOperator<Throwable> EITHER = LocalWorkflow::either;
 
   private final ExecutorService pool;
   private final ThreadRunner.Resources resources;
@@ -109,7 +113,7 @@ final class LocalWorkflow implements Workflow {
             e instanceof DeltaForgeException known
                 && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE;
         if (!passing || attempt == ATTEMPTS) {
-          failure.accumulateAndGet(e, LocalWorkflow::either);
+          failure.accumulateAndGet(e, EITHER);
           return null;
         }
       }

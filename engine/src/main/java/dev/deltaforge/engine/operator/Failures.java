@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.operator;
 
-import dev.deltaforge.engine.watch.OutOfHeapException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 
@@ -8,8 +7,6 @@ import dev.deltaforge.store.error.ErrorCode;
 public final class Failures {
   /** An exception's message may quote all of a hostile record. */
   private static final int LONGEST_DETAIL = 500;
-
-  private static final int DEEPEST_CAUSE = 16;
 
   private Failures() {}
 
@@ -30,18 +27,6 @@ public final class Failures {
             || thrown instanceof LinkageError
             || thrown instanceof VirtualMachineError
             || thrown instanceof ThreadDeath);
-  }
-
-  /** Returns whether the heap ran out, even if the job's code has wrapped that error. */
-  public static boolean isOutOfMemory(Throwable thrown) {
-    Throwable cause = thrown;
-    for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++) {
-      if (cause instanceof OutOfMemoryError) {
-        return true;
-      }
-      cause = cause.getCause();
-    }
-    return false;
   }
 
   /** Returns what the job's own code threw. */
@@ -75,9 +60,6 @@ public final class Failures {
   public static DeltaForgeException explain(Throwable thrown, String step, String key) {
     if (thrown instanceof DeltaForgeException known) {
       return known;
-    }
-    if (isOutOfMemory(thrown)) {
-      return new OutOfHeapException(step, key, thrown);
     }
     if (thrown instanceof Inconsistent inconsistent) {
       return new DeltaForgeException(

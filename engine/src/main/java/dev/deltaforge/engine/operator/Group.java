@@ -4,6 +4,9 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.engine.watch.Heap;
+import dev.deltaforge.engine.watch.OutOfHeapException;
+import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
@@ -106,6 +109,9 @@ public final class Group extends Cursor {
     } catch (ThreadDeath stopped) {
       throw stopped;
     } catch (Throwable e) {
+      if (Heap.ranOut(e) && !(e instanceof DeltaForgeException)) {
+        throw new OutOfHeapException(operator, keyText(), e);
+      }
       throw Failures.explain(e, operator, keyText());
     }
   }

@@ -1,7 +1,5 @@
 package dev.deltaforge.engine.watch;
 
-import java.util.stream.Stream;
-
 /**
  * Throws {@link ThreadDeath} into a task that is in the job's code, which need not heed interrupts.
  *
@@ -10,7 +8,12 @@ import java.util.stream.Stream;
  * nothing with other tasks, and all that a stopped task has made is thrown away.
  */
 final class ForcedStop {
-  private static final String OURS = "dev.deltaforge.";
+  private static final String[] OURS = {
+    "dev.deltaforge.engine.", "dev.deltaforge.store.", "dev.deltaforge.spark."
+  };
+  private static final String[] OPERATORS = {
+    "dev.deltaforge.engine.operator.", "dev.deltaforge.engine.plan."
+  };
 
   private ForcedStop() {}
 
@@ -31,8 +34,8 @@ final class ForcedStop {
   private static boolean isInJobsCode(StackTraceElement[] stack) {
     boolean metJob = false;
     for (StackTraceElement frame : stack) {
-      if (isIn(frame, "engine.", "store.", "spark.")) {
-        return metJob && isIn(frame, "engine.operator.", "engine.plan.");
+      if (isIn(frame, OURS)) {
+        return metJob && isIn(frame, OPERATORS);
       } else if (frame.getMethodName().equals("<clinit>") && frame.getModuleName() != null) {
         // A class of the JDK whose initializer fails is lost to the whole process.
         return false;
@@ -42,7 +45,13 @@ final class ForcedStop {
     return false;
   }
 
-  private static boolean isIn(StackTraceElement frame, String... packages) {
-    return Stream.of(packages).anyMatch(name -> frame.getClassName().startsWith(OURS + name));
+  /** Allocates nothing, since the heap may be nearly full. */
+  private static boolean isIn(StackTraceElement frame, String[] packages) {
+    for (String name : packages) {
+      if (frame.getClassName().startsWith(name)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

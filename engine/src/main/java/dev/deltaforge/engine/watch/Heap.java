@@ -9,6 +9,15 @@ import java.lang.management.MemoryUsage;
 public final class Heap {
   public static final long MAX_BYTES = Runtime.getRuntime().maxMemory();
 
+  private static final String[] OTHER_MEMORY = {
+    "native thread", "Metaspace", "class space", "buffer memory"
+  };
+  private static final int DEEPEST_CAUSE = 16;
+  private static final int RESERVE_BYTES = 4 << 20;
+
+  /** Is given up when the heap runs out, to leave room for reporting that. */
+  private static volatile byte[] reserve;
+
   private Heap() {}
 
   /** Collects the garbage, and returns whether at least 40% of the heap is then free. */
@@ -17,18 +26,60 @@ public final class Heap {
     return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory() < MAX_BYTES * 0.6;
   }
 
-  /** Returns whether the old generation is nearly full, and was so after its last collection. */
-  static boolean isNearlyFull() {
-    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-      // Young generations support no such threshold, as they fill up all the time.
-      if (pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported()) {
-        MemoryUsage now = pool.getUsage();
-        MemoryUsage collected = pool.getCollectionUsage();
-        return collected != null
-            && now.getMax() > 0
-            && Math.min(now.getUsed(), collected.getUsed()) > now.getMax() * 0.85;
+  /**
+   * Returns whether this is an {@link OutOfMemoryError} of the heap or wraps one, and if so frees
+   * the reserve. Call it before anything that allocates.
+   */
+  public static boolean ranOut(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++) {
+      if (cause instanceof OutOfMemoryError) {
+        reserve = null;
+        return isAboutHeap(cause.getMessage());
       }
+      cause = cause.getCause();
     }
     return false;
+  }
+
+  /** Sets the reserve aside if it has been given up, and returns whether there was room for it. */
+  static boolean keepReserve() {
+    try {
+      if (reserve == null) {
+        reserve = new byte[RESERVE_BYTES];
+      }
+      return true;
+    } catch (OutOfMemoryError full) {
+      return false;
+    }
+  }
+
+  /** Returns the share of the old generation that is in use, and was after its last collection. */
+  static double liveShare() {
+    MemoryPoolMXBean old = OldGeneration.POOL;
+    MemoryUsage collected = old == null ? null : old.getCollectionUsage();
+    return collected == null || collected.getMax() <= 0
+        ? 0
+        : (double) Math.min(old.getUsage().getUsed(), collected.getUsed()) / collected.getMax();
+  }
+
+  /** Threads, classes and direct buffers run out through no fault of the record that meets that. */
+  private static boolean isAboutHeap(String message) {
+    for (String other : OTHER_MEMORY) {
+      if (message != null && message.contains(other)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Is looked up by the watchdog, and so not at a task's expense. */
+  private static final class OldGeneration {
+    /** Young generations support no usage threshold, as they fill up all the time. */
+    static final MemoryPoolMXBean POOL =
+        ManagementFactory.getMemoryPoolMXBeans().stream()
+            .filter(pool -> pool.getType() == MemoryType.HEAP && pool.isUsageThresholdSupported())
+            .findFirst()
+            .orElse(null);
   }
 }

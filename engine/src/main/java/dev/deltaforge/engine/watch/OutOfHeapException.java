@@ -28,7 +28,7 @@ public final class OutOfHeapException extends DeltaForgeException {
     super(
         ErrorCode.USER_CODE,
         """
-        Out of memory in step '%s', at key %s, although no other task was running. Nothing was \
+        Out of memory in step '%s', at key %s. Nothing was \
         published, and the batches stay pending. Look for a leak in the job, or give it a larger \
         heap, such as DELTAFORGE_JAVA_OPTS=-Xmx8g or a higher spark.executor.memory."""
             .formatted(step, key),

@@ -22,35 +22,52 @@ import java.util.function.Supplier;
 public record Supervision(Duration recordBudget, Runnable checkWanted, Witness witness) {
   public static final Duration DEFAULT_RECORD_BUDGET = Duration.ofSeconds(20);
 
+  // At what share of the old generation a record that fills it is stopped. It is best stopped
+  // early, before other threads starve; but in isolation a stop means blame, so it comes late.
+  private static final double SHARED_HEAP_LIMIT = 0.7;
+  private static final double ISOLATED_HEAP_LIMIT = 0.9;
+
   /** There is one for the process, as there is one heap. */
   private static final ReadWriteLock ISOLATION = new ReentrantReadWriteLock(true);
 
   /** Runs the task beside others. Each call of {@code attempt} must start it afresh. */
   public <R> R run(Supplier<R> attempt) {
     try {
-      return holding(ISOLATION.readLock(), () -> watched(attempt));
-    } catch (OutOfMemoryError | OutOfHeapException e) {
-      return runIsolated(attempt);
+      Heap.keepReserve();
+      return holding(ISOLATION.readLock(), () -> watched(attempt, SHARED_HEAP_LIMIT));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      if (!Heap.ranOut(e) && !(e instanceof OutOfHeapException)) {
+        throw e;
+      }
+      return holding(
+          ISOLATION.writeLock(),
+          () -> {
+            if (!Heap.keepReserve()) {
+              // No task is running, and the heap is full all the same.
+              throw e;
+            }
+            return isolated(attempt);
+          });
     }
   }
 
   /** Runs the task once no other is running in this process. */
   public <R> R runIsolated(Supplier<R> attempt) {
-    return holding(
-        ISOLATION.writeLock(),
-        () -> {
-          // Otherwise the watchdog would go by how full the heap was at the last failure.
-          System.gc();
-          try {
-            return watched(attempt);
-          } catch (OutOfHeapException e) {
-            throw Heap.hasRoom() ? e.confirmed() : e;
-          }
-        });
+    return holding(ISOLATION.writeLock(), () -> isolated(attempt));
   }
 
-  private <R> R watched(Supplier<R> attempt) {
-    try (TaskWatch watch = TaskWatch.start(this)) {
+  private <R> R isolated(Supplier<R> attempt) {
+    // Otherwise the watchdog would go by how full the heap was at the last failure.
+    System.gc();
+    try {
+      return watched(attempt, ISOLATED_HEAP_LIMIT);
+    } catch (OutOfHeapException e) {
+      throw Heap.hasRoom() ? e.confirmed() : e;
+    }
+  }
+
+  private <R> R watched(Supplier<R> attempt, double heapLimit) {
+    try (TaskWatch watch = TaskWatch.start(this, heapLimit)) {
       watch.check();
       return attempt.get();
     } catch (ThreadDeath stopped) {

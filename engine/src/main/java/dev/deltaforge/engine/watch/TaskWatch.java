@@ -45,9 +45,9 @@ public final class TaskWatch implements AutoCloseable {
     nextToReport = supervision.witness() == null ? Long.MAX_VALUE : 0;
   }
 
-  static TaskWatch start(Supervision supervision) {
+  static TaskWatch start(Supervision supervision, double heapLimit) {
     TaskWatch watch = new TaskWatch(supervision);
-    watch.watchdog = Watchdog.start(watch, supervision);
+    watch.watchdog = Watchdog.start(watch, supervision, heapLimit);
     CURRENT.set(watch);
     return watch;
   }
@@ -59,7 +59,7 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Throws {@link ThreadDeath} if the task, or the record under way, is to stop. */
   public void check() {
-    if (unwanted || (raised != null && alarm().isPresent())) {
+    if (unwanted || (raised != null && alarmAt(position()) != null)) {
       throw new ThreadDeath();
     }
   }
@@ -84,12 +84,24 @@ public final class TaskWatch implements AutoCloseable {
   }
 
   /** Ends a record that failed, and returns the alarm that stopped it. Throws if unwanted. */
-  public synchronized Optional<Alarm> abandonRecord() {
-    Optional<Alarm> alarm = alarm();
-    position.set(position.get() + 1);
+  @SuppressWarnings("ThreadPriorityCheck")
+  public Optional<Alarm> abandonRecord() {
+    long abandoned = position();
+    for (boolean settled = false; !settled; ) {
+      try {
+        synchronized (this) {
+          position.set(abandoned + 1);
+        }
+        // No stop is issued from now on. One that is on its way arrives in this native call.
+        Thread.yield();
+        settled = true;
+      } catch (ThreadDeath late) {
+        // The record has stopped already.
+      }
+    }
     clearInterruptOfStop();
     supervision.checkWanted().run();
-    return alarm;
+    return Optional.ofNullable(alarmAt(abandoned));
   }
 
   public void endRecords() {
@@ -150,13 +162,15 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Stops code that will not stop by itself, provided that it is still meant to. */
   synchronized void force(Thread task) {
-    if (!closed && (unwanted || alarm().isPresent())) {
+    if (!closed && (unwanted || alarmAt(position()) != null)) {
       wasStopped |= ForcedStop.attempt(task);
     }
   }
 
-  private Optional<Alarm> alarm() {
-    return Optional.ofNullable(raised).filter(at -> at.position == position()).map(Raised::alarm);
+  /** Returns the alarm that holds for that position, or null. */
+  private Alarm alarmAt(long at) {
+    Raised last = raised;
+    return last != null && last.position == at ? last.alarm : null;
   }
 
   private void report() {
@@ -164,7 +178,7 @@ public final class TaskWatch implements AutoCloseable {
   }
 
   /** To stop a thread also interrupts it, and an interrupt would close the next file it reads. */
-  private void clearInterruptOfStop() {
+  private synchronized void clearInterruptOfStop() {
     if (wasStopped) {
       wasStopped = false;
       var unused = Thread.interrupted();

@@ -25,19 +25,24 @@ final class Watchdog implements Runnable {
 
   private final TaskWatch watch;
   private final Supervision supervision;
+  private final double heapLimit;
   private final Thread task = Thread.currentThread();
   private int samplesUnwanted;
   private Charges charges;
 
-  private Watchdog(TaskWatch watch, Supervision supervision) {
+  private Watchdog(TaskWatch watch, Supervision supervision, double heapLimit) {
+    this.heapLimit = heapLimit;
     this.watch = watch;
     this.supervision = supervision;
   }
 
   /** Watches the calling thread until the result is cancelled. */
-  static Future<?> start(TaskWatch watch, Supervision supervision) {
+  static Future<?> start(TaskWatch watch, Supervision supervision, double heapLimit) {
     return TIMER.scheduleWithFixedDelay(
-        new Watchdog(watch, supervision), PERIOD_NANOS, PERIOD_NANOS, TimeUnit.NANOSECONDS);
+        new Watchdog(watch, supervision, heapLimit),
+        PERIOD_NANOS,
+        PERIOD_NANOS,
+        TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -108,7 +113,7 @@ final class Watchdog implements Runnable {
     private final long flushesBefore = watch.flushes();
     private final long allocatedBefore = THREADS.getThreadAllocatedBytes(task.getId());
     private long lastCpuNanos = THREADS.getThreadCpuTime(task.getId());
-    private boolean sawRoom = !Heap.isNearlyFull();
+    private boolean sawRoom = Heap.liveShare() <= heapLimit;
     private long ownNanos;
     private long flushNanos;
 
@@ -131,7 +136,7 @@ final class Watchdog implements Runnable {
 
     /** A heap that has been crowded all along says nothing about this record. */
     boolean hasFilledHeap() {
-      boolean full = Heap.isNearlyFull();
+      boolean full = Heap.liveShare() > heapLimit;
       sawRoom |= !full;
       long allocated = THREADS.getThreadAllocatedBytes(task.getId()) - allocatedBefore;
       return full && sawRoom && allocated > Heap.MAX_BYTES / 4;

@@ -130,6 +130,22 @@ class PoisonRecordTest {
     }
   }
 
+  @Test
+  void aMachineThatHasRunOutOfThreadsBlamesNoRecord() {
+    Job job =
+        mapping(
+            item -> {
+              throw new OutOfMemoryError("unable to create native thread");
+            });
+    try (JobDriver driver = JobDriver.of(job)) {
+      submit(driver, 1);
+
+      assertThatThrownBy(driver::run)
+          .isNotInstanceOf(PoisonRecordException.class)
+          .hasMessageContaining("native thread");
+    }
+  }
+
   private static PoisonRecordException poisonOf(JobDriver driver) {
     return catchThrowableOfType(PoisonRecordException.class, () -> driver.run(Mode.INCREMENTAL));
   }

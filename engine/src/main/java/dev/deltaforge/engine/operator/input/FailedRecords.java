@@ -65,6 +65,7 @@ final class FailedRecords {
    * if the task is not to go on to other records.
    */
   boolean blame(Throwable thrown) {
+    boolean outOfMemory = Heap.ranOut(thrown);
     TaskWatch.Alarm alarm = watch.abandonRecord().orElse(null);
     if (watch.isFlushing()) {
       // The disk, the cluster, or a reducer that combines the rows of many records has failed.
@@ -74,7 +75,7 @@ final class FailedRecords {
       BigDecimal seconds = BigDecimal.valueOf(watch.budgetMillis(), 3).stripTrailingZeros();
       add(current(Cause.TIME, detail.formatted(seconds.toPlainString())), thrown);
       throw failure;
-    } else if (alarm == TaskWatch.Alarm.HEAP || Failures.isOutOfMemory(thrown)) {
+    } else if (alarm == TaskWatch.Alarm.HEAP || outOfMemory) {
       String detail = "it exhausted the heap of %d MiB, with no other task running";
       throw new OutOfHeapException(
           current(Cause.HEAP, detail.formatted(Heap.MAX_BYTES >> 20)), thrown);

@@ -1,0 +1,48 @@
+# Finding the record that stops a run
+
+An independent review stopped 0.1 for good with one page, in two ways. A page of 729 KB made every run fail for lack of memory, and on a
+cluster it killed ten executors. A page of 3 MB held a run up for hours. Neither was named, and no run could be stopped.
+The record must be named, but quarantine acts on that name, so a wrong one removes a good page. [The guide](../docs/hostile-records.md) says how it works now.
+
+All figures are from one machine of 32 cores that was busy with other work.
+
+## Time: sample a counter
+
+| option | cost for each record, in a loop that does nothing else |
+| --- | --- |
+| read the thread's CPU clock before and after | 946 ns, and it cannot stop a record that never ends |
+| schedule and cancel a timer | 125 ns, and it measures wall time, which blames records for a slow machine |
+| **count records, and let a watchdog sample the counter** | 1.2 ns, and 0.3 ns for each row |
+
+The losers were measured only in that loop. The watchdog reads the CPU clock only for its samples, ten a second. It caps what one sample can
+charge, in case a frozen virtual machine books its pause as CPU time; we did not test that on one.
+
+## Stopping code that does not cooperate
+
+A regular expression heeds no interrupt, and a server must get its core back. We did not build the two other ways. A child process for the maps would
+copy every record and row through a pipe. A `SecurityManager`, which could refuse `System.exit`, is deprecated and prints a warning in every command.
+
+So the watchdog uses `Thread.stop`, and only while the stack shows the job's code above an operator. Classes of the job are rewritten so that
+`catch (Throwable)` cannot swallow it, and so that exits throw. The price is that this ends with Java 19, and that a process without Spark
+cannot name a record if the kernel kills it.
+
+## The heap: retry in isolation
+
+An `OutOfMemoryError` strikes whoever allocates next, so it proves nothing. The task is run again alone, and the record is blamed only if it
+fails again and the heap has room afterwards. Three guesses were wrong on the way, all with a server of 1 GB and a record that grows a linked list.
+
+- **To stop the record when the whole heap is 80% full.** That did not fire under the parallel collector, which keeps much of the heap for survivors.
+  The run took 45 s, most of it in full collections.
+- **To stop it when the old generation is 85% full.** Two runs took 4 s. In the third the watchdog came too late: 54 s, a request answered with 500,
+  and four attempts. Now the limit is 70% in the first attempt, where a mistake costs only a retry, and 90% in isolation. A stop that arrives while the
+  record is already failing is absorbed. Eight runs took 3 to 8 s and two attempts each, and all 300 requests meanwhile were answered, the slowest in 4.6 s.
+- **That there is memory to report the failure with.** After a leak there is none, and a run hung. Now 4 MB are set aside for it.
+
+## A dead executor: report ranges to the driver
+
+A dead executor says nothing, so it must have spoken before. To report every record would cost a round trip for each, in every task that is retried
+after any loss. A file on the worker's disk would be read only by the next executor there, when Spark's retries have killed several others.
+
+Instead a second attempt reports ranges that grow with the records behind it: about 1,300 round trips for a million records. A third reports
+the fatal range record by record, in isolation. A first attempt costs one round trip, to ask what it is to do.
+On three workers of two cores, a record among 60,000 that sent `SIGKILL` to its executor was named after three deaths and 9 s.
