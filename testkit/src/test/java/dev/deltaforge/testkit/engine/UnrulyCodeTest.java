@@ -10,6 +10,8 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.GroupReducer;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.task.Cancellations;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -29,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Functions that catch what is not theirs, or use what they are handed in odd ways. */
@@ -128,6 +131,30 @@ class UnrulyCodeTest {
 
       assertThat(mostHeld).hasValueBetween(1, 200);
       assertThat(driver.rows("out", Item.class)).containsExactly(new Item(0, 1));
+    }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReducerThatNeverReturnsCanBeCancelled() {
+    CompletableFuture<Void> reducing = new CompletableFuture<>();
+    Job job =
+        reducing(
+            (key, items, out) -> {
+              while (true) {
+                reducing.complete(null);
+              }
+            });
+    Store store = Drivers.newStore(folder, 1);
+    Cancellations cancellations = new Cancellations(store.storage());
+    Runner runner = cancellations.cancellable(new ThreadRunner(store.storage(), 1));
+    try (JobDriver driver = new JobDriver(job, store, runner)) {
+      submitRange(driver, 0, 2);
+      var cancelled = reducing.thenApplyAsync(unused -> cancellations.cancelAll());
+
+      assertThatThrownBy(() -> cancellations.during("run", driver::run))
+          .hasMessageContaining("The run was cancelled");
+      assertThat(cancelled.join()).containsExactly("run");
     }
   }
 
