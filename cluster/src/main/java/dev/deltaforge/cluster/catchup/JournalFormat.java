@@ -28,6 +28,10 @@ final class JournalFormat extends DiskFormat {
   private static final Pattern FINISHED = Pattern.compile("edits_(\\d+)-(\\d+)");
   private static final Pattern OPEN = Pattern.compile("edits_inprogress_(\\d+)");
   private static final Pattern RECOVERY_EPOCH = Pattern.compile("acceptedInEpoch: (\\d+)");
+
+  /** The layout version (4 bytes), and the number of feature flags (4), which is 0. */
+  private static final long SEGMENT_HEADER = (long) HDFS_LAYOUT_VERSION << Integer.SIZE;
+
   private static final int SEGMENT_HEADER_BYTES = 8;
   private static final int EDIT_HEADER_BYTES = 1 + Integer.BYTES + Long.BYTES;
   private static final int MAX_EDIT_BYTES = 50 << 20;
@@ -75,11 +79,25 @@ final class JournalFormat extends DiskFormat {
   /** A JournalNode cannot read past an open segment that has its length but only zeros. */
   @Override
   void setAsideWhatIsTorn(Path data) throws IOException {
+    requireKnownLayout(data.resolve(FOLDER + "VERSION"));
+    List<Path> torn = new ArrayList<>();
     for (String name : namesIn(data.resolve(FOLDER))) {
       if (OPEN.matcher(name).matches() && lastEdit(data.resolve(FOLDER + name)) == 0) {
-        setAside(data.resolve(FOLDER + name));
+        torn.add(data.resolve(FOLDER + name));
       }
     }
+    for (Path segment : torn) {
+      TornFiles.setAside(segment);
+    }
+  }
+
+  /**
+   * A segment has no magic number, but layout versions count down slowly from -1, which is also its
+   * padding. A header whose end was never written reads as -256, or as -1 feature flags.
+   */
+  private static boolean isHeader(long header) {
+    int layout = (int) (header >> Integer.SIZE);
+    return layout < -1 && layout > -256 && (int) header >= 0;
   }
 
   private static long number(Matcher matcher, int group) {
@@ -96,6 +114,7 @@ final class JournalFormat extends DiskFormat {
 
   /** An edit is: kind (1 byte), length (4) from here, id (8), body, checksum (4). Ones pad. */
   private static long lastEdit(Path segment) throws IOException {
+    refuseOtherVersion(segment, SEGMENT_HEADER, JournalFormat::isHeader);
     long id = 0;
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(segment)))) {
       in.skipNBytes(SEGMENT_HEADER_BYTES);
