@@ -14,10 +14,14 @@ final class Timetable {
   private static final Duration FIRST_BACK_OFF = Duration.ofMillis(500);
   private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(30);
 
+  /** The schedule "now" has no period, and a failure may be mended without a batch: by a deploy. */
+  private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
+
   private final Schedule schedule;
   private final Burst burst = new Burst();
   private Instant nextTick;
   private Instant retry;
+  private Instant heldSince;
 
   /** While runs are held back, how many batches were pending when that began; otherwise -1. */
   private long pendingWhenHeld = -1;
@@ -30,9 +34,16 @@ final class Timetable {
 
   /** Asks {@code pending} only if its answer matters. */
   boolean isDue(Instant now, LongSupplier pending) {
+    nextTick = schedule.period().map(now::plus).filter(nextTick::isAfter).orElse(nextTick);
     if (pendingWhenHeld >= 0) {
       boolean wantsNews = retry != null || schedule.equals(Schedule.NOW);
-      if (now.isBefore(nextTick) && !(wantsNews && pending.getAsLong() != pendingWhenHeld)) {
+      boolean overdue =
+          retry != null
+              && schedule.equals(Schedule.NOW)
+              && Duration.between(heldSince, now).abs().compareTo(LONGEST_HOLD) >= 0;
+      if (!overdue
+          && now.isBefore(nextTick)
+          && !(wantsNews && pending.getAsLong() != pendingWhenHeld)) {
         return false;
       }
       pendingWhenHeld = -1;
@@ -40,7 +51,6 @@ final class Timetable {
     if (retry != null && !schedule.equals(Schedule.OFF)) {
       return !now.isBefore(retry) || retry.isAfter(now.plus(LONGEST_BACK_OFF));
     }
-    nextTick = schedule.period().map(now::plus).filter(nextTick::isAfter).orElse(nextTick);
     if (now.isBefore(nextTick)) {
       return schedule.equals(Schedule.NOW) && burst.isOver(now, pending.getAsLong());
     }
@@ -71,6 +81,7 @@ final class Timetable {
   /** Puts off the retry of a failure until the next period, or until another batch has come. */
   void hold(Instant now, long pending) {
     pendingWhenHeld = pending;
+    heldSince = now;
     nextTick = nextTick.isAfter(now) ? nextTick : schedule.period().map(now::plus).orElseThrow();
   }
 

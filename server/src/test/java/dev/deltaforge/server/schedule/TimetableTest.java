@@ -88,6 +88,23 @@ class TimetableTest {
   }
 
   @Test
+  void onArrivalACostlyFailureIsRetriedInTheEndWithoutAnotherBatch() {
+    var timetable = new Timetable(Schedule.NOW, EPOCH);
+    timetable.failed(EPOCH, 1);
+    timetable.hold(EPOCH, 1);
+
+    assertThat(IntStream.of(599, 600).filter(s -> isDue(timetable, s))).containsExactly(600);
+  }
+
+  @Test
+  void aHoldByAWrongClockLastsOnePeriod() {
+    var timetable = new Timetable(Schedule.parse("1m"), EPOCH);
+    timetable.cancelled(EPOCH.plusSeconds(1_000_000), 1);
+
+    assertThat(IntStream.of(10, 69, 70).filter(s -> isDue(timetable, s))).containsExactly(70);
+  }
+
+  @Test
   void offDoesNotEvenRetry() {
     var timetable = new Timetable(Schedule.OFF, EPOCH);
     timetable.failed(EPOCH, 1);
