@@ -21,6 +21,8 @@ final class MapAttempts {
   /** An entry outlives its stage only if an executor died, so this is seldom reached. */
   private static final int MOST_TASKS = 20_000;
 
+  private static final int DEATHS_TO_BLAME = 3;
+
   /** What an attempt tells the driver. */
   sealed interface Report extends Serializable {
     Id id();
@@ -103,7 +105,7 @@ final class MapAttempts {
             .toList();
     Range suspects = Range.NONE;
     for (Range death : deaths) {
-      if (death.isolated() != null) {
+      if (death.isolated() != null && deaths.size() >= DEATHS_TO_BLAME) {
         return new Briefing(false, false, Range.NONE, death.isolated());
       }
       suspects = death.equals(Range.NONE) ? suspects : death;

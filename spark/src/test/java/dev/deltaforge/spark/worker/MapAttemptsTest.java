@@ -39,6 +39,17 @@ class MapAttemptsTest {
   }
 
   @Test
+  void twoDeathsBesideASlowAttemptBlameNobody() {
+    begin(0);
+    begin(1);
+    dieIn(1, new Range(5, 6, null));
+    begin(2);
+    dieIn(2, new Range(5, 6, RECORD));
+
+    assertThat(begin(3).culprit()).isNull();
+  }
+
+  @Test
   void successClearsAllSuspicion() {
     begin(0);
     dieIn(0, new Range(1, 2, null));
