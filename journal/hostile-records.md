@@ -26,6 +26,10 @@ So the watchdog uses `Thread.stop`, and only while the stack shows the job's cod
 `catch (Throwable)` cannot swallow it, and so that exits throw. The price is that this ends with Java 19, and that a process without Spark
 cannot name a record if the kernel kills it.
 
+We first took it that a stopped task harms only itself. An independent review showed otherwise: the job's static fields outlive it. A server
+published a row made from a half-finished update, and so did the retry after a lack of memory. Now either event taints the job's class loader. The job is
+loaded again, and the tasks that used the old classes are repeated. To end the process instead would be as safe, but would take a server's reads down with it.
+
 ## The heap: retry in isolation
 
 An `OutOfMemoryError` strikes whoever allocates next, so it proves nothing. The task is run again alone, and the record is blamed only if it

@@ -13,12 +13,14 @@ import java.util.function.Consumer;
  * corrected or deleted.
  *
  * <p>Only a {@link RuntimeException} is a failure. An {@link Error}, such as a lack of memory, says
- * nothing about the row, and still fails the run.
+ * nothing about the row, and still fails the run. So does an exception that wraps a lack of memory.
  *
  * @param <T> a row that was tried
  * @param <U> a result
  */
 public final class Tried<T, U> {
+  private static final int DEEPEST_CAUSE = 16;
+
   private final Node<Outcome<T, U>> outcomes;
   private final Class<U> result;
 
@@ -69,6 +71,13 @@ public final class Tried<T, U> {
       function.accept(row, results::add);
       return new Outcome<>(row, results, null);
     } catch (RuntimeException e) {
+      Throwable cause = e;
+      for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++) {
+        if (cause instanceof OutOfMemoryError) {
+          throw e;
+        }
+        cause = cause.getCause();
+      }
       return new Outcome<>(row, List.of(), e.getClass().getName());
     }
   }

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records whose code would take down its process, which is therefore not the test's own. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -41,16 +43,7 @@ class HostileRecordIT {
 
   @Test
   void aServerNamesEachSuchRecordAndGetsItsOnlyThreadBack() throws IOException {
-    process =
-        Cli.start(
-            "serve",
-            store,
-            "--port=0",
-            "--every=off",
-            "--threads=1",
-            "--record-budget=3s",
-            "--json");
-    String url = Cli.parse(process.inputReader(UTF_8).readLine()).get("url").asText();
+    String url = serve("--threads=1", "--record-budget=3s");
 
     assertBlamed(url, "exit", "EXECUTOR_DIED");
     assertBlamed(url, "halt", "EXECUTOR_DIED");
@@ -85,6 +78,51 @@ class HostileRecordIT {
     assertThat(Cli.json("status", store))
         .hasToString("{\"version\":0,\"input_version\":0,\"accepted\":1}");
     assertThat(store).isDirectoryNotContaining("glob:**/cancel-*");
+  }
+
+  @Test
+  void whatAStoppedRecordLeftInStaticFieldsIsNotPublishedLater() throws IOException {
+    String url = serve("--threads=1", "--record-budget=1s");
+    assertBlamed(url, "update", "TIME");
+
+    submit(List.of(note(culprit, "read")));
+    Cli.run("run", url).succeeded();
+
+    assertThat(Cli.json("get", url, "seen", culprit).toString()).contains("sound");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"oom", "caught oom"})
+  void whatALackOfMemoryInterruptedIsNotPublished(String behaviour) throws Exception {
+    submit(List.of(note(culprit, behaviour)));
+
+    process = Cli.start("run", store);
+
+    Cli.finish(process).succeeded();
+    assertThat(Cli.json("get", store, "seen", culprit).toString()).contains("sound");
+  }
+
+  @Test
+  void aTaskThatWaitsForAStoppedRecordNeitherHangsNorIsBlamed() throws IOException {
+    String url = serve("--threads=4", "--record-budget=1s");
+    // The keys are long, so that there is enough input for several tasks.
+    submit(IntStream.range(0, 400).mapToObj(id -> note(id + "x".repeat(3000), "await")).toList());
+
+    assertBlamed(url, "update", "TIME");
+  }
+
+  @Test
+  void theFirstRecordIsNotChargedForInitializingAClass() throws Exception {
+    submit(List.of(note("first", "model")));
+
+    process = Cli.start("run", store, "--record-budget=1s");
+
+    Cli.finish(process).succeeded();
+  }
+
+  private String serve(String threads, String budget) throws IOException {
+    process = Cli.start("serve", store, "--port=0", "--every=off", threads, budget, "--json");
+    return Cli.parse(process.inputReader(UTF_8).readLine()).get("url").asText();
   }
 
   private void assertBlamed(String target, String behaviour, String cause) throws IOException {

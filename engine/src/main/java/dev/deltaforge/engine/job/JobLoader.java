@@ -4,6 +4,7 @@ import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.JobRewriter;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -30,7 +31,7 @@ import java.util.zip.ZipException;
  * Loads a job from the bytes of its jars. Beyond them it sees only the JDK and our API, so a job's
  * libraries never meet ours or Spark's. It leaves no files behind, even after a crash.
  */
-final class JobLoader extends ClassLoader {
+final class JobLoader extends ClassLoader implements JobClasses {
   private static final String API = Job.class.getPackageName() + ".";
 
   static {
@@ -38,9 +39,20 @@ final class JobLoader extends ClassLoader {
   }
 
   private final List<JarFile> jars = new ArrayList<>();
+  private volatile boolean tainted;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
+  }
+
+  @Override
+  public void taint() {
+    tainted = true;
+  }
+
+  @Override
+  public boolean isTainted() {
+    return tainted;
   }
 
   /** Adds a jar, to be searched after the others. */

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -79,6 +80,10 @@ public final class Jobs {
   static JobCode cached(String key, Supplier<JobCode> load) {
     if (LOADED.size() > CACHED_JOBS) {
       LOADED.clear();
+    }
+    JobCode known = LOADED.get(key);
+    if (known != null && JobClasses.areTainted(known.graph().loader())) {
+      LOADED.remove(key, known);
     }
     return LOADED.computeIfAbsent(key, absent -> load.get());
   }

@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.local;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
@@ -8,6 +10,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -36,7 +39,7 @@ final class LocalWorkflow implements Workflow {
 
   private final ExecutorService pool;
   private final ThreadRunner.Resources resources;
-  private final Graph graph;
+  private final JobCode job;
   private final Duration recordBudget;
   private final Map<Integer, Mailbox> mailboxes = new ConcurrentHashMap<>();
   private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
@@ -48,10 +51,10 @@ final class LocalWorkflow implements Workflow {
   private record Letter(int stage, int lane, Block block) {}
 
   LocalWorkflow(
-      ExecutorService pool, ThreadRunner.Resources resources, Graph graph, Duration recordBudget) {
+      ExecutorService pool, ThreadRunner.Resources resources, JobCode job, Duration recordBudget) {
     this.pool = pool;
     this.resources = resources;
-    this.graph = graph;
+    this.job = job;
     this.recordBudget = recordBudget;
   }
 
@@ -167,7 +170,9 @@ final class LocalWorkflow implements Workflow {
 
     @Override
     public Graph graph() {
-      return graph;
+      return JobClasses.areTainted(job.graph().loader())
+          ? JobName.of(job).load(files())
+          : job.graph();
     }
 
     @Override

@@ -76,7 +76,7 @@ public final class ThreadRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int lanes) {
-    return new LocalWorkflow(pool, resources, job.graph(), recordBudget);
+    return new LocalWorkflow(pool, resources, job, recordBudget);
   }
 
   /** Tasks that have not begun, or come later, are still run: they fail at once, and say why. */

@@ -16,6 +16,7 @@ import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -45,6 +46,7 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     long wallStart = System.nanoTime();
     long cpuStart = cpuNanos();
     Graph graph = context.graph();
+    TaskWatch.current().uses(graph.loader());
     Plan plan = Plan.of(graph);
     FileSystem store = EngineFiles.of(context.files());
     Handovers handovers = new Handovers(context, store);

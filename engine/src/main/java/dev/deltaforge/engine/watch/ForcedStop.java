@@ -5,7 +5,8 @@ package dev.deltaforge.engine.watch;
  *
  * <p>{@link Thread#stop} is unsafe because it may leave shared data half updated. So it is used
  * only while the innermost frame of DeltaForge is an operator's call into the job. Operators share
- * nothing with other tasks, and all that a stopped task has made is thrown away.
+ * nothing with other tasks, and all that a stopped task has made is thrown away. So are the job's
+ * classes, which do share their static fields: see {@link JobClasses}.
  */
 final class ForcedStop {
   private static final String[] OURS = {
@@ -17,23 +18,19 @@ final class ForcedStop {
 
   private ForcedStop() {}
 
-  /** Stops the thread if that is safe at this moment, and returns whether it did. */
   @SuppressWarnings({"deprecation", "removal"})
-  static boolean attempt(Thread task) {
-    if (!isInJobsCode(task.getStackTrace())) {
-      return false;
-    }
+  static void stop(Thread task) {
     try {
       task.stop();
     } catch (UnsupportedOperationException sinceJava20) {
       task.interrupt();
     }
-    return true;
   }
 
-  private static boolean isInJobsCode(StackTraceElement[] stack) {
+  /** Returns whether the thread may be stopped at this moment. */
+  static boolean isSafe(Thread task) {
     boolean metJob = false;
-    for (StackTraceElement frame : stack) {
+    for (StackTraceElement frame : task.getStackTrace()) {
       if (isIn(frame, OURS)) {
         return metJob && isIn(frame, OPERATORS);
       } else if (frame.getMethodName().equals("<clinit>") && frame.getModuleName() != null) {

@@ -30,10 +30,15 @@ public final class JobHooks {
     throw new ExitError("Runtime.halt", status);
   }
 
-  /** Throws again what the job's code has caught, if that was meant to stop it. */
+  /**
+   * Throws again what the job's code has caught, if that was meant to stop it. It may keep a lack
+   * of memory, but the task is then run again in isolation.
+   */
   public static void caught(Object thrown) {
     if (thrown instanceof ThreadDeath || thrown instanceof ExitError) {
       throw (Error) thrown;
+    } else if (thrown instanceof OutOfMemoryError) {
+      TaskWatch.current().noteOutOfMemory();
     }
   }
 }

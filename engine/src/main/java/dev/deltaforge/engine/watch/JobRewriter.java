@@ -25,7 +25,12 @@ import org.objectweb.asm.Opcodes;
 public final class JobRewriter {
   private static final String HOOKS = JobHooks.class.getName().replace('.', '/');
   private static final Set<String> CATCH_ALLS =
-      Set.of("java/lang/Throwable", "java/lang/Error", "java/lang/ThreadDeath");
+      Set.of(
+          "java/lang/Throwable",
+          "java/lang/Error",
+          "java/lang/ThreadDeath",
+          "java/lang/VirtualMachineError",
+          "java/lang/OutOfMemoryError");
 
   /** For each method that ends the process, the descriptor of its namesake among the hooks. */
   private static final Map<String, String> EXITS =

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.watch;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.PoisonRecordException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
@@ -30,11 +31,24 @@ public record Supervision(Duration recordBudget, Runnable checkWanted, Witness w
   /** There is one for the process, as there is one heap. */
   private static final ReadWriteLock ISOLATION = new ReentrantReadWriteLock(true);
 
+  /** An attempt's outcome cannot be trusted, since its {@link JobClasses} were tainted. */
+  private static final class Disturbed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private final boolean ranOutOfMemory;
+
+    Disturbed(boolean ranOutOfMemory) {
+      this.ranOutOfMemory = ranOutOfMemory;
+    }
+  }
+
   /** Runs the task beside others. Each call of {@code attempt} must start it afresh. */
   public <R> R run(Supplier<R> attempt) {
     try {
       Heap.keepReserve();
-      return holding(ISOLATION.readLock(), () -> watched(attempt, SHARED_HEAP_LIMIT));
+      return shared(attempt);
+    } catch (Disturbed e) {
+      return runIsolated(attempt);
     } catch (RuntimeException | OutOfMemoryError e) {
       if (!Heap.ranOut(e) && !(e instanceof OutOfHeapException)) {
         throw e;
@@ -56,25 +70,55 @@ public record Supervision(Duration recordBudget, Runnable checkWanted, Witness w
     return holding(ISOLATION.writeLock(), () -> isolated(attempt));
   }
 
+  /** A task that another has disturbed gets one more attempt before it has to run alone. */
+  private <R> R shared(Supplier<R> attempt) {
+    try {
+      return holding(ISOLATION.readLock(), () -> watched(attempt, false));
+    } catch (Disturbed e) {
+      if (e.ranOutOfMemory) {
+        throw e;
+      }
+      return holding(ISOLATION.readLock(), () -> watched(attempt, false));
+    }
+  }
+
   private <R> R isolated(Supplier<R> attempt) {
     // Otherwise the watchdog would go by how full the heap was at the last failure.
     System.gc();
     try {
-      return watched(attempt, ISOLATED_HEAP_LIMIT);
+      return watched(attempt, true);
     } catch (OutOfHeapException e) {
       throw Heap.hasRoom() ? e.confirmed() : e;
     }
   }
 
-  private <R> R watched(Supplier<R> attempt, double heapLimit) {
-    try (TaskWatch watch = TaskWatch.start(this, heapLimit)) {
+  private <R> R watched(Supplier<R> attempt, boolean isolated) {
+    TaskWatch watch = TaskWatch.start(this, isolated ? ISOLATED_HEAP_LIMIT : SHARED_HEAP_LIMIT);
+    R result;
+    try (watch) {
       watch.check();
-      return attempt.get();
-    } catch (ThreadDeath stopped) {
-      checkWanted.run();
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE, "A task was stopped. Nothing was published; run again.");
+      result = attempt.get();
+      // Code of the JDK, such as a FutureTask, may have swallowed a stop.
+      watch.check();
+    } catch (RuntimeException | Error e) {
+      if (Heap.ranOut(e)) {
+        watch.noteOutOfMemory();
+        throw e;
+      } else if (e instanceof PoisonRecordException || e instanceof OutOfHeapException) {
+        throw e;
+      } else if (watch.isTainted() && !isolated) {
+        throw new Disturbed(watch.ranOutOfMemory());
+      } else if (e instanceof ThreadDeath) {
+        checkWanted.run();
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE, "A task was stopped. Nothing was published; run again.");
+      }
+      throw e;
     }
+    if (watch.isTainted() && !isolated) {
+      throw new Disturbed(watch.ranOutOfMemory());
+    }
+    return result;
   }
 
   private <R> R holding(Lock lock, Supplier<R> work) {

@@ -34,6 +34,8 @@ public final class TaskWatch implements AutoCloseable {
 
   private volatile Raised raised;
   private volatile boolean unwanted;
+  private volatile JobClasses classes;
+  private boolean ranOutOfMemory;
   private boolean wasStopped;
   private boolean closed;
   private Future<?> watchdog;
@@ -62,6 +64,26 @@ public final class TaskWatch implements AutoCloseable {
     if (unwanted || (raised != null && alarmAt(position()) != null)) {
       throw new ThreadDeath();
     }
+  }
+
+  /** Says whose code the task is about to run. */
+  public void uses(ClassLoader loader) {
+    classes = loader instanceof JobClasses reloadable ? reloadable : null;
+  }
+
+  /** Returns whether the task's {@link JobClasses} are tainted, by itself or by another task. */
+  public boolean isTainted() {
+    return classes != null && classes.isTainted();
+  }
+
+  /** Says that the job's code has met a full heap, whether or not it caught the error. */
+  public void noteOutOfMemory() {
+    ranOutOfMemory = true;
+    taint();
+  }
+
+  boolean ranOutOfMemory() {
+    return ranOutOfMemory;
   }
 
   /** Begins a run of records. The supplier describes whichever of them is under way. */
@@ -162,8 +184,23 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Stops code that will not stop by itself, provided that it is still meant to. */
   synchronized void force(Thread task) {
-    if (!closed && (unwanted || alarmAt(position()) != null)) {
-      wasStopped |= ForcedStop.attempt(task);
+    if (unwanted || alarmAt(position()) != null) {
+      stop(task);
+    }
+  }
+
+  /** Stops the task if it is in the job's code. */
+  synchronized void stop(Thread task) {
+    if (!closed && ForcedStop.isSafe(task)) {
+      taint();
+      wasStopped = true;
+      ForcedStop.stop(task);
+    }
+  }
+
+  private void taint() {
+    if (classes != null) {
+      classes.taint();
     }
   }
 

@@ -28,6 +28,7 @@ final class Watchdog implements Runnable {
   private final double heapLimit;
   private final Thread task = Thread.currentThread();
   private int samplesUnwanted;
+  private int samplesStranded;
   private Charges charges;
 
   private Watchdog(TaskWatch watch, Supervision supervision, double heapLimit) {
@@ -50,6 +51,7 @@ final class Watchdog implements Runnable {
     try {
       if (isWanted()) {
         sampleRecord();
+        releaseIfStranded();
       } else {
         watch.markUnwanted();
         if (++samplesUnwanted > GRACE) {
@@ -70,6 +72,15 @@ final class Watchdog implements Runnable {
     }
   }
 
+  /** The task may be waiting for a stopped one, which was to fill an entry of a cache, say. */
+  private void releaseIfStranded() {
+    boolean stranded = watch.isTainted() && task.getState() != Thread.State.RUNNABLE;
+    samplesStranded = stranded ? samplesStranded + 1 : 0;
+    if (samplesStranded > GRACE) {
+      watch.stop(task);
+    }
+  }
+
   private void sampleRecord() {
     long position = watch.position();
     if (position % 2 == 0) {
@@ -82,6 +93,11 @@ final class Watchdog implements Runnable {
     boolean flushing = watch.isFlushing();
     charges.add(flushing);
     if (flushing) {
+      return;
+    }
+    // A look at the stack pauses all threads, so it waits until the record has become slow.
+    if (charges.cpuNanos() > MOST_NANOS_A_SAMPLE && ClassInitializers.areIn(task.getStackTrace())) {
+      charges = null;
       return;
     }
     if (charges.cpuNanos() > supervision.recordBudget().toNanos()) {

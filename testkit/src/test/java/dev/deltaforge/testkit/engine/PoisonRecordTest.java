@@ -146,6 +146,24 @@ class PoisonRecordTest {
     }
   }
 
+  @Test
+  void aWrappedLackOfMemoryDoesNotReachTheErrorsTable() {
+    AtomicBoolean full = new AtomicBoolean(true);
+    UnaryOperator<Item> map =
+        item -> {
+          if (full.getAndSet(false)) {
+            throw new IllegalStateException(new OutOfMemoryError("A neighbour filled the heap."));
+          }
+          return item;
+        };
+    try (JobDriver driver = JobDriver.of(jobOf(items -> items.tryMap(Item.class, map).results()))) {
+      submit(driver, 10);
+      driver.run();
+
+      assertThat(driver.rows("out", Item.class)).hasSize(10);
+    }
+  }
+
   private static PoisonRecordException poisonOf(JobDriver driver) {
     return catchThrowableOfType(PoisonRecordException.class, () -> driver.run(Mode.INCREMENTAL));
   }

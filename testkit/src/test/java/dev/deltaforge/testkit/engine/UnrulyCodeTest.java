@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
@@ -155,6 +156,32 @@ class UnrulyCodeTest {
       assertThatThrownBy(() -> cancellations.during("run", driver::run))
           .hasMessageContaining("The run was cancelled");
       assertThat(cancelled.join()).containsExactly("run");
+    }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReducerThatSwallowsItsCancellationPublishesNothing() {
+    CompletableFuture<Void> reducing = new CompletableFuture<>();
+    Runnable spin =
+        () -> {
+          while (true) {
+            reducing.complete(null);
+          }
+        };
+    // A FutureTask catches whatever its work throws.
+    Job job = reducing((key, items, out) -> new FutureTask<>(spin, null).run());
+    Store store = Drivers.newStore(folder, 1);
+    Cancellations cancellations = new Cancellations(store.storage());
+    Runner runner = cancellations.cancellable(new ThreadRunner(store.storage(), 1));
+    try (JobDriver driver = new JobDriver(job, store, runner)) {
+      submitRange(driver, 0, 1);
+      var cancelled = reducing.thenApplyAsync(unused -> cancellations.cancelAll());
+
+      assertThatThrownBy(() -> cancellations.during("run", driver::run))
+          .hasMessageContaining("The run was cancelled");
+      assertThat(cancelled.join()).containsExactly("run");
+      assertThat(store.head().number()).isZero();
     }
   }
 

@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.KeyText;
+import dev.deltaforge.engine.watch.ClassInitializers;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.OutOfHeapException;
@@ -66,9 +67,14 @@ final class FailedRecords {
    */
   boolean blame(Throwable thrown) {
     boolean outOfMemory = Heap.ranOut(thrown);
+    if (outOfMemory) {
+      watch.noteOutOfMemory();
+    }
     TaskWatch.Alarm alarm = watch.abandonRecord().orElse(null);
     if (watch.isFlushing()) {
       // The disk, the cluster, or a reducer that combines the rows of many records has failed.
+      return false;
+    } else if (alarm == null && ClassInitializers.areIn(thrown.getStackTrace())) {
       return false;
     } else if (alarm == TaskWatch.Alarm.TIME) {
       String detail = "it took more than %s s of CPU time, the limit that --record-budget sets";
@@ -79,6 +85,9 @@ final class FailedRecords {
       String detail = "it exhausted the heap of %d MiB, with no other task running";
       throw new OutOfHeapException(
           current(Cause.HEAP, detail.formatted(Heap.MAX_BYTES >> 20)), thrown);
+    } else if (watch.isTainted()) {
+      // It may have met what another record's stop left behind. The task will be run again.
+      return false;
     } else if (thrown instanceof JobHooks.ExitError) {
       add(current(Cause.EXECUTOR_DIED, thrown.getMessage()), thrown);
     } else if (Failures.isOfRecord(thrown)) {

@@ -1,0 +1,16 @@
+package dev.deltaforge.engine.watch;
+
+/**
+ * A class loader whose job can be loaded again. Code that was stopped by force, or ran out of
+ * memory, may have left a static cache half updated. Its classes are then tainted: nothing that
+ * they compute from then on is used, and the next task loads the job afresh.
+ */
+public interface JobClasses {
+  void taint();
+
+  boolean isTainted();
+
+  static boolean areTainted(ClassLoader loader) {
+    return loader instanceof JobClasses classes && classes.isTainted();
+  }
+}
