@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
+import dev.deltaforge.engine.ingest.json.KeyScales;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Findings;
@@ -96,6 +97,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final RowWriter newPrint = new RowWriter();
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
+    private final KeyScales keyScales = new KeyScales(codec.shape(), key);
     private Sink<T> sink;
 
     Pass(Step step) {
@@ -172,6 +174,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       int rest = keyEnd + Parts.FINGERPRINT;
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
       fields.writeBytes(record.bytes(), rest, record.length());
+      keyScales.restore(fields);
       failed.enter(record, keyEnd, weight < 0);
       try {
         sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
