@@ -18,7 +18,8 @@ import java.util.List;
   @Type(Order.ListWorkers.class),
   @Type(Order.Verify.class),
   @Type(Order.Cancel.class),
-  @Type(Order.Export.class)
+  @Type(Order.Export.class),
+  @Type(Order.ExportInputs.class)
 })
 public sealed interface Order {
   record Run(Mode mode) implements Order {}
@@ -38,4 +39,6 @@ public sealed interface Order {
   record Cancel() implements Order {}
 
   record Export(long version, List<String> tables, Format format, String folder) implements Order {}
+
+  record ExportInputs(long version, List<String> inputs, String folder) implements Order {}
 }

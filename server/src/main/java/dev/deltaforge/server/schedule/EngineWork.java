@@ -126,6 +126,13 @@ public final class EngineWork implements Work {
               () ->
                   exporter.export(
                       export.version(), export.tables(), export.format(), export.folder()));
+    } else if (order instanceof Order.ExportInputs export) {
+      Exporter exporter = new Exporter(store, connected().runner(), job.get());
+      return store
+          .kept()
+          .holding(
+              export.version(),
+              () -> exporter.exportInputs(export.version(), export.inputs(), export.folder()));
     }
     return connected().engine().explain(job.get());
   }

@@ -2,8 +2,8 @@ package dev.deltaforge.engine.operator.join;
 
 import dev.deltaforge.engine.exchange.SpooledRows;
 import dev.deltaforge.engine.operator.BeforeAfter;
-import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.sorted.Cursor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -20,12 +20,15 @@ final class Partners {
 
   private final Supplier<BeforeAfter> side;
   private final ToLongFunction<BeforeAfter> weightOf;
-  private final Spool spool;
+  private final Function<Cursor, SpooledRows> spool;
   private int passes;
   private SpooledRows copy;
 
   /** Takes the rows of {@code side} with the given weights, and leaves out those of weight zero. */
-  Partners(Supplier<BeforeAfter> side, ToLongFunction<BeforeAfter> weightOf, Spool spool) {
+  Partners(
+      Supplier<BeforeAfter> side,
+      ToLongFunction<BeforeAfter> weightOf,
+      Function<Cursor, SpooledRows> spool) {
     this.side = side;
     this.weightOf = weightOf;
     this.spool = spool;
@@ -34,7 +37,7 @@ final class Partners {
   /** Starts a pass. */
   Cursor cursor() {
     if (copy == null && passes++ == PASSES_BEFORE_COPYING) {
-      copy = SpooledRows.of(new LiveRows(), spool);
+      copy = spool.apply(new LiveRows());
     }
     return copy == null ? new LiveRows() : copy.cursor();
   }

@@ -48,16 +48,16 @@ final class Side<V> {
     this.group = group;
     this.step = step;
     this.saved = step.saved(set);
-    rowsBefore = new Partners(this::all, BeforeAfter::before, step.spool());
-    rowsAfter = new Partners(this::all, BeforeAfter::after, step.spool());
-    rowsKept = new Partners(this::all, row -> Math.min(row.before(), row.after()), step.spool());
+    rowsBefore = new Partners(this::all, BeforeAfter::before, step::spool);
+    rowsAfter = new Partners(this::all, BeforeAfter::after, step::spool);
+    rowsKept = new Partners(this::all, row -> Math.min(row.before(), row.after()), step::spool);
   }
 
   /** Takes this side's rows from the group. Is told, and returns, whether that stands on a row. */
   boolean take(boolean standing) {
     Tags.after(group.key(), tag, prefix);
     groupHasRow = standing;
-    change = SpooledRows.of(new OwnRows(), step.spool());
+    change = step.spool(new OwnRows());
     rowsRead = 0;
     rowsBefore.reset();
     rowsAfter.reset();
@@ -86,7 +86,7 @@ final class Side<V> {
 
   /** Makes the change the loss of all saved rows. */
   void loseAll() {
-    change = SpooledRows.of(new Negated(savedRows()), step.spool());
+    change = step.spool(new Negated(savedRows()));
   }
 
   void saveTo(SetWriter writer) {

@@ -1,0 +1,110 @@
+package dev.deltaforge.engine.task;
+
+import java.io.Serializable;
+
+/**
+ * The sizes at which the engine changes from one way of doing a thing to another. They decide what
+ * a run costs, and never what it publishes.
+ *
+ * <p>Every real runner uses {@link #DEFAULT}. Tests set them low, so that a hundred records reach
+ * the code that otherwise takes millions. They may differ from one run of a store to the next,
+ * except for the {@link Layout}.
+ */
+public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Compaction compaction)
+    implements Serializable {
+
+  public static final Thresholds DEFAULT =
+      new Thresholds(
+          Layout.DEFAULT, Skew.DEFAULT, TopK.DEFAULT, Spills.DEFAULT, Compaction.DEFAULT);
+
+  /**
+   * The sizes that saved state depends on, which must stay the same until the next full run.
+   *
+   * @param joinShards the most shards of a join's hot key, each of which has a copy of the small
+   *     side
+   * @param treeLeafValues the most values that a mergeable reducer merges without a saved node
+   */
+  public record Layout(int joinShards, int treeLeafValues) implements Serializable {
+    public static final Layout DEFAULT = new Layout(256, 32);
+  }
+
+  /**
+   * When a key counts as hot.
+   *
+   * @param hotRows spreading pays only for a key that has this many rows, over all lanes
+   * @param leastShrinkage and only if a reducer shrinks its rows in each partition by this factor
+   * @param toleratedSkew and only if it would add this fraction to a lane's fair share of all rows
+   * @param sketchCells how many keys a sender counts at once; a power of two
+   * @param fewestSources a sender assumes that other lanes have as many rows of a key as it has
+   *     only if its own came from this many records or upstream keys, at most 127
+   */
+  public record Skew(
+      long hotRows, long leastShrinkage, double toleratedSkew, int sketchCells, int fewestSources)
+      implements Serializable {
+    public static final Skew DEFAULT = new Skew(100_000, 20, 0.25, 1 << 12, 4);
+  }
+
+  /**
+   * How much an ordered reducer keeps at hand beyond the values that its result shows.
+   *
+   * @param headSpares the fewest spare values in a key's head
+   * @param shortlistSpares the fewest spare rows on a shortlist
+   * @param shortlistFamilyRows a family of more rows than this is sent to the reducer whole
+   */
+  public record TopK(int headSpares, int shortlistSpares, long shortlistFamilyRows)
+      implements Serializable {
+    public static final TopK DEFAULT = new TopK(16, 32, 100_000);
+  }
+
+  /**
+   * When rows leave a buffer. The rest follows from {@link TaskContext#memoryBytes}.
+   *
+   * @param heldRows how many of a record's rows wait for those of its old version to cancel them
+   * @param heldBytes and how many bytes these may take
+   * @param sortBufferBytes how much a task sorts before it sends, unless there are very many lanes
+   * @param blockBytes the size at which a block of sorted rows is sent, or may spill to disk
+   * @param smallBlocks a task that receives more small blocks than this merges them in two passes
+   * @param handoverBytes the largest file that is handed to the last stage instead of the store
+   * @param smallRunBytes files are handed over only in a run that maps at most this much for each
+   *     lane, because handing over keeps all else that a stage sent on disk until the run ends
+   */
+  public record Spills(
+      int heldRows,
+      int heldBytes,
+      long sortBufferBytes,
+      int blockBytes,
+      int smallBlocks,
+      int handoverBytes,
+      long smallRunBytes)
+      implements Serializable {
+    public static final Spills DEFAULT =
+        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20);
+  }
+
+  /**
+   * When segments are cut and merged.
+   *
+   * @param segmentBytes a segment of this size ends with its partition, so that no merge is huge
+   * @param fanIn fewer segments than this are not worth a merge
+   * @param overdueDepth a stack of so many segments is merged even though a batch has to wait
+   * @param roundBytes how much a round merges in each lane, which is lost if a run cuts in
+   * @param mergeBytes a merge of this size takes in no more neighbours, so that tasks stay short
+   * @param mostWaste a whole stack is merged once this many bytes would cancel for each one left
+   * @param idleDeadShare files are rewritten while no batch waits if their dead bytes exceed this
+   *     share of the live ones
+   * @param overdueDeadShare and beyond this share even though a batch has to wait
+   */
+  public record Compaction(
+      long segmentBytes,
+      int fanIn,
+      int overdueDepth,
+      long roundBytes,
+      long mergeBytes,
+      double mostWaste,
+      double idleDeadShare,
+      double overdueDeadShare)
+      implements Serializable {
+    public static final Compaction DEFAULT =
+        new Compaction(16 << 20, 6, 20, 32 << 20, 32 << 20, 0.4, 0.1, 0.5);
+  }
+}
