@@ -18,18 +18,15 @@ public final class Failures {
   }
 
   /**
-   * Returns whether an input record is to blame for what was thrown while it was being mapped. A
-   * class that cannot be loaded would fail any record, and a full heap may be a neighbour's doing.
-   *
-   * @param whileSending whether it was thrown on a row's way out of the task, where the disk, the
-   *     cluster and the reducers that combine at the sender can fail
+   * Returns whether an input record is to blame for what its maps threw. A class that cannot be
+   * loaded would fail any record, and the JVM's own errors say nothing about this one.
    */
-  public static boolean isOfRecord(Throwable thrown, boolean whileSending) {
+  public static boolean isOfRecord(Throwable thrown) {
     return thrown instanceof StackOverflowError
-        || !(whileSending
-            || thrown instanceof DeltaForgeException
+        || !(thrown instanceof DeltaForgeException
             || thrown instanceof LinkageError
-            || thrown instanceof VirtualMachineError);
+            || thrown instanceof VirtualMachineError
+            || thrown instanceof ThreadDeath);
   }
 
   /** Returns what the job's own code threw. */

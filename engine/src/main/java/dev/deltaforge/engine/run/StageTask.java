@@ -17,6 +17,7 @@ import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -46,6 +47,7 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     long wallStart = System.nanoTime();
     long cpuStart = cpuNanos();
     Graph graph = context.graph();
+    TaskWatch.current().uses(graph.loader());
     Plan plan = Plan.of(graph);
     FileSystem store = EngineFiles.of(context.files());
     Thresholds.Spills spills = assignment.thresholds().spills();
@@ -76,6 +78,11 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
       return new TaskResult(
           stage, lane(), steps, sent, handed, copies, reader.bytesRead(), cpu, wall);
     }
+  }
+
+  @Override
+  public boolean mapsRecords() {
+    return stage == Plan.MAP;
   }
 
   /** Runs the stage's own operators, and any later one whose rows have stayed in this task. */

@@ -1,0 +1,54 @@
+package dev.deltaforge.engine.watch;
+
+/**
+ * Throws {@link ThreadDeath} into a task that is in the job's code, which need not heed interrupts.
+ *
+ * <p>{@link Thread#stop} is unsafe because it may leave shared data half updated. So it is used
+ * only while the innermost frame of DeltaForge is an operator's call into the job. Operators share
+ * nothing with other tasks, and all that a stopped task has made is thrown away. So are the job's
+ * classes, which do share their static fields: see {@link JobClasses}.
+ */
+final class ForcedStop {
+  private static final String[] OURS = {
+    "dev.deltaforge.engine.", "dev.deltaforge.store.", "dev.deltaforge.spark."
+  };
+  private static final String[] OPERATORS = {
+    "dev.deltaforge.engine.operator.", "dev.deltaforge.engine.plan."
+  };
+
+  private ForcedStop() {}
+
+  @SuppressWarnings({"deprecation", "removal"})
+  static void stop(Thread task) {
+    try {
+      task.stop();
+    } catch (UnsupportedOperationException sinceJava20) {
+      task.interrupt();
+    }
+  }
+
+  /** Returns whether the thread may be stopped at this moment. */
+  static boolean isSafe(Thread task) {
+    boolean metJob = false;
+    for (StackTraceElement frame : task.getStackTrace()) {
+      if (isIn(frame, OURS)) {
+        return metJob && isIn(frame, OPERATORS);
+      } else if (frame.getMethodName().equals("<clinit>") && frame.getModuleName() != null) {
+        // A class of the JDK whose initializer fails is lost to the whole process.
+        return false;
+      }
+      metJob |= frame.getModuleName() == null;
+    }
+    return false;
+  }
+
+  /** Allocates nothing, since the heap may be nearly full. */
+  private static boolean isIn(StackTraceElement frame, String[] packages) {
+    for (String name : packages) {
+      if (frame.getClassName().startsWith(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
