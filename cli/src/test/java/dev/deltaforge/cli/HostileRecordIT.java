@@ -55,6 +55,20 @@ class HostileRecordIT {
   }
 
   @Test
+  void oneRunSetsAsideRecordsThatExitHoardAndSpin() throws IOException {
+    String url = serve("--on-poison=quarantine", "--record-budget=3s");
+    submit(IntStream.range(0, 5).mapToObj(id -> note(id, "read")).toList());
+    submit(List.of(note("exits", "exit"), note("hoards", "hoard"), note(culprit, "update")));
+
+    assertThat(Cli.json("run", url).get("records").asLong()).isEqualTo(5);
+
+    assertThat(Cli.json("quarantined", url).findValuesAsText("id"))
+        .containsExactlyInAnyOrder("exits", "hoards", culprit.toString());
+    assertThat(Cli.json("verify", url).get("ok").asBoolean()).isTrue();
+    assertThat(Cli.json("get", url, "seen", 0).toString()).contains("sound");
+  }
+
+  @Test
   void noRecordIsBlamedForALeakToWhichAllContribute() throws Exception {
     submit(IntStream.range(0, 100).mapToObj(id -> note(id, "leak")).toList());
 
@@ -120,8 +134,8 @@ class HostileRecordIT {
     Cli.finish(process).succeeded();
   }
 
-  private String serve(String threads, String budget) throws IOException {
-    process = Cli.start("serve", store, "--port=0", "--every=off", threads, budget, "--json");
+  private String serve(String option, String budget) throws IOException {
+    process = Cli.start("serve", store, "--port=0", "--every=off", option, budget, "--json");
     return Cli.parse(process.inputReader(UTF_8).readLine()).get("url").asText();
   }
 
