@@ -160,6 +160,11 @@ public final class Cancellations {
     }
 
     @Override
+    public Thresholds thresholds() {
+      return runner.thresholds();
+    }
+
+    @Override
     public List<String> workers() {
       return runner.workers();
     }
