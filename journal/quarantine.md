@@ -38,6 +38,10 @@ again at every retry, and that under steady traffic a run with a new bad record 
 The limit applies to the total in the resulting state, not to one run. With `--every now`, a limit for each run would let a bug drain the
 index one small batch at a time. A total also needs no counter that a restart or a new leader could lose.
 
+An independent review found that a run which had been overtaken still accepted its quarantines, and so removed a record that the
+other server had mapped and published. A run now looks at the head first. Only a version that is published between that look and the
+batch can still suffer this; the batch is then visible, and a release undoes it.
+
 ## A retraction that fails
 
 A record that is being retracted is already on its way out, so there is nothing to set aside, and quarantining its key would remove the good
