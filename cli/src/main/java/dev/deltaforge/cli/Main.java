@@ -4,13 +4,19 @@ import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
 import dev.deltaforge.cli.command.operate.BackupCommand;
+import dev.deltaforge.cli.command.operate.CancelCommand;
 import dev.deltaforge.cli.command.operate.CleanCommand;
 import dev.deltaforge.cli.command.operate.DeployCommand;
 import dev.deltaforge.cli.command.operate.InitCommand;
 import dev.deltaforge.cli.command.operate.PinCommand;
 import dev.deltaforge.cli.command.operate.ServeCommand;
+import dev.deltaforge.cli.command.publish.RollbackCommand;
 import dev.deltaforge.cli.command.publish.RunCommand;
 import dev.deltaforge.cli.command.publish.SubmitCommand;
+import dev.deltaforge.cli.command.quarantine.QuarantineCommand;
+import dev.deltaforge.cli.command.quarantine.QuarantinedCommand;
+import dev.deltaforge.cli.command.quarantine.ReleaseCommand;
+import dev.deltaforge.cli.command.read.BatchesCommand;
 import dev.deltaforge.cli.command.read.ChangesCommand;
 import dev.deltaforge.cli.command.read.ExplainCommand;
 import dev.deltaforge.cli.command.read.ExportCommand;
@@ -21,6 +27,7 @@ import dev.deltaforge.cli.command.read.VerifyCommand;
 import dev.deltaforge.cli.command.sample.DemoCommand;
 import dev.deltaforge.cli.command.sample.GenerateCommand;
 import dev.deltaforge.cli.terminal.Output;
+import dev.deltaforge.store.error.DeltaForgeException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,13 +50,19 @@ public final class Main {
           InitCommand.class,
           SubmitCommand.class,
           RunCommand.class,
+          CancelCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
+          BatchesCommand.class,
+          RollbackCommand.class,
           GetCommand.class,
           ChangesCommand.class,
           ExportCommand.class,
           VerifyCommand.class,
           ExplainCommand.class,
+          QuarantineCommand.class,
+          QuarantinedCommand.class,
+          ReleaseCommand.class,
           DeployCommand.class,
           PinCommand.class,
           CleanCommand.class,
@@ -86,9 +99,10 @@ public final class Main {
         .setParameterExceptionHandler(Failures::ofUsage)
         .setExecutionExceptionHandler(Failures::ofCommand);
     try {
+      Arguments.checkDecoded(args);
       int code = line.execute(args);
       return out.checkError() ? Failures.ofOutput(err) : code;
-    } catch (OutOfMemoryError | LinkageError e) {
+    } catch (DeltaForgeException | OutOfMemoryError | LinkageError e) {
       return Failures.ofAny(e, err, List.of(args));
     }
   }

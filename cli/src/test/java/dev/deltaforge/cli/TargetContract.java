@@ -142,6 +142,34 @@ abstract class TargetContract {
   }
 
   @Test
+  void setsARecordAsideListsItAndReleasesIt() throws IOException {
+    publish(book.batch("a", "calm", "b/ü &", "quiet"));
+    json("submit", target, book.file("{\"id\":\"culprit\",\"text\":\"boom\"}"));
+    run("run", target).failed(1, "culprit");
+
+    run("quarantine", target, "nobody").failed(2, "no record with the key 'nobody'");
+    run("release", target, "a").failed(2, "no quarantined record");
+    json("quarantine", target, "culprit", "b/ü &", "--reason", "too loud");
+    assertThat(run("quarantined", target).out()).contains("0 records", "applies 1 batch");
+    assertThat(run("run", target).out()).contains("1 record, and 2 in quarantine");
+
+    assertThat(book.published()).containsOnlyKeys("calm");
+    assertThat(run("quarantined", target).out()).contains("2 records", "culprit", "too loud");
+    assertThat(json("quarantined", target, "--limit", 1).get("records")).hasSize(1);
+    assertThat(json("quarantined", target, "culprit"))
+        .isEqualTo(parse("{\"id\":\"culprit\",\"text\":\"boom\"}"));
+
+    assertThat(json("release", target, "b/ü &", "--id", "r").get("duplicate").asBoolean())
+        .isFalse();
+    assertThat(json("release", target, "b/ü &", "--id", "r").get("duplicate").asBoolean()).isTrue();
+    run("release", target, "culprit", "--id", "r").failed(2, "other content");
+    json("submit", target, book.batch("culprit", "sorry"));
+    json("release", target, "--all");
+    assertThat(json("run", target).get("quarantined_records").asInt()).isZero();
+    book.assertExact();
+  }
+
+  @Test
   void replacesAnEarlierExportAndNeverMixesWithIt() throws IOException {
     Path out = folder.resolve("out");
     publish(book.batch("a", "old words"));
@@ -174,6 +202,55 @@ abstract class TargetContract {
     assertThat(run("get", target, "words", "v3", "--version", 3).lines()).hasSize(1);
     run("get", target, "words", "--version", 2).failed(2, "ersion 2");
     run("changes", target, "words", "--from", 2, "--to", 4).failed(2, "ersion 2");
+  }
+
+  @Test
+  void undoesAMistakenSnapshotWhetherItIsPendingOrPublished() throws IOException {
+    publish(book.batch("a", "red fox", "b", "red hen"));
+    Path wrong = book.file("{\"id\": \"z\", \"text\": \"oops\"}");
+    json("submit", target, wrong, "--snapshot", "--confirm", "--id", "mistake");
+
+    run("rollback", target, "--to", 1).failed(2, "snapshot 'mistake', pending", "--confirm");
+    assertThat(run("rollback", target, "--to", 1, "--confirm", "--id", "undo").succeeded().out())
+        .contains("undoes 1 batch", "mistake");
+    assertThat(json("run", target).get("changed_records").asInt()).isZero();
+    json("submit", target, wrong, "--snapshot", "--confirm", "--id", "again");
+    json("run", target);
+    assertThat(json("rollback", target, "--to", 2).at("/undone/batches/0/id").asText())
+        .isEqualTo("again");
+    assertThat(run("explain", target).out()).contains("back to version 2");
+    assertThat(json("clean", target, "--keep", 1).get("oldest_kept").asInt()).isEqualTo(2);
+    assertThat(publish(book.batch("b", "grey hen")).get("version").asInt()).isEqualTo(4);
+
+    book.assertExact();
+    assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
+    json("clean", target, "--keep", 1);
+    run("rollback", target, "--to", 2).failed(2, "version 2", "expired");
+    assertThat(json("rollback", target, "--to", 1, "--id", "undo").get("duplicate").asBoolean())
+        .isTrue();
+    assertThat(json("batches", target).findValuesAsText("kind"))
+        .containsExactly("changes", "rollback", "snapshot", "rollback", "snapshot", "changes");
+    assertThat(run("batches", target, "--limit", 2).out())
+        .contains("rollback to version 2", "published in version 4", "--before 5");
+  }
+
+  @Test
+  void exportsAnInputAsLinesThatItTakesBack() throws IOException {
+    Path out = folder.resolve("out");
+    publish(book.randomBatch(300, 200));
+    JsonNode tables = json("history", target).at("/versions/0/tables");
+    json("rollback", target, "--to", 0);
+    json("run", target);
+
+    assertThat(json("export", target, "--input", "notes", "--out", out).at("/tables/0/rows"))
+        .hasToString("0");
+    json("export", target, "--input", "notes", "--out", out, "--version", 1);
+    publish(out.resolve("notes"));
+
+    assertThat(json("history", target).at("/versions/0/tables")).isNotEmpty().isEqualTo(tables);
+    run("export", target, "--input", "note", "--out", out).failed(2, "Did you mean 'notes'?");
+    run("export", target, "--input", "notes", "--table", "words", "--out", out)
+        .failed(2, "--table");
   }
 
   private JsonNode publish(Path batch) {

@@ -2,6 +2,8 @@ package dev.deltaforge.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -75,6 +77,36 @@ public final class Client {
     return new Uploads(servers).accept(batch, receipts);
   }
 
+  /** Accepts a batch that sets records aside as if they were deleted, but keeps their bodies. */
+  public Accepted quarantine(RecordSelection records, String reason) {
+    return servers.ask(records.request("quarantines").with("reason", reason), Accepted.class);
+  }
+
+  /** Accepts a batch that brings back quarantined records. It never replaces a newer record. */
+  public Accepted release(RecordSelection records) {
+    return servers.ask(records.request("releases"), Accepted.class);
+  }
+
+  /** Releases, in the batch {@code id}, all of an input that is set aside, or about to be. */
+  public Accepted releaseAll(String input, String id) {
+    var none = new RecordSelection(input, id, List.of(), null);
+    return servers.ask(none.request("releases").with("all", true), Accepted.class);
+  }
+
+  /** Lists quarantined records under {@code records}: of one input, or of all if it is null. */
+  public JsonNode quarantined(String input, int limit) {
+    return servers.ask(
+        new Request("GET", "/v1/quarantined").with("input", input).with("limit", limit),
+        JsonNode.class);
+  }
+
+  /** Returns the quarantined record that has this key. */
+  public JsonNode quarantinedRecord(String input, List<String> key) {
+    var request = new Request("GET", "/v1/inputs/%s/quarantined", input);
+    key.forEach(field -> request.with("key", field));
+    return servers.ask(request, JsonNode.class);
+  }
+
   /**
    * Publishes all that was accepted so far, and returns the run's report.
    *
@@ -110,6 +142,29 @@ public final class Client {
     return servers.ask(new Request("GET", "/v1/versions").with("limit", limit), JsonNode.class);
   }
 
+  /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
+  public BatchList batches(long before, int limit) {
+    return servers.ask(
+        new Request("GET", "/v1/batches").with("before", before).with("limit", limit),
+        BatchList.class);
+  }
+
+  /**
+   * Accepts a batch that makes all inputs what they were in a kept version. The next run publishes
+   * it. However often it is sent under one id, it is accepted at most once.
+   *
+   * @param confirmed whether it may undo pending batches, which no version holds
+   */
+  public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
+    var request = new Request("PUT", "/v1/rollbacks/%s", id);
+    return servers.ask(request.with("to", toVersion).with("confirm", confirmed), RolledBack.class);
+  }
+
+  /** Lists the job's inputs under {@code inputs}, with how many records a version keeps of each. */
+  public JsonNode keptInputs(long version) {
+    return servers.ask(new Request("GET", "/v1/versions/%s/inputs", version), JsonNode.class);
+  }
+
   /** Returns the names of the job's inputs. */
   public List<String> inputs() {
     return servers.ask(new Request("GET", "/v1/inputs"), JsonNode.class).findValuesAsText("name");
@@ -124,6 +179,12 @@ public final class Client {
   public JsonNode verify(long version) {
     return servers.ask(
         new Request("POST", "/v1/versions/%s/verifications", version), JsonNode.class);
+  }
+
+  /** Stops the run and the verifications under way. Returns "run" or "verify" for each. */
+  public List<String> cancel() {
+    record Cancelled(List<String> cancelled) {}
+    return servers.ask(new Request("POST", "/v1/cancellations"), Cancelled.class).cancelled();
   }
 
   /** Keeps a version from clean-up for {@code lease}. To keep it longer, pin it again. */
@@ -180,6 +241,19 @@ public final class Client {
       String table, long version, String format, int shard, int shards, Path file) {
     var request = new Request("GET", "/v1/tables/%s/shards/%s", table, shard).with("of", shards);
     servers.download(request.with("version", version).with("format", format), file, shard);
+  }
+
+  /** Saves one of {@code shards} disjoint parts of an input, as lines that a batch may hold. */
+  public void downloadInputShard(String input, long version, int shard, int shards, Path file) {
+    var request = new Request("GET", "/v1/inputs/%s/shards/%s", input, shard).with("of", shards);
+    servers.download(request.with("version", version), file, shard);
+  }
+
+  /** Has the cluster write the kept records of inputs to a folder that the servers allow. */
+  public JsonNode exportInputs(long version, List<String> inputs, String folder) {
+    var request = new Request("POST", "/v1/versions/%s/exports", version);
+    inputs.forEach(input -> request.with("input", input));
+    return servers.ask(request.with("out", folder), JsonNode.class);
   }
 
   /** Has the cluster write tables (all, if none is named) to a folder that the servers allow. */

@@ -16,20 +16,28 @@ import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
+import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.report.VersionReport;
+import dev.deltaforge.engine.task.CancelRequests;
+import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
+import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.CleanUp;
 import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
@@ -40,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,11 +59,13 @@ final class StoreTarget implements Target {
 
   private final Store store;
   private final Optional<String> sparkUrl;
+  private final Optional<Duration> recordBudget;
   private Tables tables;
 
-  StoreTarget(String location, Optional<String> sparkUrl) {
+  StoreTarget(String location, Optional<String> sparkUrl, Optional<Duration> recordBudget) {
     this.store = Store.open(Storage.at(location));
     this.sparkUrl = sparkUrl;
+    this.recordBudget = recordBudget;
   }
 
   @Override
@@ -67,12 +78,36 @@ final class StoreTarget implements Target {
   }
 
   @Override
+  public Submitted quarantine(QuarantineRequest request) {
+    return quarantines().quarantine(request);
+  }
+
+  @Override
+  public Submitted release(QuarantineRequest request) {
+    return request.keys().isEmpty()
+        ? quarantines().releaseAll(request)
+        : quarantines().release(request);
+  }
+
+  @Override
+  public QuarantineList quarantined(Optional<String> input, int limit) {
+    return quarantines().list(input, limit);
+  }
+
+  @Override
+  public byte[] quarantinedRecord(Optional<String> input, List<String> key) {
+    return quarantines().record(input, key);
+  }
+
+  @Override
   public RunReport run(Mode mode, Progress progress) {
     Jobs.followUpgrade(store);
-    try (Runner runner = runner()) {
-      return new Engine(store, runner).run(() -> Jobs.current(store), mode, progress);
+    try {
+      return cancellable("run", engine -> engine.run(() -> Jobs.current(store), mode, progress));
     } catch (DeltaForgeException failure) {
-      LastFailure.record(store, failure);
+      if (failure.code() != ErrorCode.CANCELLED) {
+        LastFailure.record(store, failure);
+      }
       throw failure;
     }
   }
@@ -118,21 +153,43 @@ final class StoreTarget implements Target {
 
   @Override
   public Export export(long version, List<String> names, Format format, String out) {
+    return export(out, exporter -> exporter.export(version, names, format, out));
+  }
+
+  private Export export(String out, Function<Exporter, Export> work) {
     if (sparkUrl.isPresent() && !out.contains("://")) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           "A cluster cannot write to a local folder. Export to hdfs://…, or leave out --spark.");
     }
     try (Runner runner = runner()) {
-      return new Exporter(store, runner, Jobs.current(store)).export(version, names, format, out);
+      return work.apply(new Exporter(store, runner, Jobs.current(store)));
     }
   }
 
   @Override
+  public Export exportInputs(long version, List<String> inputs, String out) {
+    return export(out, exporter -> exporter.exportInputs(version, inputs, out));
+  }
+
+  @Override
+  public BatchList batches(long before, int limit) {
+    return store.listBatches(before, limit);
+  }
+
+  @Override
+  public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
+    return store.rollBack(id, toVersion, confirmed);
+  }
+
+  @Override
   public Verification verify(long version) {
-    try (Runner runner = runner()) {
-      return new Engine(store, runner).verify(Jobs.current(store), version);
-    }
+    return cancellable("verify", engine -> engine.verify(Jobs.current(store), version));
+  }
+
+  @Override
+  public List<String> cancel() {
+    return CancelRequests.cancelAll(store.storage());
   }
 
   @Override
@@ -162,10 +219,28 @@ final class StoreTarget implements Target {
     }
   }
 
+  private <T> T cancellable(String name, Function<Engine, T> work) {
+    Cancellations cancellations = new Cancellations(store.storage());
+    return cancellations.during(
+        name,
+        () -> {
+          try (Runner runner = cancellations.cancellable(runner())) {
+            return work.apply(new Engine(store, runner));
+          }
+        });
+  }
+
   private Runner runner() {
     return sparkUrl
-        .map(url -> RunnerProvider.find().connect(url, store))
-        .orElseGet(() -> new ThreadRunner(store.storage(), THREADS));
+        .map(url -> RunnerProvider.find().connect(url, store, recordBudget))
+        .orElseGet(
+            () ->
+                new ThreadRunner(store.storage(), THREADS)
+                    .withRecordBudget(recordBudget.orElse(Supervision.DEFAULT_RECORD_BUDGET)));
+  }
+
+  private Quarantines quarantines() {
+    return new Quarantines(store, Jobs.current(store));
   }
 
   private Tables tables() {

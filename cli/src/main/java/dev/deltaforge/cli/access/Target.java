@@ -9,6 +9,8 @@ import dev.deltaforge.engine.export.Export;
 import dev.deltaforge.engine.export.Format;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
@@ -17,6 +19,8 @@ import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.store.CleanUp;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.BatchList;
+import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -27,8 +31,17 @@ import java.util.Optional;
 public interface Target extends AutoCloseable {
   /** Opens a store's location, or servers' URLs joined by commas. */
   static Target open(String name, Optional<String> sparkUrl) {
+    return open(name, sparkUrl, Optional.empty());
+  }
+
+  /** As {@link #open(String, Optional)}, with the CPU time that one input record may take. */
+  static Target open(String name, Optional<String> sparkUrl, Optional<Duration> recordBudget) {
     if (!name.startsWith("http://") && !name.startsWith("https://")) {
-      return new StoreTarget(name, sparkUrl);
+      return new StoreTarget(name, sparkUrl, recordBudget);
+    }
+    if (recordBudget.isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "Servers use their own budget. Give --record-budget to serve.");
     }
     if (sparkUrl.isPresent()) {
       throw new DeltaForgeException(
@@ -40,6 +53,16 @@ public interface Target extends AutoCloseable {
 
   /** Accepts the files and folders at these paths or URLs as one batch. */
   Submitted submit(Submission submission, List<String> locations);
+
+  Submitted quarantine(QuarantineRequest request);
+
+  /** Releases the records that the request names, or all of its input's if it names none. */
+  Submitted release(QuarantineRequest request);
+
+  QuarantineList quarantined(Optional<String> input, int limit);
+
+  /** Returns one quarantined record, as JSON. */
+  byte[] quarantinedRecord(Optional<String> input, List<String> key);
 
   RunReport run(Mode mode, Progress progress);
 
@@ -59,7 +82,19 @@ public interface Target extends AutoCloseable {
   /** Exports the named tables, or all if none is named. */
   Export export(long version, List<String> tables, Format format, String out);
 
+  /** Exports the records that a version keeps of these inputs, as JSON Lines. */
+  Export exportInputs(long version, List<String> inputs, String out);
+
+  /** Describes at most {@code limit} batches numbered below {@code before}, newest first. */
+  BatchList batches(long before, int limit);
+
+  /** Accepts a batch that makes all inputs what they were in a kept version. */
+  RolledBack rollBack(String id, long toVersion, boolean confirmed);
+
   Verification verify(long version);
+
+  /** Stops the runs and verifications under way. Returns "run" or "verify" for each. */
+  List<String> cancel();
 
   Explanation explain();
 

@@ -4,12 +4,14 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.deltaforge.engine.task.TaskCounts;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * The account of one run.
  *
  * @param changedRecords input records that really came, went or changed
  * @param records input records after the run
+ * @param quarantinedRecords input records that are set aside after the run, and not among those
  * @param cpuS the processor time of the tasks that counted, merges aside
  * @param files how many files those tasks made
  * @param segments how many segments the version names
@@ -22,6 +24,7 @@ public record RunReport(
     String reason,
     long changedRecords,
     long records,
+    long quarantinedRecords,
     double wallS,
     double cpuS,
     TaskCounts tasks,
@@ -38,6 +41,7 @@ public record RunReport(
         inputVersion,
         Mode.NONE,
         "no batch is pending",
+        0,
         0,
         0,
         0,
@@ -59,7 +63,26 @@ public record RunReport(
       int tasks,
       double medianTaskS,
       double slowestTaskS,
-      List<StepReport> steps) {}
+      List<StepReport> steps) {
+    /** Summarizes a stage of at least one task. */
+    public static StageReport of(
+        String name, long wallNanos, long cpuNanos, LongStream taskNanos, List<StepReport> steps) {
+      long[] times = taskNanos.sorted().toArray();
+      return new StageReport(
+          name,
+          seconds(wallNanos),
+          seconds(cpuNanos),
+          times.length,
+          seconds(times[times.length / 2]),
+          seconds(times[times.length - 1]),
+          steps);
+    }
+  }
+
+  /** Converts to seconds, rounded to a tenth of a millisecond. */
+  public static double seconds(long nanos) {
+    return Math.round(nanos / 1e5) / 1e4;
+  }
 
   /**
    * One operator, over all lanes.

@@ -46,9 +46,10 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
     Tasks tasks =
         new Tasks(
             plan,
+            runner.thresholds(),
             lanes,
             pending,
-            pending.byLane(runner, lanes),
+            pending.byLane(runner, lanes, base),
             destination,
             base,
             salt,

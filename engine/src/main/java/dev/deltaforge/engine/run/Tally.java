@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.run;
 
+import static dev.deltaforge.engine.report.RunReport.seconds;
+
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.cost.Timing;
 import dev.deltaforge.engine.cost.Work;
@@ -68,15 +70,12 @@ final class Tally {
     } else if (stage > Plan.MAP) {
       reduceNanos += cpuNanos;
     }
-    long[] times = results.stream().mapToLong(TaskResult::wallNanos).sorted().toArray();
     stages.add(
-        new StageReport(
+        StageReport.of(
             plan.nameOf(stage),
-            seconds(wallNanos),
-            seconds(cpuNanos),
-            times.length,
-            seconds(times[times.length / 2]),
-            seconds(times[times.length - 1]),
+            wallNanos,
+            cpuNanos,
+            results.stream().mapToLong(TaskResult::wallNanos),
             stepReports(stage, results)));
   }
 
@@ -137,11 +136,6 @@ final class Tally {
     return bytesRead;
   }
 
-  /** Converts to seconds, rounded to a tenth of a millisecond. */
-  static double seconds(long nanos) {
-    return Math.round(nanos / 1e5) / 1e4;
-  }
-
   private Stream<Account> accountsOf(int firstStage, int lastStage) {
     return plan.stations().stream()
         .filter(station -> firstStage <= station.stage() && station.stage() <= lastStage)
@@ -154,7 +148,7 @@ final class Tally {
         .flatMap(result -> result.steps().stream())
         .forEach(step -> ran.computeIfAbsent(step.channel(), channel -> new Account()).add(step));
     return plan.runBy(stage).stream()
-        .filter(station -> ran.containsKey(station.channel()))
+        .filter(station -> ran.containsKey(station.channel()) && station.operator().isReported())
         .map(station -> report(station, ran.get(station.channel())))
         .toList();
   }

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.operator.input;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.operator.Assignment;
 import dev.deltaforge.engine.operator.Outlet;
 import dev.deltaforge.store.sorted.Partitions;
 
@@ -16,19 +17,20 @@ import dev.deltaforge.store.sorted.Partitions;
 final class MapOutput implements Outlet {
   private static final Hasher64 MIXER = Hashing.komihash5_0();
 
-  private final Outlet next;
   private final Outlet counted = this::passOn;
   private final Hasher64 secretHash;
-  private final HeldRows held = new HeldRows();
+  private final HeldRows held;
+  private Outlet next;
   private boolean holding;
   private boolean holdsAll;
   private long hash;
   private long rows;
   private long passedOn;
 
-  MapOutput(Outlet next, long salt) {
+  MapOutput(Outlet next, Assignment assignment) {
+    this.held = new HeldRows(assignment.thresholds().spills());
     this.next = next;
-    this.secretHash = Hashing.polymurHash2_0(0, salt);
+    this.secretHash = Hashing.polymurHash2_0(0, assignment.salt());
   }
 
   /** Starts on a record. */
@@ -74,6 +76,12 @@ final class MapOutput implements Outlet {
       holdsAll = false;
       passOn(channel, via, row, weight);
     }
+  }
+
+  /** Drops what is held, and every row from now on. */
+  void discardAll() {
+    next = Outlet.NOWHERE;
+    held.clear();
   }
 
   long hash() {

@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
+import dev.deltaforge.engine.ingest.json.KeyScales;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Findings;
@@ -60,6 +61,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   public void run(Cursor delta, Step step) {
     Pass pass = new Pass(step);
     walk(new Group(delta, key), pass, step);
+    pass.failed.finish();
     step.findings().results = pass.keptChange.digest();
   }
 
@@ -82,7 +84,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   private final class Pass {
     private final Step step;
     private final MapOutput made;
-    private final Sink<T> sink;
+    private final FailedRecords failed = new FailedRecords(input, name(), key);
     private final SetCursor records;
     private final SetCursor fingerprints;
     private final SetWriter recordChanges;
@@ -95,11 +97,13 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final RowWriter newPrint = new RowWriter();
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
+    private final KeyScales keyScales = new KeyScales(codec.shape(), key);
+    private Sink<T> sink;
 
     Pass(Step step) {
       this.step = step;
       boolean dry = step.assignment().sampleEvery() > 0;
-      made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment().salt());
+      made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment());
       step.divertTo(made);
       sink = output.open(step);
       records = step.saved(Sets.records(input));
@@ -138,8 +142,9 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
     private Volume takeBack(int keyEnd) {
       Volume old = map(oldRecord, keyEnd, -1, oldPrint);
-      if (!Arrays.equals(
-          oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
+      if (failed.isEmpty()
+          && !Arrays.equals(
+              oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
         throw Failures.mapsDifferently();
       }
       return old;
@@ -169,7 +174,20 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       int rest = keyEnd + Parts.FINGERPRINT;
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
       fields.writeBytes(record.bytes(), rest, record.length());
-      sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+      keyScales.restore(fields);
+      failed.enter(record, keyEnd, weight < 0);
+      try {
+        sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+        failed.leave();
+      } catch (Throwable e) {
+        if (!failed.blame(e)) {
+          throw e;
+        }
+        // The task has failed. It sends nothing more, and goes on only to find other such records.
+        made.discardAll();
+        sink = output.open(step);
+        return Volume.NONE;
+      }
       Volume volume = new Volume(record.length(), made.rows());
       print.writeBytes(record.bytes(), 0, rest);
       Trace.write(print, made.hash(), volume);

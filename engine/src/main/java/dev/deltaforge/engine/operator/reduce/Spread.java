@@ -4,17 +4,19 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.SpreadRouter;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.List;
 
 /**
  * Contracts the values of hot keys where they hash to, and sends only the survivors home.
  *
- * <p>A sender may bring an addition here or take it straight home, as it likes. Once a key has
- * values here, all its retractions come here first, and one that finds no match goes on home. So a
- * retraction meets its addition, and a key turns hot without moving any state or asking anyone.
+ * <p>An addition may come here or go straight home. Once a key has values here, {@link
+ * SpreadRouter} brings all its retractions here first, and one that finds no match goes on home. So
+ * a retraction meets its addition, and a key turns hot without moving any state or asking anyone.
  */
 public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, int home)
     implements Operator {
@@ -26,6 +28,11 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
   @Override
   public List<String> sets() {
     return contraction.sets(set());
+  }
+
+  @Override
+  public List<String> mirror() {
+    return contraction.valueSets(set());
   }
 
   @Override
@@ -50,12 +57,14 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
           }
           step.findings().spread(group, matched.values);
         });
+    step.findings().passedOn = matched.forwarded.digest();
   }
 
   private void sendHome(List<V> survivors, int weight, Group group, RowWriter row, Step step) {
     for (V survivor : survivors) {
       row.truncate(0).writeBytes(group.key().bytes(), 0, group.key().length());
       contraction.writeValue(row, survivor);
+      Survivors.mark(row);
       step.route(row, group.key().length());
       step.send(home, row, weight);
     }
@@ -67,6 +76,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
     private final Step step;
     private final List<SetCursor> saved;
     private final RowWriter unmatched = new RowWriter();
+    private final Digest.Sum forwarded = new Digest.Sum();
     private long values;
 
     Matched(Group group, Step step) {
@@ -86,6 +96,7 @@ public record Spread<V>(String name, Shape key, Contraction<V, ?> contraction, i
           unmatched.truncate(0).writeBytes(row, 0, length);
           step.route(unmatched, group.key().length());
           step.send(home, unmatched, group.weight() - weight);
+          forwarded.add(row, length, group.weight() - weight);
         }
         if (weight != 0) {
           values += weight;

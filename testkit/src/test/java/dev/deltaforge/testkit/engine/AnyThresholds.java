@@ -1,0 +1,60 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.engine.task.Thresholds;
+import java.util.Random;
+import java.util.function.Supplier;
+
+/**
+ * Gives each run other thresholds, most of them within reach of a hundred records. So a key crosses
+ * one both when it grows or shrinks and when the threshold moves, and often several in one run.
+ *
+ * <p>A key that turned hot or outgrew its shortlist stays that way for long. So most runs are calm
+ * in these two respects, and leave cold keys and short lists for the next run to overturn.
+ */
+final class AnyThresholds implements Supplier<Thresholds> {
+  private final Random random;
+  private final Thresholds.Layout layout;
+
+  AnyThresholds(long seed) {
+    this.random = new Random(seed);
+    this.layout = new Thresholds.Layout(upTo(256), upTo(32));
+  }
+
+  @Override
+  public Thresholds get() {
+    boolean calm = random.nextInt(3) > 0;
+    return new Thresholds(
+        layout,
+        calm
+            ? Thresholds.Skew.DEFAULT
+            : new Thresholds.Skew(
+                upTo(16),
+                upTo(4) / 4,
+                random.nextDouble(),
+                Integer.highestOneBit(upTo(4)),
+                upTo(8)),
+        new Thresholds.TopK(upTo(8) - 1, upTo(8) - 1, calm ? Long.MAX_VALUE : upTo(64)),
+        new Thresholds.Spills(
+            upTo(32) - 1,
+            16 * upTo(1 << 8),
+            64L * upTo(1 << 12),
+            16 * upTo(1 << 10),
+            upTo(64),
+            64 * upTo(1 << 12),
+            256L * upTo(1 << 12)),
+        new Thresholds.Compaction(
+            64L * upTo(1 << 12),
+            1 + upTo(5),
+            1 + upTo(19),
+            1024L * upTo(1 << 10),
+            256L * upTo(1 << 10),
+            0.05 + random.nextDouble(),
+            random.nextDouble() / 2,
+            random.nextDouble()));
+  }
+
+  /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
+  private int upTo(int most) {
+    return (int) StrictMath.pow(most + 1, random.nextDouble());
+  }
+}
