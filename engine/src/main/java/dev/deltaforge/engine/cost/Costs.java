@@ -48,6 +48,11 @@ public final class Costs {
             .orElse(new Saved(job, kept, Estimate.NONE, Estimate.NONE)));
   }
 
+  /** Returns the bytes of all the input that the state keeps, before compression. */
+  public static long inputBytesIn(State state) {
+    return NOTE.readFrom(state).map(saved -> saved.kept.bytes()).orElse(0L);
+  }
+
   public State savedIn(State state) {
     return NOTE.savedIn(state, saved);
   }

@@ -86,7 +86,12 @@ public final class Merger {
     if (jobs.isEmpty()) {
       return state;
     }
-    Lanes lanes = new Lanes(runner.lanes(bytesOf(jobs), partitions), partitions);
+    // Only a check writes nothing that a later run will look up.
+    int count =
+        destination.equals(Destination.NOWHERE)
+            ? runner.lanes(bytesOf(jobs), partitions)
+            : runner.homeLanes(bytesOf(jobs), partitions);
+    Lanes lanes = new Lanes(count, partitions);
     Lanes finest = finestLanes(state);
     List<MergeTask> tasks = new ArrayList<>();
     jobs.stream()
@@ -115,7 +120,7 @@ public final class Merger {
   }
 
   private Lanes finestLanes(State state) {
-    return new Lanes(runner.lanes(state.bytes(), partitions), partitions);
+    return new Lanes(runner.homeLanes(state.bytes(), partitions), partitions);
   }
 
   private static long bytesOf(List<MergeJob> jobs) {

@@ -15,12 +15,10 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** Computes the state that follows from a state and pending batches. Publishes nothing. */
 public record Run(Runner runner, JobCode job, int partitions, long salt, Progress progress) {
-  /** A run starts again on more lanes if it finds this many times the work that it expected. */
-  private static final int SURPRISE = 4;
-
   public static Run on(Store store, Runner runner, JobCode job, Progress progress) {
     long salt = ByteBuffer.wrap(store.secret()).getLong();
     return new Run(runner, job, store.partitions(), salt, progress);
@@ -35,17 +33,17 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
     pending.checkDeclaredIn(job.graph());
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
     long bytes = pending.bytes() + (readsAll ? costsOf(base).kept().bytes() : shardedBytes(base));
-    return compute(base, pending, wish, destination, bytes);
+    return compute(base, pending, wish, destination, Width.first(runner, partitions, wish, bytes));
   }
 
+  /** Starts again on more lanes if the changes need them. Until the maps, nothing is written. */
   private Outcome compute(
-      State base, Pending pending, Choice wish, Destination destination, long expectedBytes) {
-    Plan plan = Plan.of(job.graph());
-    Lanes lanes = lanesFor(wish, expectedBytes);
+      State base, Pending pending, Choice wish, Destination destination, Width width) {
+    Lanes lanes = width.lanes();
     Costs costs = costsOf(base);
     Tasks tasks =
         new Tasks(
-            plan,
+            Plan.of(job.graph()),
             runner.thresholds(),
             lanes,
             pending,
@@ -54,28 +52,30 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
             base,
             salt,
             wish.isFull());
-    Choice choice;
-    long bytes;
+    Choice choice = wish;
+    Optional<Width> wider;
     try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), progress)) {
-      Findings delta = stages.findDelta();
-      choice =
-          wish.isOpen()
-              ? new Switch(costs, delta, Sets.recordsIn(base)).choose(stages::sample)
-              : wish;
-      bytes =
-          choice.isFull() ? delta.work.appliedTo(costs.kept()).bytes() : delta.work.mappedBytes();
-      if (bytes <= SURPRISE * expectedBytes || runner.lanes(bytes, partitions) <= lanes.count()) {
+      wider = width.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
+      if (wider.isEmpty()) {
+        Findings delta = stages.fetchChanges();
+        if (wish.isOpen()) {
+          choice = new Switch(costs, delta, Sets.recordsIn(base)).choose(stages::sample);
+        }
+        long bytes =
+            choice.isFull() ? delta.work.appliedTo(costs.kept()).bytes() : delta.work.mappedBytes();
+        wider = width.widenedFor(choice, bytes);
+      }
+      if (wider.isEmpty()) {
         return stages.apply(choice, costs);
       }
     }
-    // Nothing is written yet, and the batches were small beside the work they bring.
-    return compute(base, pending, choice, destination, bytes);
+    return compute(base, pending, choice, destination, wider.get());
   }
 
-  private Lanes lanesFor(Choice wish, long bytes) {
-    return new Lanes(
-        wish.isFull() ? runner.roamingLanes(bytes, partitions) : runner.lanes(bytes, partitions),
-        partitions);
+  /** Estimates what the maps will read, if the changed lines are as long as the average line. */
+  private static long likelyBytes(Findings keys, Pending pending) {
+    double changedShare = (double) (keys.born + keys.edited) / Math.max(1, pending.lines());
+    return keys.work.old().bytes() + Math.round(changedShare * pending.bytes());
   }
 
   /** One changed row may be paired with all of a hot key's, which must not fall to one lane. */

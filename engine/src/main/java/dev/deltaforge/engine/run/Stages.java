@@ -29,9 +29,15 @@ final class Stages implements AutoCloseable {
     this.tally = new Tally(plan);
   }
 
-  /** Runs the stages before the maps, which write no file. */
-  Findings findDelta() {
-    run(Plan.SCAN, Plan.FETCH);
+  /** Finds which keys have changed. Writes no file. */
+  Findings findChangedKeys() {
+    run(Plan.SCAN, Plan.SIEVE);
+    return tally.changes();
+  }
+
+  /** Reads the new records of those keys. Writes no file. */
+  Findings fetchChanges() {
+    run(Plan.FETCH, Plan.FETCH);
     return tally.changes();
   }
 

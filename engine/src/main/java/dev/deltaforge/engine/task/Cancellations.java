@@ -150,6 +150,11 @@ public final class Cancellations {
     }
 
     @Override
+    public int homeLanes(long inputBytes, int partitions) {
+      return runner.homeLanes(inputBytes, partitions);
+    }
+
+    @Override
     public int[] readers(List<Spot> spots, int lanes) {
       return runner.readers(spots, lanes);
     }
@@ -167,6 +172,11 @@ public final class Cancellations {
     @Override
     public List<String> workers() {
       return runner.workers();
+    }
+
+    @Override
+    public List<String> homes() {
+      return runner.homes();
     }
 
     @Override

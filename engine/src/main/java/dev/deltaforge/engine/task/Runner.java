@@ -22,6 +22,14 @@ public interface Runner extends AutoCloseable {
     return lanes(inputBytes, partitions);
   }
 
+  /**
+   * As {@link #lanes}, for work that should stay on the machines that cache the saved state, even
+   * if more machines are idle.
+   */
+  default int homeLanes(long inputBytes, int partitions) {
+    return lanes(inputBytes, partitions);
+  }
+
   /** Shares out evenly, among so many lanes, pieces of files that lie around those spots. */
   default int[] readers(List<Spot> spots, int lanes) {
     return IntStream.range(0, spots.size()).map(piece -> piece % lanes).toArray();
@@ -46,6 +54,11 @@ public interface Runner extends AutoCloseable {
   /** Returns the names of the other processes that are ready to run its tasks, for display. */
   default List<String> workers() {
     return List.of();
+  }
+
+  /** Returns the names of those {@link #workers} that cache the saved state and do small runs. */
+  default List<String> homes() {
+    return workers();
   }
 
   @Override

@@ -115,7 +115,8 @@ public final class EngineWork implements Work {
         return ingest.submit(submission, batch.locations(), Optional.of(connected().runner()));
       }
     } else if (order instanceof Order.ListWorkers) {
-      return Map.of("workers", connected().runner().workers());
+      Runner runner = connected().runner();
+      return Map.of("workers", runner.workers(), "homes", runner.homes());
     } else if (order instanceof Order.Verify verify) {
       Supplier<Object> check = () -> connected().engine().verify(job.get(), verify.version());
       return cancellations.during("verify", () -> store.kept().holding(verify.version(), check));

@@ -9,7 +9,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -21,8 +23,9 @@ import java.util.stream.IntStream;
  * and when the lanes are cut anew a worker tends to keep some of what it had. A worker that is away
  * keeps its lanes, and only those go to stand-ins.
  *
- * <p>A cold cache makes a tick's task thirty times as slow. So each lane has an understudy, the
- * worker of the next lane, who keeps its state in reserve and is the first to stand in.
+ * <p>A cold cache makes a tick's task thirty times as slow. So each lane has an understudy: a
+ * worker that keeps its state in reserve and is the first to stand in. That is a worker without a
+ * lane if there are enough of those, and else the worker of the next lane.
  */
 final class Homes {
   private static final Hasher64 HASH = Hashing.komihash5_0();
@@ -41,17 +44,31 @@ final class Homes {
   /** The owners once those who are away are forgotten, as they are by a new leader. */
   private final int[] heirs;
 
+  /** For each lane, the index of its understudy, or {@link #NOBODY}. */
+  private final int[] understudies;
+
   /** The owners with stand-ins, by how many lanes a run has. */
   private final Map<Integer, int[]> hosts = new HashMap<>();
 
-  Homes(int partitions, List<Worker> workers) {
+  private Homes(int partitions, List<Worker> workers, int mostCores, boolean hasUnderstudies) {
     this.workers = workers;
-    int cores = workers.stream().mapToInt(Worker::cores).sum();
-    lanes = new Lanes(Capacity.fewestLanes(cores, partitions), partitions);
+    int cores = coresOf(worker -> true);
+    lanes = new Lanes(Capacity.fewestLanes(Math.min(cores, mostCores), partitions), partitions);
     pairs = pairsByLiking(partitions);
     owners = matchAmong(worker -> true);
-    int coresHere = workers.stream().filter(Worker::isHere).mapToInt(Worker::cores).sum();
+    int coresHere = coresOf(Worker::isHere);
     heirs = lanes.count() <= coresHere && coresHere < cores ? matchAmong(Worker::isHere) : owners;
+    understudies = hasUnderstudies ? chooseUnderstudies() : nobodyForEachLane();
+  }
+
+  /** Returns the homes of the saved state, which take at most so many of the workers' cores. */
+  static Homes ofState(int partitions, List<Worker> workers, int mostCores) {
+    return new Homes(partitions, workers, mostCores, true);
+  }
+
+  /** Returns the places for a run too large for those homes, on all the workers. */
+  static Homes ofLargeRuns(int partitions, List<Worker> workers) {
+    return new Homes(partitions, workers, Integer.MAX_VALUE, false);
   }
 
   Lanes lanes() {
@@ -61,6 +78,15 @@ final class Homes {
   /** Returns the executors that suit one of so many lanes best, or none if there are none. */
   List<String> executors(int lane, int count) {
     return executorsOf(hosts.computeIfAbsent(count, this::withStandIns)[homeOf(lane, count)]);
+  }
+
+  /** Returns the names of the workers that run the usual lanes now, stand-ins included. */
+  List<String> workerNames() {
+    return IntStream.of(hosts.computeIfAbsent(owners.length, this::withStandIns))
+        .filter(worker -> worker != NOBODY)
+        .distinct()
+        .mapToObj(worker -> workers.get(worker).name())
+        .toList();
   }
 
   /** Returns the executors of a lane's understudy, if the run's lanes are the usual ones. */
@@ -79,8 +105,24 @@ final class Homes {
 
   /** A run that cuts other lanes is big, and wants an idle core more than a warm cache. */
   private int understudyOf(int lane, int count) {
-    for (int step = 1; step < count && count == owners.length; step++) {
-      int next = owners[(lane + step) % count];
+    return count == owners.length ? understudies[lane] : NOBODY;
+  }
+
+  private int[] chooseUnderstudies() {
+    Set<String> busy =
+        IntStream.of(owners)
+            .filter(owner -> owner != NOBODY)
+            .mapToObj(owner -> workers.get(owner).name())
+            .collect(Collectors.toSet());
+    Predicate<Worker> isSpare = worker -> !busy.contains(worker.name());
+    return coresOf(isSpare) >= owners.length
+        ? matchAmong(isSpare)
+        : IntStream.range(0, owners.length).map(this::nextOwner).toArray();
+  }
+
+  private int nextOwner(int lane) {
+    for (int step = 1; step < owners.length; step++) {
+      int next = owners[(lane + step) % owners.length];
       if (next != owners[lane]) {
         return next;
       }
@@ -113,10 +155,19 @@ final class Homes {
   }
 
   private int[] matchAmong(Predicate<Worker> eligible) {
-    int[] byLane = new int[lanes.count()];
-    Arrays.fill(byLane, NOBODY);
+    int[] byLane = nobodyForEachLane();
     match(byLane, new int[workers.size()], eligible);
     return byLane;
+  }
+
+  private int[] nobodyForEachLane() {
+    int[] byLane = new int[lanes.count()];
+    Arrays.fill(byLane, NOBODY);
+    return byLane;
+  }
+
+  private int coresOf(Predicate<Worker> counted) {
+    return workers.stream().filter(counted).mapToInt(Worker::cores).sum();
   }
 
   /** Returns every (rank, lane, worker), packed and in order. The best rank is the lowest. */

@@ -24,16 +24,31 @@ public final class Roster extends SparkListener {
   private final Attendance attendance;
   private final Bench bench;
   private long fetchFailures;
+  private int homeWorkers = Integer.MAX_VALUE;
+  private long smallRunBytes = Long.MAX_VALUE;
 
   // Derived from the above, and asked for once for each task.
   private List<Worker> workers = List.of();
   private Set<String> benched = Set.of();
   private Homes homes;
+  private Homes largeRuns;
 
   public Roster(InstantSource clock, int partitions) {
     this.partitions = partitions;
     attendance = new Attendance(clock);
     bench = new Bench(clock);
+  }
+
+  /**
+   * Keeps the saved state on at most so many workers, and also the runs that map at most so many
+   * bytes on each of their cores. Until this is called, every worker is a home.
+   */
+  public synchronized void limitHomes(int workers, long smallRunBytes) {
+    this.smallRunBytes = smallRunBytes;
+    if (workers != homeWorkers) {
+      homeWorkers = workers;
+      homes = null;
+    }
   }
 
   /** Notes that an executor is ready, and has its cache in that folder of its host. */
@@ -120,18 +135,31 @@ public final class Roster extends SparkListener {
     return workers().stream().filter(Worker::isHere).map(Worker::name).toList();
   }
 
+  /** Returns the names of the workers that a small run would use now, in the order of the lanes. */
+  public synchronized List<String> homeNames() {
+    return homes().workerNames();
+  }
+
   /** Returns the most tasks that share one executor's heap. */
   public synchronized int tasksPerHeap() {
     return attendance.mostCoresOfOne();
   }
 
   public synchronized Capacity capacity() {
-    return new Capacity(cores(), workers().stream().mapToInt(Worker::cores).sum());
+    int known = workers().stream().mapToInt(Worker::cores).sum();
+    long largest = workers().stream().mapToInt(Worker::cores).max().orElse(1);
+    return new Capacity(
+        cores(), known, (int) Math.min(known, homeWorkers * largest), smallRunBytes);
+  }
+
+  /** Returns whether a run of so many lanes is too large to care where the state is cached. */
+  public synchronized boolean roams(int lanes) {
+    return lanesPerHome(lanes) > 1 || placesFor(lanes) != homes();
   }
 
   /** Returns how many of so many lanes share a home. */
   public synchronized int lanesPerHome(int lanes) {
-    return Math.max(1, lanes / homes().lanes().count());
+    return Math.max(1, Math.round((float) lanes / placesFor(lanes).lanes().count()));
   }
 
   /**
@@ -139,17 +167,19 @@ public final class Roster extends SparkListener {
    * host, so the understudy gets only twins, and tasks that cannot wait for their home.
    */
   public synchronized List<String> home(int lane, int lanes) {
+    Homes places = placesFor(lanes);
     return Stream.concat(
-            homes().executors(lane, lanes).stream()
+            places.executors(lane, lanes).stream()
                 .map(id -> "executor_" + attendance.hostOf(id) + "_" + id),
-            homes().understudy(lane, lanes).stream().map(attendance::hostOf))
+            places.understudy(lane, lanes).stream().map(attendance::hostOf))
         .toList();
   }
 
   /** Returns for each of so many lanes the hosts where its task should run now. */
   public synchronized List<List<String>> hosts(int lanes) {
+    Homes places = placesFor(lanes);
     return IntStream.range(0, lanes)
-        .mapToObj(lane -> homes().executors(lane, lanes))
+        .mapToObj(lane -> places.executors(lane, lanes))
         .map(ids -> ids.stream().map(attendance::hostOf).toList())
         .toList();
   }
@@ -157,9 +187,21 @@ public final class Roster extends SparkListener {
   private Homes homes() {
     refresh();
     if (homes == null) {
-      homes = new Homes(partitions, workers);
+      Capacity capacity = capacity();
+      homes = Homes.ofState(partitions, workers, capacity.homeCores());
+      largeRuns = capacity.hasWorkersBesideHomes(partitions) ? null : homes;
     }
     return homes;
+  }
+
+  private Homes placesFor(int lanes) {
+    if (lanes <= homes().lanes().count()) {
+      return homes;
+    }
+    if (largeRuns == null) {
+      largeRuns = Homes.ofLargeRuns(partitions, workers);
+    }
+    return largeRuns;
   }
 
   private List<Worker> workers() {

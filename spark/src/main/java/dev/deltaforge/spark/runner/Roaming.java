@@ -5,8 +5,8 @@ import java.util.Set;
 import org.apache.spark.SparkConf;
 
 /**
- * While a workflow with several lanes for each home is open, an idle core takes another's task at
- * once. Spark has one setting for that, which it reads as each stage starts. Thread-safe.
+ * While a large workflow is open, an idle core takes another's task at once. Spark has one setting
+ * for that, which it reads as each stage starts. Thread-safe.
  */
 final class Roaming {
   private static final String WAIT = "spark.locality.wait.process";

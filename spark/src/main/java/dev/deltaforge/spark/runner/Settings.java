@@ -3,9 +3,11 @@ package dev.deltaforge.spark.runner;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.exchange.ParcelShuffle;
 import dev.deltaforge.spark.exchange.Replication;
 import dev.deltaforge.spark.exchange.Routing;
+import dev.deltaforge.spark.placement.HomeCount;
 import dev.deltaforge.spark.worker.Faults;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
@@ -17,6 +19,7 @@ import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -69,6 +72,23 @@ final class Settings {
         new Replication(
             Duration.ofMillis(conf.getTimeAsMs("spark.deltaforge.exchange.replicateAfter")),
             conf.getSizeAsBytes("spark.deltaforge.exchange.replicateAbove")));
+  }
+
+  static HomeCount homeCount(SparkConf conf) {
+    String homes = conf.get("spark.deltaforge.homes");
+    if (!homes.matches("auto|[1-9]\\d{0,5}")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "spark.deltaforge.homes must be 'auto' or a number of workers, not '%s'."
+              .formatted(homes));
+    }
+    return new HomeCount(
+        homes.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(homes)),
+        CacheSettings.of(conf).capacityBytes());
+  }
+
+  static long smallRunBytes(SparkConf conf) {
+    return Math.max(1, conf.getSizeAsBytes("spark.deltaforge.homes.runBytes"));
   }
 
   static Faults faults(SparkConf conf) {

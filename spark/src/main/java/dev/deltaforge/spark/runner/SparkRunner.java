@@ -3,6 +3,7 @@ package dev.deltaforge.spark.runner;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.placement.HomeCount;
 import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.placement.Readers;
 import dev.deltaforge.spark.worker.Reads;
@@ -22,20 +23,24 @@ final class SparkRunner implements Runner {
   private final SparkConf conf;
   private final Storage storage;
   private final Set<String> announcedJars = ConcurrentHashMap.newKeySet();
+  private final HomeCount homeCount;
+  private volatile int homeWorkers;
   private volatile Application application;
   private boolean closed;
 
   SparkRunner(String masterUrl, Store store, SparkConf settings) {
     conf = Settings.forApplication(settings, masterUrl, store);
     storage = store.storage();
-    application = Application.start(conf);
+    homeCount = Settings.homeCount(conf);
+    homeWorkers = homeCount.workersFor(store.atHead(head -> store.state(head.number())));
+    application = start();
   }
 
   /**
    * {@inheritDoc}
    *
-   * <p>A small run gets as many as any other. It has tasks only in the lanes that it touches, while
-   * a wider lane would span several workers' caches.
+   * <p>Even the smallest run gets a lane for each home. It has tasks only in the lanes that it
+   * touches, while a wider lane would span several workers' caches.
    */
   @Override
   public int lanes(long inputBytes, int partitions) {
@@ -45,6 +50,11 @@ final class SparkRunner implements Runner {
   @Override
   public int roamingLanes(long inputBytes, int partitions) {
     return application().roster().capacity().roamingLanes(inputBytes, partitions);
+  }
+
+  @Override
+  public int homeLanes(long inputBytes, int partitions) {
+    return application().roster().capacity().homeLanes(inputBytes, partitions);
   }
 
   @Override
@@ -64,6 +74,8 @@ final class SparkRunner implements Runner {
 
   @Override
   public void expect(State state) {
+    homeWorkers = homeCount.workersFor(state);
+    limitHomes(application);
     application.roster().stock().want(HomeFile.of(state.sets().values()));
   }
 
@@ -72,6 +84,12 @@ final class SparkRunner implements Runner {
   public List<String> workers() {
     Application current = application;
     return current.spark().isStopped() ? List.of() : current.roster().present();
+  }
+
+  @Override
+  public List<String> homes() {
+    Application current = application;
+    return current.spark().isStopped() ? List.of() : current.roster().homeNames();
   }
 
   @Override
@@ -98,9 +116,19 @@ final class SparkRunner implements Runner {
     }
     if (application.spark().isStopped()) {
       application.close();
-      application = Application.start(conf);
+      application = start();
     }
     return application;
+  }
+
+  private Application start() {
+    Application started = Application.start(conf);
+    limitHomes(started);
+    return started;
+  }
+
+  private void limitHomes(Application limited) {
+    limited.roster().limitHomes(homeWorkers, Settings.smallRunBytes(conf));
   }
 
   /** Shares the application, and leaves it running when it is closed. */

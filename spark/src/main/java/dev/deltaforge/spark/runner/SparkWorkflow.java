@@ -68,7 +68,7 @@ final class SparkWorkflow implements Workflow {
             application.roster().shuffles());
     spark.addSparkListener(launches);
     application.roster().stakes().began(this);
-    if (lanesPerHome > 1) {
+    if (application.roster().roams(lanes)) {
       application.roaming().began(this);
     }
   }

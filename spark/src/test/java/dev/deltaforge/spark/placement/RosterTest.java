@@ -34,6 +34,7 @@ import scala.collection.immutable.Map$;
 class RosterTest {
   private static final int PARTITIONS = 2000;
   private static final long TICK = 1 << 20;
+  private static final long SMALL_RUN = 32 << 20;
   private static final long BUILD = 1L << 40;
 
   private Instant now = Instant.EPOCH;
@@ -45,6 +46,82 @@ class RosterTest {
 
     assertThat(roster.capacity().lanes(TICK, PARTITIONS)).isEqualTo(667);
     assertThat(homes(667)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSmallRunStaysOnTheHomesAndALargeOneUsesTheOtherWorkersToo() {
+    join(994);
+    roster.limitHomes(128, SMALL_RUN);
+    Capacity capacity = roster.capacity();
+
+    assertThat(capacity.lanes(300 << 20, PARTITIONS)).isEqualTo(125);
+    assertThat(capacity.homeLanes(BUILD, PARTITIONS)).isEqualTo(125);
+    assertThat(capacity.lanes(16L << 30, PARTITIONS)).isEqualTo(667);
+    assertThat(homes(125)).doesNotHaveDuplicates();
+    assertThat(homes(667)).doesNotHaveDuplicates();
+    assertThat(roster.roams(125)).isFalse();
+    assertThat(roster.roams(667)).isTrue();
+  }
+
+  @Test
+  void aBuildHasATaskForEveryCoreThoughThePartitionsDoNotDivide() {
+    join(994);
+    roster.limitHomes(128, SMALL_RUN);
+
+    assertThat(roster.capacity().roamingLanes(BUILD, PARTITIONS)).isEqualTo(PARTITIONS);
+    assertThat(roster.capacity().lanes(BUILD, PARTITIONS)).isEqualTo(PARTITIONS);
+    assertThat(roster.roams(PARTITIONS)).isTrue();
+  }
+
+  @Test
+  void aFewMoreWorkersThanHomesAreNotWorthColdCaches() {
+    join(80);
+    roster.limitHomes(64, SMALL_RUN);
+
+    assertThat(roster.capacity().lanes(4L << 30, PARTITIONS)).isEqualTo(63);
+  }
+
+  @Test
+  void homesStayWhereTheyAreAsOtherWorkersComeAndGo() {
+    join(400);
+    roster.limitHomes(128, SMALL_RUN);
+    List<String> before = homes(125);
+
+    IntStream.range(0, 400)
+        .filter(i -> i % 3 == 0 && !before.contains("host" + i))
+        .forEach(i -> leave("" + i));
+    now = now.plus(Attendance.GRACE).plusSeconds(1);
+
+    assertThat(roster.capacity().lanes(TICK, PARTITIONS)).isEqualTo(125);
+    assertThat(homes(125)).isEqualTo(before);
+  }
+
+  @Test
+  void anIdleWorkerKeepsAHomesStateInReserveAndStandsInForIt() {
+    join(400);
+    roster.limitHomes(128, SMALL_RUN);
+    List<String> before = homes(125);
+    HomeFile file = new HomeFile("state/a", 1 << 20, 0, 15);
+    roster.stock().want(List.of(file));
+    Set<String> understudies = reserves(400).keySet();
+
+    leave(before.get(0).substring("host".length()));
+
+    assertThat(understudies).hasSize(1).doesNotContainAnyElementsOf(before);
+    assertThat(homes(125).get(0)).isIn(understudies);
+    assertThat(moved(before, homes(125))).isOne();
+  }
+
+  @Test
+  void aLargeRunGivesALostWorkersLaneToAnIdleWorker() {
+    join(994);
+    roster.limitHomes(128, SMALL_RUN);
+    List<String> before = homes(667);
+
+    leave(before.get(5).substring("host".length()));
+
+    assertThat(homes(667)).doesNotHaveDuplicates();
+    assertThat(moved(before, homes(667))).isOne();
   }
 
   @Test

@@ -148,6 +148,36 @@ class HomesIT {
     }
   }
 
+  @Test
+  void aBatchWithFewChangesRunsOnTheOneHomeAndOneWithManyOnAllWorkers() throws Exception {
+    runner.close();
+    connect(
+        patientSettings()
+            .set("spark.deltaforge.homes", "1")
+            .set("spark.deltaforge.homes.runBytes", "100k"));
+    JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));
+
+    assertThat(widestStage(job, "first", 20_000)).isEqualTo(WORKERS);
+    assertThat(widestStage(job, "second", 20_000)).isEqualTo(WORKERS);
+    assertThat(widestStage(job, "second", 20_020)).isOne();
+    assertThat(runner.homes()).singleElement().isIn(runner.workers());
+    assertThat(new Engine(store, runner).verify(job, 3).ok()).isTrue();
+  }
+
+  /** Publishes so many notes with this word, and returns the most tasks that a stage had. */
+  private long widestStage(JobCode job, String word, int notes) throws IOException {
+    Stream<String> lines =
+        IntStream.range(0, notes)
+            .mapToObj(id -> "{\"id\":%d,\"text\":\"%s n%x\"}".formatted(id, word, id));
+    Path batch = Files.write(folder.resolve(word + notes + ".jsonl"), lines.toList());
+    try (Ingest ingest = new Ingest(store, job, 1)) {
+      ingest.submit(Submission.fresh(), List.of(batch));
+    }
+    Mode mode = store.head().number() == 0 ? Mode.FULL : Mode.INCREMENTAL;
+    return new Engine(store, runner)
+        .run(job, mode).stages().stream().mapToLong(stage -> stage.tasks()).max().orElseThrow();
+  }
+
   /** Makes version 1, and returns the files that its homes should hold. */
   private List<HomeFile> build() throws IOException {
     JobCode job = Jobs.deploy(store, Words.class.getName(), List.of(cluster.testJar()));

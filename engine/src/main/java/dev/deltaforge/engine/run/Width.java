@@ -1,0 +1,46 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.task.Runner;
+import java.util.Optional;
+
+/**
+ * How many lanes a run uses, and for how much work they were chosen.
+ *
+ * <p>A recrawl of 8 GB may change 2% of its lines or all of them, and nobody knows which until the
+ * fingerprints have been compared. So a run starts on the workers that cache the saved state, where
+ * that comparison is cheapest, and starts again on more lanes if the changes turn out to need them.
+ */
+record Width(Runner runner, Lanes lanes, long expectedBytes) {
+  /** A run starts again on more lanes if it finds this many times the work that it expected. */
+  private static final int SURPRISE = 4;
+
+  /** Finding that a line has not changed costs at most this fraction of mapping it. */
+  private static final int COMPARING_SHARE = 16;
+
+  /** Returns the width at which to start on so many bytes of batches. */
+  static Width first(Runner runner, int partitions, Choice wish, long bytes) {
+    if (wish.isFull()) {
+      return of(runner, partitions, wish, bytes);
+    }
+    int count =
+        Math.max(
+            runner.homeLanes(bytes, partitions), runner.lanes(bytes / COMPARING_SHARE, partitions));
+    boolean expectsFewChanges = count < runner.lanes(bytes, partitions);
+    return new Width(runner, new Lanes(count, partitions), expectsFewChanges ? 0 : bytes);
+  }
+
+  /** Returns a greater width, if mapping so many bytes is worth starting again. */
+  Optional<Width> widenedFor(Choice choice, long bytes) {
+    int partitions = lanes.partitions();
+    return bytes > SURPRISE * expectedBytes && runner.lanes(bytes, partitions) > lanes.count()
+        ? Optional.of(of(runner, partitions, choice, bytes))
+        : Optional.empty();
+  }
+
+  private static Width of(Runner runner, int partitions, Choice choice, long bytes) {
+    int count =
+        choice.isFull() ? runner.roamingLanes(bytes, partitions) : runner.lanes(bytes, partitions);
+    return new Width(runner, new Lanes(count, partitions), bytes);
+  }
+}
