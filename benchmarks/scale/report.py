@@ -2,6 +2,7 @@
 """Sums up what sequence.py, meter.py and read.py printed on all machines, as tables with a line for each load."""
 
 import argparse
+import gzip
 import json
 from bisect import bisect
 from collections import Counter, defaultdict
@@ -9,7 +10,8 @@ from pathlib import Path
 
 
 def lines(file):
-    return [json.loads(line) for line in file.read_text().splitlines() if line.endswith("}")]
+    text = (gzip.decompress(file.read_bytes()) if file.suffix == ".gz" else file.read_bytes()).decode()
+    return [json.loads(line) for line in text.splitlines() if line.endswith("}")]
 
 
 def percentile(values, share):
@@ -83,24 +85,33 @@ def print_heads(*heads):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path,
-                        help="has a folder for each machine, with sequence.jsonl, meter.jsonl and any read*.jsonl")
+                        help="has a folder for each machine, with sequence*.jsonl, meter.jsonl and any read*.jsonl, gzipped or not")
     parser.add_argument("--after", type=float, default=8, help="seconds of merging to count after each load")
     parser.add_argument("--span", nargs=2, type=float, action="append", default=[], metavar=("START", "END"),
                         help="also give the cost between two Unix times, such as those of the rerun")
     args = parser.parse_args()
     loads = defaultdict(list)
-    for file in args.folder.glob("*/sequence.jsonl"):
+    for file in args.folder.glob("*/sequence*.jsonl*"):
         for record in lines(file):
             loads[record["load"]].append(record)
-    meters = [samples for samples in map(lines, args.folder.glob("*/meter.jsonl")) if samples]
+    meters = [samples for samples in map(lines, args.folder.glob("*/meter.jsonl*")) if samples]
+    verifications = loads["verify"]
+    struck = [record for records in loads.values() for record in records if "struck" in record]
     loads = {name: records for name, records in sorted(loads.items()) if any("seen" in record for record in records)}
     print_heads("load", "batches", "retries", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
                 "core-s", "of which", "core-s of whole machines", "least free disk, GiB")
     for name, records in loads.items():
         print_row(name, *describe(records, meters, args.after))
+    for record in verifications:
+        start, end = record["begun"], record["verified"]
+        print_row("verify", "equal" if record["result"]["ok"] else "DIFFERENT", record["retries"], f"{end - start:.1f}",
+                  *[""] * 4, *cost(meters, start, end))
     for start, end in args.span:
         print_row(f"{end - start:.0f} s", *[""] * 7, *cost(meters, start, end))
-    print_reads(loads, [second for file in args.folder.glob("*/read*.jsonl") for second in lines(file)])
+    print_reads(loads, [second for file in args.folder.glob("*/read*.jsonl*") for second in lines(file)])
+    print()
+    for record in struck:
+        print(f"In {record['load']}, during '{record['running']['name']}', a machine lost its {', '.join(record['roles'])}.")
     peaks = Counter()
     for sample in (sample for samples in meters for sample in samples):
         peaks |= Counter(sample["memory"])

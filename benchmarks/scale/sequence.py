@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
 """Plays a list of loads against a cluster that runs with `--every now`, and prints a JSON line for each batch.
 
-Start it with the same options on one control machine, and with --shard on each worker. Nothing passes between
-them: the list tells which input version each load ends at, and a load starts --pause after the one before is published.
+Start it with the same options on one control machine, and with --shard on each worker; the script `machine` does
+that. Nothing passes between them: the list tells which input version each load ends at, and a load starts --pause after the one before is published.
 
 A tick or a day is a burst of uploads, one for each file. A bigger load is one batch: the workers put its files
 in the store's inbox, and the control machine submits them.
 
 The steps, in order:
-  generate  on the workers: write all loads and the final crawl, so that nothing is measured beside the generator
-  play      on all: play the loads
-  strike    anywhere, meanwhile: return in the middle of the run that publishes load --first, for a fault to follow
+  generate  on the workers: write all loads, so that nothing is measured beside the generator
+  play      on all: play the loads, and then have the last version verified
+  strike    on all, meanwhile: kill this machine's daemons in the middle of a run, if --lose-workers or --lose-leader chooses it
+  keys      anywhere: print the domains of some pages, for read.py, once the build is published
   final     on all: put the crawl, as the loads leave it, in --folder for the rerun
 """
 
@@ -19,19 +20,27 @@ import json
 import os
 import random
 import shutil
+import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from hdfs import Hdfs
+from meter import processes
 from servers import Servers
 
-UPLOADED = ("tick", "day")
+UPLOADED = ("tick", "noisy", "day")
 UPLOAD_TIMEOUT_S = 40
 MIDDLE_STAGES = range(2, 6)
+VERIFY_TIMEOUT_S = 3600
+LOST_WORKERS = 2
+SAMPLED_PAGES = 5000
+WORKER_ROLES = ("launcher", "worker", "executor", "datanode")
 SERVERS = os.environ.get("DELTAFORGE_SERVERS")
 STORE = os.environ.get("DELTAFORGE_STORE")
 
@@ -78,12 +87,18 @@ def await_published(servers, input_version):
     return status["version"]
 
 
+def write_files(args, compression, *options):
+    profile = ["--profile", args.profile] if args.profile else []
+    subprocess.run([args.home / "deltaforge", "generate", "--pages", str(args.pages), "--seed", args.seed, *profile,
+                    "--shard", f"{args.shard}/{args.shards}", "--files", str(args.files), "--compression", compression,
+                    "--out", args.work, "--loads", args.loads, *options], check=True, stdout=subprocess.DEVNULL,
+                   env={**os.environ, "DELTAFORGE_JAVA_OPTS": "-Xmx200m -XX:+UseSerialGC"})
+
+
 def generate(args, _):
-    for options in (["--from", str(args.first)], ["--final"]):
-        subprocess.run([args.home / "deltaforge", "generate", "--pages", str(args.pages), "--seed", args.seed,
-                        "--shard", f"{args.shard}/{args.shards}", "--files", str(args.files), "--compression", "zst",
-                        "--out", args.work, "--loads", args.loads, *options], check=True, capture_output=True,
-                       env={**os.environ, "DELTAFORGE_JAVA_OPTS": "-Xmx200m -XX:+UseSerialGC"})
+    write_files(args, "zst", "--from", str(args.first))
+    if args.rerun:
+        write_files(args, "zst", "--final")
 
 
 def upload(args, load, file):
@@ -148,21 +163,65 @@ def conduct(args, loads):
                 recorded, published = max(recorded, version["version"]), version["input_version"]
 
 
+def verify(args):
+    """Has the last version computed again from its input, and compared."""
+    for _ in range(args.verify):
+        time.sleep(args.pause)
+        servers = Servers(SERVERS, 0, VERIFY_TIMEOUT_S)
+        version, begun = servers.ask("GET", "/v1/status")["version"], time.time()
+        result = servers.ask("POST", f"/v1/versions/{version}/verifications", patience_s=VERIFY_TIMEOUT_S)
+        emit(load="verify", begun=begun, verified=time.time(), retries=servers.retries, result=result)
+
+
 def play(args, loads):
-    (conduct if args.shard is None else crawl)(args, loads)
+    if args.shard is None:
+        conduct(args, loads)
+        verify(args)
+    else:
+        crawl(args, loads)
 
 
-def strike(args, loads):
-    """Returns once the whole load is accepted, and a run is in its middle stages."""
-    servers, load = connect(), loads[args.first]
-    await_published(servers, load.first_input - 1)
+def keys(args, loads):
+    args.shard, args.shards, args.files = 0, max(1, args.pages // SAMPLED_PAGES), 1
+    args.work = args.work / "sample"
+    write_files(args, "plain", "--final")
+    with next((args.work / "final").iterdir()).open() as pages:
+        domains = {urlsplit(json.loads(page)["url"]).hostname.removeprefix("www.") for page in pages}
+    shutil.rmtree(args.work)
+    await_published(connect(), loads[0].last_input)
+    for domain in domains:
+        emit(domain=domain)
+
+
+def kill_mid_run(servers, load, roles):
+    """Kills this machine's daemons of those roles once the whole load is accepted, and a run is in its middle stages."""
+    victims = [int(pid) for role, pid, _, _ in processes() if role in roles]
     while (status := servers.ask("GET", "/v1/status"))["input_version"] < load.last_input:
         if status["accepted"] >= load.last_input:
             running = servers.ask("GET", "/v1/activity").get("running")
             if running and running["stage"] in MIDDLE_STAGES:
-                return emit(load=load.name, struck=time.time(), running=running)
+                for pid in victims:
+                    os.kill(pid, signal.SIGKILL)
+                return emit(load=load.name, struck=time.time(), roles=roles, running=running)
         time.sleep(0.1)
     raise SystemExit(f"{load.name} was published before it could be struck")
+
+
+def strike(args, loads):
+    """The lost workers are homes, since a tick would not notice the loss of any others."""
+    servers, here = connect(), socket.gethostbyname(args.host)
+    faults = [(args.lose_workers, WORKER_ROLES), (args.lose_leader, ("server",))]
+    for number, roles in sorted(fault for fault in faults if fault[0] is not None):
+        await_published(servers, loads[number].first_input - 1)
+        # Every machine asks, so they spread their questions over the pause.
+        time.sleep(random.random() * args.pause / 2)
+        if roles == WORKER_ROLES:
+            hosts = [home.partition("/")[0] for home in servers.ask("GET", "/v1/workers")["homes"][:LOST_WORKERS]]
+        else:
+            hosts = [urlsplit(server["url"]).hostname for server in servers.ask("GET", "/v1/activity")["servers"]
+                     if server["leader"]]
+        if here in map(socket.gethostbyname, hosts):
+            kill_mid_run(servers, loads[number], roles)
 
 
 def final(args, _):
@@ -173,11 +232,12 @@ def final(args, _):
 
 
 def main():
-    steps = {step.__name__: step for step in (generate, play, strike, final)}
+    steps = {step.__name__: step for step in (generate, play, strike, keys, final)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("step", choices=steps)
     parser.add_argument("--pages", type=int, required=True)
     parser.add_argument("--seed", default="7")
+    parser.add_argument("--profile", help="as for `deltaforge generate`")
     parser.add_argument("--loads", required=True, help="as for `deltaforge generate`; the build is load 0")
     parser.add_argument("--first", type=int, default=0, help="the load to begin at, if those before were played")
     parser.add_argument("--shards", type=int, required=True, help="how many workers play a part")
@@ -185,6 +245,11 @@ def main():
     parser.add_argument("--files", type=int, default=5, help="of each load, on each worker")
     parser.add_argument("--start", type=float, default=0, help="Unix time before which no load begins")
     parser.add_argument("--pause", type=float, default=12, help="seconds of quiet between loads")
+    parser.add_argument("--lose-workers", type=int, metavar="LOAD", help="two workers die for good in this load's run")
+    parser.add_argument("--lose-leader", type=int, metavar="LOAD", help="the leading server dies in this load's run")
+    parser.add_argument("--verify", type=int, default=1, metavar="TIMES", help="how often to verify at the end")
+    parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the cluster's description")
+    parser.add_argument("--rerun", action="store_true", help="also generate the final crawl, for the step `final`")
     parser.add_argument("--folder", default="hdfs://deltaforge/final", help="for the final crawl")
     parser.add_argument("--home", type=Path, default=Path(__file__).resolve().parent.parent,
                         help="the installed DeltaForge. Default: the folder above this script's")

@@ -17,7 +17,7 @@ class Servers:
         self.connection = None
         self.retries = 0
 
-    def ask(self, method, path, body=None, headers=None, patience_s=900):
+    def ask(self, method, path, body=None, headers=None, patience_s=3600):
         """Returns the JSON of the first good answer. The request must be safe to repeat."""
         headers = {"Authorization": "Bearer " + os.environ.get("DELTAFORGE_TOKEN", ""), **(headers or {})}
         deadline = time.time() + patience_s
