@@ -33,7 +33,7 @@ import org.apache.spark.unsafe.Platform;
  * task as soon as one block fails. Confined to the task's thread.
  */
 final class Fetcher implements Iterator<byte[]>, AutoCloseable {
-  private static final int MOST_BLOCKS_IN_FLIGHT = 32;
+  private static final int MOST_BLOCKS_IN_FLIGHT = 64;
   private static final long MOST_BYTES_IN_FLIGHT = 24 << 20;
 
   private final Transfers transfers;

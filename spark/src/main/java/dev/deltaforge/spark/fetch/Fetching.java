@@ -22,6 +22,7 @@ public final class Fetching implements AutoCloseable {
   private final Peers peers = new Peers();
   private final Transport transport = new SparkTransport(blocks, links);
   private final Errands errands = new Errands(transport, threads, new Replicas());
+  private final Transfers transfers = new Transfers(this::self, transport, peers, threads);
 
   private Fetching() {}
 
@@ -54,7 +55,7 @@ public final class Fetching implements AutoCloseable {
 
   /** Returns the records of those blocks. What is left unread is dropped when the task ends. */
   public Iterator<byte[]> read(List<Wanted> wanted, TaskContext task) {
-    Fetcher fetcher = new Fetcher(wanted, transfers(), threads, task);
+    Fetcher fetcher = new Fetcher(wanted, transfers, threads, task);
     task.addTaskCompletionListener((TaskCompletionListener) ended -> fetcher.close());
     return fetcher;
   }
@@ -63,7 +64,7 @@ public final class Fetching implements AutoCloseable {
   public List<Peer> replicate(int shuffle, long attempt, long[] partitionBytes) {
     List<Peer> holders = new ArrayList<>(List.of(self()));
     try {
-      transfers().replicate(shuffle, attempt, partitionBytes).ifPresent(holders::add);
+      transfers.replicate(shuffle, attempt, partitionBytes).ifPresent(holders::add);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       TaskContext.get().killTaskIfInterrupted();
@@ -81,9 +82,5 @@ public final class Fetching implements AutoCloseable {
   @Override
   public void close() {
     threads.shutdown();
-  }
-
-  private Transfers transfers() {
-    return new Transfers(self(), transport, peers, threads);
   }
 }

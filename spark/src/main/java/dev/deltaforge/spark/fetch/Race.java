@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -18,7 +19,13 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Invariant: at most one way wins, and what the others bring is discarded, so no block is read
  * twice. While bytes are moving, no more than two ways run. More would only add to the load of a
- * holder that is already slow. One thread runs it, once.
+ * holder that is already slow.
+ *
+ * <p>Silence on one link suggests that the link is missing. Silence on all of them suggests that
+ * the network is busy or this machine is stalled, and hedges would add to that. So an executor's
+ * races share a few permits to hedge early, and each further hedge of one race waits longer.
+ *
+ * <p>One thread runs a race, once.
  */
 final class Race {
   private static final Duration POLL = Duration.ofMillis(100);
@@ -26,23 +33,31 @@ final class Race {
   /**
    * How long the newest way runs before the next one joins it.
    *
-   * @param silent if no bytes are moving on any way
-   * @param slow if some are
+   * @param slow how long a transfer of this size takes before it counts as slow
+   * @param silent the longest wait, even without a permit, while no bytes are moving on any way
    */
-  record Patience(Duration silent, Duration slow) {}
+  record Patience(Duration slow, Duration silent) {
+    /** Doubles with each running way after the second. */
+    Duration slowWith(int runningWays) {
+      return slow.multipliedBy(1L << Math.max(0, runningWays - 2));
+    }
+  }
 
   /** How a way ended: with a download or with a failure. */
   record End(Way way, Download download, Exception failure) {}
 
   private final Executor threads;
   private final Patience patience;
+  private final Semaphore permits;
   private final BlockingQueue<End> ends = new LinkedBlockingQueue<>();
   private final List<Way> running = new ArrayList<>();
   private final List<End> failures = new ArrayList<>();
   private long lastStartNanos;
+  private boolean hasPermit;
   private volatile boolean over;
 
-  Race(Executor threads, Patience patience) {
+  Race(Executor threads, Patience patience, Semaphore permits) {
+    this.permits = permits;
     this.threads = threads;
     this.patience = patience;
   }
@@ -71,6 +86,9 @@ final class Race {
       return Optional.empty();
     } finally {
       over = true;
+      if (hasPermit) {
+        permits.release();
+      }
       discardLosers();
     }
   }
@@ -81,11 +99,17 @@ final class Race {
 
   private boolean isTimeToHedge(boolean justFailed) {
     long waited = System.nanoTime() - lastStartNanos;
-    if (!justFailed && waited < patience.silent().toNanos()) {
+    boolean isOverdue = justFailed || waited >= patience.silent().toNanos();
+    if (!isOverdue && waited < patience.slowWith(running.size()).toNanos()) {
       return false;
     }
-    return running.stream().noneMatch(Way::isMoving)
-        || (running.size() < 2 && waited > patience.slow().toNanos());
+    if (running.stream().anyMatch(Way::isMoving)) {
+      return running.size() < 2 && waited > patience.slow().toNanos();
+    }
+    if (!isOverdue && !hasPermit) {
+      hasPermit = permits.tryAcquire();
+    }
+    return isOverdue || hasPermit;
   }
 
   private void start(Way way) {

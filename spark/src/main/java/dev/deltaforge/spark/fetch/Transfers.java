@@ -11,7 +11,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.spark.storage.ShuffleBlockBatchId;
 import org.slf4j.Logger;
@@ -34,6 +37,9 @@ final class Transfers {
   /** A fetch is slow when it takes so many times as long as recent ones, and more if it is big. */
   private static final int SLOW_FACTOR = 4;
 
+  /** At most so many of an executor's transfers are hedged before that longest patience is over. */
+  private static final int EARLY_HEDGES = 8;
+
   private static final long SLOW_BYTES_A_SECOND = 8 << 20;
   private static final long MOST_BYTES_IN_MEMORY = 24 << 20;
 
@@ -49,12 +55,14 @@ final class Transfers {
     }
   }
 
-  private final Peer self;
+  private final Supplier<Peer> self;
   private final Transport transport;
   private final Peers peers;
   private final Executor threads;
+  private final Semaphore earlyHedges = new Semaphore(EARLY_HEDGES);
 
-  Transfers(Peer self, Transport transport, Peers peers, Executor threads) {
+  /** In local mode an executor has no address yet when this is made. */
+  Transfers(Supplier<Peer> self, Transport transport, Peers peers, Executor threads) {
     this.self = self;
     this.transport = transport;
     this.peers = peers;
@@ -64,19 +72,21 @@ final class Transfers {
   Download fetch(Wanted wanted) throws Lost, InterruptedException {
     List<Peer> holders = Holders.decode(wanted.location());
     BooleanSupplier isHeld = () -> !peers.present(holders).isEmpty();
-    Race race = new Race(threads, patience(wanted.bytes()));
+    Race race = newRace(wanted.bytes());
     peers.await(race, holders);
     try {
       List<Way> ways = ways(wanted, peers.present(holders));
       Optional<End> winner = race.run(ways, isHeld);
       if (winner.isEmpty()) {
         // The first connection may merely have been stale, or the network down for a moment.
-        winner =
-            new Race(threads, patience(wanted.bytes()))
-                .run(direct(wanted, peers.present(holders)), isHeld);
+        winner = newRace(wanted.bytes()).run(direct(wanted, peers.present(holders)), isHeld);
       }
       if (winner.isPresent()) {
-        suspectOvertaken(ways, winner.get().way());
+        // A helper that answered may have been silent only because the holder is.
+        suspectOvertaken(
+            ways,
+            winner.get().way(),
+            way -> way instanceof ThroughHelper && transport.isReceivingFrom(way.peer()));
         return winner.get().download();
       }
       throw verdict(wanted, holders, race.failures());
@@ -89,12 +99,12 @@ final class Transfers {
   Optional<Peer> replicate(int shuffle, long attempt, long[] partitionBytes)
       throws InterruptedException {
     var all = new ShuffleBlockBatchId(shuffle, attempt, 0, partitionBytes.length);
-    Errand errand = new Errand(self, all, LongStream.of(partitionBytes).boxed().toList());
+    Errand errand = new Errand(self.get(), all, LongStream.of(partitionBytes).boxed().toList());
     List<Way> ways = new ArrayList<>();
     peers.helpers().forEach(helper -> ways.add(new ThroughHelper(transport, helper, errand, null)));
-    Race race = new Race(threads, patience(LongStream.of(partitionBytes).sum()));
+    Race race = newRace(LongStream.of(partitionBytes).sum());
     Optional<Way> winner = race.run(ways, () -> true).map(End::way);
-    winner.ifPresent(way -> suspectOvertaken(ways, way));
+    winner.ifPresent(way -> suspectOvertaken(ways, way, overtaken -> false));
     return winner.map(Way::peer);
   }
 
@@ -116,7 +126,7 @@ final class Transfers {
 
   private List<Direct> direct(Wanted wanted, List<Peer> holders) {
     return holders.stream()
-        .sorted(Comparator.comparing(holder -> !holder.equals(self)))
+        .sorted(Comparator.comparing(holder -> !holder.equals(self.get())))
         .map(holder -> new Direct(holder, wanted))
         .toList();
   }
@@ -126,18 +136,17 @@ final class Transfers {
   }
 
   /** A needless hedge costs as much as the block is big, so a big one waits longer. */
-  private Patience patience(long bytes) {
+  private Race newRace(long bytes) {
     Duration usual =
         Collections.max(List.of(LEAST_PATIENCE, peers.usualFetch().multipliedBy(SLOW_FACTOR)));
     Duration slow = usual.plusMillis(1000 * bytes / SLOW_BYTES_A_SECOND);
-    return new Patience(Collections.min(List.of(slow, MOST_PATIENCE_WITH_SILENCE)), slow);
+    return new Race(threads, new Patience(slow, MOST_PATIENCE_WITH_SILENCE), earlyHedges);
   }
 
-  /** Later fetches then skip the wait. A helper that answered is not suspected for the holder. */
-  private void suspectOvertaken(List<Way> ways, Way winner) {
+  /** Later transfers then skip the wait. */
+  private void suspectOvertaken(List<Way> ways, Way winner, Predicate<Way> isExcused) {
     for (Way way : ways.subList(0, Math.max(0, ways.indexOf(winner)))) {
-      boolean answered = way instanceof ThroughHelper && transport.isReceivingFrom(way.peer());
-      if (!answered && peers.suspect(way.peer())) {
+      if (!isExcused.test(way) && peers.suspect(way.peer())) {
         LOG.warn("The link to {} is missing or slow. Using {} instead.", way.peer(), winner.peer());
       }
     }

@@ -3,6 +3,7 @@ package dev.deltaforge.spark.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.spark.fetch.Errand.Status;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,7 +50,7 @@ class TransfersTest {
   private final Queue<Link> blockRequests = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> mended = new CompletableFuture<>();
   private final Peers peers = new Peers();
-  private final Transfers transfers = new Transfers(READER, new Wire(READER), peers, threads);
+  private final Transfers transfers = new Transfers(() -> READER, new Wire(READER), peers, threads);
 
   @BeforeEach
   void introduceHelpers() {
@@ -134,6 +135,28 @@ class TransfersTest {
     assertThat(blockRequests).hasSize(2);
   }
 
+  @Test
+  void aHelperThatAnswersButCannotFetchAReplicaIsAskedLastTheNextTime() throws Exception {
+    // Each helper says at once that it is done, but for the first, which never hears from us.
+    Transport wire =
+        new Wire(READER) {
+          @Override
+          public void upload(Peer to, BlockId block, byte[] bytes) {}
+
+          @Override
+          public Download fetch(Peer from, BlockId block, File into) {
+            Status status = from.equals(HELPERS.get(0)) ? Status.SILENT : Status.DONE;
+            byte[] answer = {(byte) status.ordinal()};
+            return new Download(new NioManagedBuffer(ByteBuffer.wrap(answer)), null);
+          }
+        };
+
+    assertThat(new Transfers(() -> READER, wire, peers, threads).replicate(0, 0, new long[] {3}))
+        .isPresent();
+
+    assertThat(peers.helpers()).endsWith(HELPERS.get(0));
+  }
+
   private byte[] fetch(Peer... holders) throws IOException, InterruptedException {
     var block = new ShuffleBlockBatchId(0, 0, 0, 1);
     Wanted wanted = new Wanted(Holders.encode(List.of(holders)), block, 0, BLOCK.length);
@@ -144,7 +167,7 @@ class TransfersTest {
     return new Peer(name, name + ".example", 7);
   }
 
-  private final class Wire implements Transport {
+  private class Wire implements Transport {
     private final Peer self;
 
     Wire(Peer self) {
