@@ -149,8 +149,8 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
-  public void expectReaders(String path, int machines) {
-    new PopularFiles(hdfs).expectReaders(path, machines);
+  public void expectReaders(List<String> paths, int machines) {
+    new PopularFiles(hdfs).expectReaders(paths, machines);
   }
 
   @Override

@@ -82,11 +82,10 @@ final class SparkRunner implements Runner {
 
   private Workflow workflow(JobCode job, int lanes, Reads reads) {
     Application current = application();
-    for (String jar : job.jars()) {
-      // Every executor reads it at the start of its first task.
-      if (announcedJars.add(jar)) {
-        storage.expectReaders(jar, current.roster().present().size());
-      }
+    // Every executor reads them at the start of its first task.
+    List<String> jars = List.copyOf(job.jars());
+    if (announcedJars.addAll(jars)) {
+      storage.expectReaders(jars, current.roster().present().size());
     }
     return new SparkWorkflow(current, job, lanes, reads);
   }

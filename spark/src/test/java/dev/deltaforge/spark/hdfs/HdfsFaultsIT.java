@@ -227,17 +227,18 @@ class HdfsFaultsIT {
   }
 
   @Test
-  void fileWithManyReadersGetsReplicasOnUpToHalfOfTheDataNodes() throws IOException {
-    write("input/file");
+  void filesWithManyReadersGetReplicasOnUpToHalfOfTheDataNodes() throws IOException {
+    List<String> paths = List.of("input/other", "input/file");
+    paths.forEach(this::write);
     hdfs.cluster.startDataNodes(hdfs.cluster.getConfiguration(0), 5, true, null, null);
     hdfs.cluster.waitActive();
     var file = new org.apache.hadoop.fs.Path("/store/input/file");
 
-    storage.expectReaders("input/file", 9);
+    storage.expectReaders(paths, 9);
     assertThat(hdfs.cluster.getFileSystem(0).getFileStatus(file).getReplication())
         .isEqualTo((short) 3);
 
-    storage.expectReaders("input/file", 1000);
+    storage.expectReaders(paths, 1000);
     assertThat(hdfs.cluster.getFileSystem(0).getFileStatus(file).getReplication())
         .isEqualTo((short) 4);
   }

@@ -125,8 +125,8 @@ public interface Storage extends FileSystem, AutoCloseable {
    */
   boolean secure(String path);
 
-  /** Prepares for so many machines to read a file at once. This is a hint, and never fails. */
-  default void expectReaders(String path, int machines) {}
+  /** Prepares for so many machines to read these files at once. This is a hint, and never fails. */
+  default void expectReaders(List<String> paths, int machines) {}
 
   /**
    * Returns for each spot the names and addresses of the hosts that keep it, as far as known. This
