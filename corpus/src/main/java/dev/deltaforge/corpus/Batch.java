@@ -45,7 +45,7 @@ public final class Batch {
   /** Writes one shard, uncompressed and on this thread. Leaves {@code out} open. */
   public Size write(Shard shard, OutputStream out) throws IOException {
     Text text = new Text();
-    LineWriter writer = new LineWriter(sites, text);
+    LineWriter writer = new LineWriter(corpus.profile(), sites, text);
     long lines = 0;
     long changed = 0;
     long bytes = 0;

@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A crawl at one moment: its first size, its seed, and the loads that have changed it since.
+ * A crawl at one moment: its first size, its seed, the loads that have changed it since, and what
+ * its pages look like.
  *
  * <pre>{@code
  * Corpus corpus = Corpus.of(1_000_000, 7);
@@ -13,7 +14,7 @@ import java.util.List;
  * corpus.lastBatch().write(Shard.ALL, upload);
  * }</pre>
  */
-public record Corpus(long pages, long seed, List<Load> loads) {
+public record Corpus(long pages, long seed, List<Load> loads, Profile profile) {
   /** Beyond this, the product of two page numbers overflows. */
   private static final long MOST_PAGES = 2_500_000_000L;
 
@@ -26,6 +27,11 @@ public record Corpus(long pages, long seed, List<Load> loads) {
     loads = List.copyOf(loads);
   }
 
+  /** Makes a crawl of the synthetic profile. */
+  public Corpus(long pages, long seed, List<Load> loads) {
+    this(pages, seed, loads, Profile.SYNTHETIC);
+  }
+
   /** Returns a first crawl of exactly {@code pages} pages. */
   public static Corpus of(long pages, long seed) {
     return new Corpus(pages, seed, List.of());
@@ -35,7 +41,12 @@ public record Corpus(long pages, long seed, List<Load> loads) {
   public Corpus then(Load load) {
     List<Load> longer = new ArrayList<>(loads);
     longer.add(load);
-    return new Corpus(pages, seed, longer);
+    return new Corpus(pages, seed, longer, profile);
+  }
+
+  /** Returns this crawl as it was after its first {@code count} loads. */
+  public Corpus after(int count) {
+    return new Corpus(pages, seed, loads.subList(0, count), profile);
   }
 
   /** Returns every page as it is now: what applying all batches so far, in order, leaves. */

@@ -42,6 +42,19 @@ final class Dice {
     return choices[below(choices.length)];
   }
 
+  /** Returns a number below {@code bound}, and a small one far more often than a large one. */
+  int skewed(int bound) {
+    double fraction = fraction();
+    return (int) (bound * fraction * fraction * fraction);
+  }
+
+  /** Returns a number whose logarithm is normal, with the standard deviation {@code sigma}. */
+  int logNormal(double median, double sigma, int most) {
+    double radius = StrictMath.sqrt(-2 * StrictMath.log(1 - fraction()));
+    double normal = radius * StrictMath.cos(2 * StrictMath.PI * fraction());
+    return (int) Math.min(most, median * StrictMath.exp(sigma * normal));
+  }
+
   /** Returns at least 1, with about this mean and a tail that falls as the fourth power. */
   int heavyTailed(double mean) {
     double pareto = 1 / StrictMath.sqrt(StrictMath.sqrt(1 - fraction() * (1 - 1e-7)));

@@ -39,7 +39,7 @@ final class History {
     int ticks = 0;
     for (int i = 0; i < steps.length; i++) {
       Load load = corpus.loads().get(i);
-      int slot = load.kind() == Load.Kind.TICK ? ticks++ % TICKS_A_DAY : EVERY_SLOT;
+      int slot = load.visitsOneSlot() ? ticks++ % TICKS_A_DAY : EVERY_SLOT;
       steps[i] = new Step(i + 1, load, slot, Dice.mix(~seed, i), chance(load));
     }
     IntStream.range(0, TICKS_A_DAY)
@@ -69,7 +69,7 @@ final class History {
     for (Step step : stepsBySlot[slotOf(page)]) {
       if (step.changes(page)) {
         revision.change(step.number(), Dice.mix(~step.key(), page));
-      } else if (step.load().kind() == Load.Kind.COSMETIC && revision.isLive()) {
+      } else if (step.load().renewsTokens() && revision.isLive()) {
         revision.touch(step.number(), Dice.mix(~step.key(), page));
       }
     }

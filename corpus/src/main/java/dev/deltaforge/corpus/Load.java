@@ -24,7 +24,8 @@ public record Load(Kind kind, double percent) {
   public static final Load RECRAWL = Kind.RECRAWL.usual();
 
   private static final Pattern SYNTAX =
-      Pattern.compile("(tick|day|recrawl|storm|cosmetic)(?::(\\d+(?:\\.\\d+)?))?(?:x(\\d{1,5}))?");
+      Pattern.compile(
+          "(tick|day|recrawl|storm|cosmetic|noisy)(?::(\\d+(?:\\.\\d+)?))?(?:x(\\d{1,5}))?");
 
   /** Which pages a load visits, and which of those its batch holds. */
   public enum Kind {
@@ -37,7 +38,9 @@ public record Load(Kind kind, double percent) {
     /** As a day, with half the pages changed unless told otherwise. */
     STORM,
     /** As a recrawl, and each page that has no other change has an invisible one. */
-    COSMETIC;
+    COSMETIC,
+    /** As a tick, and each page that has no other change has a new invisible token. */
+    NOISY;
 
     Load usual() {
       return new Load(this, this == STORM ? 50 : 2);
@@ -60,7 +63,7 @@ public record Load(Kind kind, double percent) {
       if (!parts.matches()) {
         throw new IllegalArgumentException(
             """
-            '%s' is no load. Write tick, day, recrawl, storm or cosmetic, then if you like \
+            '%s' is no load. Write tick, noisy, day, recrawl, storm or cosmetic, then if you like \
             :PERCENT changed and xTIMES, as in tickx48,day,storm:25."""
                 .formatted(item));
       }
@@ -78,6 +81,14 @@ public record Load(Kind kind, double percent) {
   /** Returns whether the batch also holds the visited pages that did not change. */
   public boolean repeatsUnchanged() {
     return kind != Kind.DAY && kind != Kind.STORM;
+  }
+
+  boolean visitsOneSlot() {
+    return kind == Kind.TICK || kind == Kind.NOISY;
+  }
+
+  boolean renewsTokens() {
+    return kind == Kind.COSMETIC || kind == Kind.NOISY;
   }
 
   /** Returns what {@link #parse} reads as this load. */

@@ -8,7 +8,7 @@ import java.util.Arrays;
  */
 final class Revision {
   /** Paragraphs, and links, whose positions are equal modulo this are edited together. */
-  private static final int EDITED_APART = 16;
+  static final int EDITED_APART = 16;
 
   private static final double MEAN_PARAGRAPHS = 5;
   private static final double MEAN_LINKS = 10.8;
@@ -21,6 +21,7 @@ final class Revision {
   private long invisibleSeed;
   private int paragraphs;
   private int links;
+  private int firstLinks;
 
   /**
    * Applies one change. Of those to a live page, 10% are deaths, 16% rewrites, 20% invisible, 34%
@@ -64,6 +65,19 @@ final class Revision {
     return links;
   }
 
+  /** Returns how many links were added since the last rewrite, less those that were dropped. */
+  int addedLinks() {
+    return links - firstLinks;
+  }
+
+  boolean isParagraphEdited(int position) {
+    return paragraphSeeds[position % EDITED_APART] != 0;
+  }
+
+  boolean isLinkEdited(int position) {
+    return linkSeeds[position % EDITED_APART] != 0;
+  }
+
   Dice layout() {
     return new Dice(layoutSeed);
   }
@@ -86,6 +100,7 @@ final class Revision {
     invisibleSeed = dice.next();
     paragraphs = dice.heavyTailed(MEAN_PARAGRAPHS);
     links = dice.heavyTailed(MEAN_LINKS);
+    firstLinks = links;
     Arrays.fill(paragraphSeeds, 0);
     Arrays.fill(linkSeeds, 0);
   }

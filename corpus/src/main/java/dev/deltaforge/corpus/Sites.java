@@ -8,6 +8,7 @@ import java.math.BigInteger;
  */
 final class Sites {
   private static final int PAGES_A_SITE = 40;
+  private static final Zipf MENU_TARGETS = new Zipf(3000, 30);
 
   /**
    * The giant's links from other sites, for each page of the crawl, over a page's external links.
@@ -57,6 +58,13 @@ final class Sites {
   Address within(long site, Dice dice) {
     long crawled = site < crawledSites ? startOf(site + 1) - startOf(site) : 0;
     return new Address(seed, site, new Zipf(2 * crawled + 30, 3).draw(dice));
+  }
+
+  /**
+   * Returns a target of a site's menus, which list far more pages than a small site has crawled.
+   */
+  Address inMenuOf(long site, Dice dice) {
+    return new Address(seed, site, MENU_TARGETS.draw(dice));
   }
 
   private long startOf(long site) {

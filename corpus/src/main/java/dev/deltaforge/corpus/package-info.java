@@ -6,6 +6,7 @@
  * is in integers or {@link java.lang.StrictMath}, so that every machine writes the same lines.
  *
  * <p>Inside, {@code History} replays the loads to get a page's {@code Revision}, {@code Sites}
- * gives the page and its links their addresses, and {@code LineWriter} spells it out.
+ * gives the page and its links their addresses, and the {@link dev.deltaforge.corpus.Profile}'s
+ * {@code PageWriter} spells it out.
  */
 package dev.deltaforge.corpus;

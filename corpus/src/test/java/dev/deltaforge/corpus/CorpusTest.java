@@ -14,8 +14,10 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
@@ -36,9 +38,63 @@ class CorpusTest {
 
   @Test
   void anySequenceOfBatchesAddsUpToTheFinalCrawl() throws IOException {
-    Corpus corpus = Corpus.of(2000, 2);
+    Map<String, String> pages =
+        replay(Corpus.of(2000, 2), "tick:30x60,day,recrawl,storm:100,cosmetic,tickx3,storm:25");
+
+    assertThat(pages).hasSizeBetween(1900, 2100);
+  }
+
+  @Test
+  void webBatchesAddUpToTheFinalCrawl() throws IOException {
+    replay(new Corpus(60, 2, List.of(), Profile.WEB), "tick:50x3,noisyx3,storm,recrawl");
+  }
+
+  @Test
+  void copiesOfSavedPagesKeepTheirMarkupAndLinkToTheirOwnSite(@TempDir Path folder)
+      throws IOException {
+    String body = "<P>\"Ü\\\u0001\t\r\n<a href='https://%s/next'><a href='//other.org/'>";
+    Files.writeString(folder.resolve("a.html"), body.formatted("saved.example"));
+    Corpus corpus = new Corpus(60, 2, List.of(), Profile.copiesOf(folder));
+
+    assertThat(replay(corpus, "noisyx3,storm:100x3,recrawl"))
+        .allSatisfy((url, html) -> assertThat(html).startsWith(body.formatted(url.split("/")[2])))
+        .anySatisfy((url, html) -> assertThat(html).endsWith("</p>"))
+        .anySatisfy((url, html) -> assertThat(html).endsWith("</a> "));
+  }
+
+  @Test
+  void noisyTickChangesNothingButTheTokenOfEachPageThatItFetches() throws IOException {
+    Corpus corpus = new Corpus(200, 9, Load.parse("tick"), Profile.WEB);
+    Map<String, String> plain = new HashMap<>();
+    Map<String, String> noisy = new HashMap<>();
+    apply(text(corpus.then(new Load(Load.Kind.TICK, 0)).lastBatch()), plain);
+    apply(text(corpus.then(new Load(Load.Kind.NOISY, 0)).lastBatch()), noisy);
+
+    String token = "csrf-token\" content=\"[0-9a-f]+";
+    assertThat(noisy).isNotEmpty().containsOnlyKeys(plain.keySet());
+    noisy.forEach(
+        (url, html) -> {
+          assertThat(html).isNotEqualTo(plain.get(url));
+          assertThat(html.replaceFirst(token, ""))
+              .isEqualTo(plain.get(url).replaceFirst(token, ""));
+        });
+  }
+
+  /** Published figures can be compared only while the same seed gives the lines that 0.1 wrote. */
+  @Test
+  void syntheticLinesAreThoseOfTheFirstRelease() throws IOException {
+    CRC32 checksum = new CRC32();
+    checksum.update(
+        text(new Corpus(500, 1, Load.parse("tickx3,storm,cosmetic")).crawl()).getBytes(UTF_8));
+
+    assertThat(checksum.getValue()).isEqualTo(2877247516L);
+  }
+
+  /** Applies the batch of each load, checks that they add up, and returns the pages. */
+  private static Map<String, String> replay(Corpus first, String loads) throws IOException {
+    Corpus corpus = first;
     Map<String, String> pages = pagesOf(corpus);
-    for (Load load : Load.parse("tick:30x60,day,recrawl,storm:100,cosmetic,tickx3,storm:25")) {
+    for (Load load : Load.parse(loads)) {
       corpus = corpus.then(load);
       ByteArrayOutputStream lines = new ByteArrayOutputStream();
       Batch.Size size = corpus.lastBatch().write(Shard.ALL, lines);
@@ -48,12 +104,14 @@ class CorpusTest {
           .isEqualTo(size.changed());
       assertThat(lines.size()).isEqualTo(size.bytes());
     }
-    assertThat(pages).isEqualTo(pagesOf(corpus)).hasSizeBetween(1900, 2100);
+    assertThat(pages).isEqualTo(pagesOf(corpus));
+    return pages;
   }
 
   @ParameterizedTest
   @CsvSource({
     "tick, 1000, 20",
+    "noisy, 1000, 1000",
     "day, 960, 960",
     "recrawl, 48000, 960",
     "storm:25, 12000, 12000",

@@ -1,10 +1,8 @@
 package dev.deltaforge.benchmarks.compare;
 
 import dev.deltaforge.benchmarks.baseline.Rerun;
-import dev.deltaforge.benchmarks.harness.Crawl;
 import dev.deltaforge.benchmarks.harness.DataFolders;
 import dev.deltaforge.benchmarks.harness.Machine;
-import dev.deltaforge.benchmarks.harness.RealPages;
 import dev.deltaforge.benchmarks.harness.ServerDriver;
 import dev.deltaforge.benchmarks.harness.Workload;
 import dev.deltaforge.benchmarks.meter.Cost;
@@ -34,8 +32,11 @@ import picocli.CommandLine.Option;
 public final class CompareCommand implements Callable<Integer> {
   @Mixin final Setup setup = new Setup();
 
-  @Option(names = "--loads", description = "What follows the build, as for `generate`.")
-  String loads = "tickx60,dayx3,recrawl";
+  @Option(
+      names = "--loads",
+      description =
+          "What follows the build, as for `generate`. Default: tickx48,dayx30,recrawl, and for the web also noisyx36.")
+  String loads;
 
   @Option(names = "--warmups", description = "How many of the first ticks to report apart.")
   int warmups = 12;
@@ -53,13 +54,7 @@ public final class CompareCommand implements Callable<Integer> {
   int files = 8;
 
   @Option(names = "--compression", description = "Of batches: plain, gz or zst.")
-  Compression compression = Compression.ZST;
-
-  @Option(
-      names = "--html",
-      paramLabel = "FOLDER",
-      description = "Crawl the HTML files under this folder, in place of --pages.")
-  Path html;
+  Compression compression = Compression.GZ;
 
   @Option(names = "--no-spark", description = "Skip the baseline, and check by `verify` instead.")
   boolean noSpark;
@@ -85,7 +80,13 @@ public final class CompareCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     logs = setup.newFolder();
     data = logs.resolve("data");
-    Crawl crawl = crawl();
+    String usual = setup.isWeb() ? "tickx48,dayx30,noisyx36,recrawl" : "tickx48,dayx30,recrawl";
+    Workload crawl =
+        new Workload(
+            setup.corpus(loads == null ? usual : loads),
+            data.resolve("batches"),
+            files,
+            compression);
     Machine machine = setup.announce(logs);
     try {
       compare(crawl, machine);
@@ -98,18 +99,7 @@ public final class CompareCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Crawl crawl() throws IOException {
-    Workload synthetic =
-        new Workload(setup.corpus(loads), data.resolve("batches"), files, compression);
-    if (html == null) {
-      return synthetic;
-    }
-    RealPages real = new RealPages(html, synthetic);
-    setup.pages = real.size();
-    return real;
-  }
-
-  private void compare(Crawl crawl, Machine machine) throws IOException, InterruptedException {
+  private void compare(Workload crawl, Machine machine) throws IOException, InterruptedException {
     List<Workload.Step> steps = crawl.writeSteps(warmups);
     Path finalCrawl = noSpark ? null : crawl.writeFinalCrawl();
     for (int round = 0; round < (servers == null ? rounds : 1); round++) {

@@ -3,6 +3,7 @@ package dev.deltaforge.benchmarks.compare;
 import dev.deltaforge.benchmarks.harness.Machine;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
+import dev.deltaforge.corpus.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,8 +13,20 @@ import picocli.CommandLine.Option;
 
 /** The options that comparisons share: which crawl, and on how much of this machine. */
 final class Setup {
-  @Option(names = "--pages", description = "In the first crawl.")
-  long pages = 1_000_000;
+  @Option(
+      names = "--pages",
+      description =
+          "In the first crawl. Default: 1,000,000 synthetic pages, or 22,000 of the web (3.5 GB).")
+  Long pages;
+
+  @Option(names = "--profile", description = "Of the pages, as for `generate`: synthetic or web.")
+  String profile = "synthetic";
+
+  @Option(
+      names = "--html",
+      paramLabel = "FOLDER",
+      description = "Make a web crawl from edited copies of the HTML files under this folder.")
+  Path html;
 
   @Option(
       names = "--seed",
@@ -34,8 +47,17 @@ final class Setup {
           "Where to make a folder for the data, which is deleted, and the logs, which stay.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
-  Corpus corpus(String loads) {
-    return new Corpus(pages, seed, Load.parse(loads));
+  boolean isWeb() {
+    return html != null || Profile.named(profile).equals(Profile.WEB);
+  }
+
+  long pages() {
+    return pages != null ? pages : isWeb() ? 22_000 : 1_000_000;
+  }
+
+  Corpus corpus(String loads) throws IOException {
+    Profile looks = html == null ? Profile.named(profile) : Profile.copiesOf(html);
+    return new Corpus(pages(), seed, Load.parse(loads), looks);
   }
 
   Path newFolder() throws IOException {
@@ -48,7 +70,7 @@ final class Setup {
     Machine machine = new Machine(cores, heap, logs.resolve("processes.log"));
     System.out.println(
         Report.format(
-            "%,d pages, seed %d, %d cores. Logs: %s", pages, seed, machine.cores(), logs));
+            "%,d pages, seed %d, %d cores. Logs: %s", pages(), seed, machine.cores(), logs));
     return machine;
   }
 }

@@ -11,8 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes a crawl's batches before any clock starts. Every round submits the same files. */
-public record Workload(Corpus end, Path folder, int files, Compression compression)
-    implements Crawl {
+public record Workload(Corpus end, Path folder, int files, Compression compression) {
   /**
    * A batch on disk.
    *
@@ -20,10 +19,10 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
    */
   public record Step(String load, List<Path> files, long changed) {}
 
-  @Override
+  /** Writes the first crawl and each load. The first {@code warmups} ticks are named apart. */
   public List<Step> writeSteps(int warmups) throws IOException {
     List<Step> steps = new ArrayList<>();
-    Corpus corpus = Corpus.of(end.pages(), end.seed());
+    Corpus corpus = end.after(0);
     steps.add(write("build", corpus.crawl(), "0"));
     int ticks = 0;
     for (Load load : end.loads()) {
@@ -38,7 +37,7 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
     return steps;
   }
 
-  @Override
+  /** Writes the crawl as the loads leave it, and returns its folder. */
   public Path writeFinalCrawl() throws IOException {
     return write("final", end.crawl(), "final").files().get(0).getParent();
   }

@@ -5,6 +5,7 @@ import dev.deltaforge.corpus.Batch;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
+import dev.deltaforge.corpus.Profile;
 import dev.deltaforge.corpus.Shard;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
     description = "Writes the folders 000-build, 001-tick and so on. Submit them in that order.")
 public final class GenerateCommand extends Subcommand {
   private static final long PAGES_A_FILE = 25_000;
+  private static final long WEB_PAGES_A_FILE = 300;
 
   @Option(
       names = "--pages",
@@ -32,6 +34,15 @@ public final class GenerateCommand extends Subcommand {
       required = true,
       description = "The size of the first crawl.")
   long pages;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "synthetic|web",
+      description = {
+        "Tidy pages of 2 KB, or pages as the open web has them, of 160 KB on average.",
+        "Default: ${DEFAULT-VALUE}."
+      })
+  String profile = "synthetic";
 
   @Option(
       names = "--seed",
@@ -50,7 +61,7 @@ public final class GenerateCommand extends Subcommand {
       names = "--loads",
       paramLabel = "LIST",
       description = {
-        "What follows the first crawl: tick, day, recrawl, storm or cosmetic, each with an optional :PERCENT changed and xTIMES.",
+        "What follows the first crawl: tick, noisy, day, recrawl, storm or cosmetic, each with an optional :PERCENT changed and xTIMES.",
         "Default: ${DEFAULT-VALUE}."
       })
   String loads = "tickx3,day,recrawl,storm:25";
@@ -83,7 +94,8 @@ public final class GenerateCommand extends Subcommand {
   @Override
   public Integer call() {
     try {
-      List<Written> batches = write(new Corpus(pages, seed, Load.parse(loads)));
+      List<Written> batches =
+          write(new Corpus(pages, seed, Load.parse(loads), Profile.named(profile)));
       return report(
           Map.of("batches", batches),
           () -> batches.stream().map(Written::toString).collect(Collectors.joining("\n")));
@@ -105,15 +117,16 @@ public final class GenerateCommand extends Subcommand {
     String number = "%0" + Math.max(3, String.valueOf(last).length()) + "d-";
     for (int step = from; step <= last; step++) {
       String name = step == 0 ? "build" : end.loads().get(step - 1).toString().replace(':', '-');
-      Corpus then = new Corpus(pages, seed, end.loads().subList(0, step));
-      batches.add(write(String.format(Locale.ROOT, number, step) + name, then.lastBatch()));
+      batches.add(
+          write(String.format(Locale.ROOT, number, step) + name, end.after(step).lastBatch()));
     }
     return batches;
   }
 
   private Written write(String name, Batch batch) {
     Shard part = Shard.parse(shard);
-    int bySize = (int) Math.max(4, Math.min(64, pages / part.count() / PAGES_A_FILE));
+    long pagesAFile = Profile.named(profile).equals(Profile.WEB) ? WEB_PAGES_A_FILE : PAGES_A_FILE;
+    int bySize = (int) Math.max(4, Math.min(64, pages / part.count() / pagesAFile));
     Path target = folder.resolve(name);
     err().println("Writing " + target);
     Batch.Size size = batch.writeFiles(target, part, files == null ? bySize : files, compression);
