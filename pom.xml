@@ -39,6 +39,11 @@
   <dependencyManagement>
     <dependencies>
       <dependency>
+        <groupId>org.duckdb</groupId>
+        <artifactId>duckdb_jdbc</artifactId>
+        <version>1.5.5.0</version>
+      </dependency>
+      <dependency>
         <groupId>dev.deltaforge</groupId>
         <artifactId>deltaforge-api</artifactId>
         <version>${project.version}</version>

@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>deltaforge-benchmarks</artifactId>
-  <description>Measures the product from outside, against a full rerun on Spark.</description>
+  <description>Measures the product from outside, against full reruns on Spark and DuckDB.</description>
 
   <dependencies>
     <dependency>
@@ -30,6 +30,10 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
     </dependency>
     <!-- After the examples, so that their Guava wins over Spark's. -->
     <dependency>

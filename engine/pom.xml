@@ -46,7 +46,6 @@
     <dependency>
       <groupId>org.duckdb</groupId>
       <artifactId>duckdb_jdbc</artifactId>
-      <version>1.5.5.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,6 +1,7 @@
 package dev.deltaforge.benchmarks;
 
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
+import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
@@ -15,6 +16,7 @@ public final class Main {
     System.exit(
         new CommandLine(new CompareCommand())
             .addSubcommand(new BaselineCommand())
+            .addSubcommand(new DuckDbCommand())
             .addSubcommand(new GrowthCommand())
             .addSubcommand(new ChurnCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)

@@ -1,0 +1,65 @@
+package dev.deltaforge.benchmarks.baseline;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.benchmarks.meter.Cost;
+import dev.deltaforge.benchmarks.meter.Meter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.apache.spark.sql.SparkSession;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Runs the second baseline alone, and prints a {@link Rerun} as JSON. */
+@Command(
+    name = "duckdb",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    sortOptions = false,
+    description = "Time the full rerun on DuckDB alone, and print its tables' digests.")
+public final class DuckDbCommand implements Callable<Integer> {
+  @Option(
+      names = "--crawl",
+      paramLabel = "FOLDER",
+      description = "A whole crawl in JSON Lines, to convert to Parquet first, untimed.")
+  Path crawl;
+
+  @Option(
+      names = "--work",
+      paramLabel = "FOLDER",
+      required = true,
+      description = "Holds crawl/ and tables/, in Parquet.")
+  Path work;
+
+  @Option(names = "--warmups", description = "Untimed runs. Only the extractor needs them.")
+  int warmups = 1;
+
+  @Option(names = "--repeats", description = "Timed runs.")
+  int repeats = 1;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    Path tables = Files.createDirectories(work.resolve("tables"));
+    List<Cost> costs = new ArrayList<>();
+    try (DuckDbWebIndex job = new DuckDbWebIndex(work.resolve("spill"))) {
+      if (crawl != null) {
+        job.convert(crawl, work.resolve("crawl"));
+      }
+      Meter meter = new Meter(ProcessHandle.current());
+      for (int run = 0; run < warmups + repeats; run++) {
+        costs.add(meter.measure(() -> job.run(work.resolve("crawl"), tables)));
+      }
+    }
+    try (SparkSession reader = BaselineCommand.connect("local[*]")) {
+      Rerun rerun =
+          new Rerun(
+              costs.subList(warmups, costs.size()), List.of(), Digests.of(reader, tables.toString()));
+      System.out.println(new ObjectMapper().writeValueAsString(rerun));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,141 @@
+package dev.deltaforge.benchmarks.baseline;
+
+import dev.deltaforge.examples.webindex.Link;
+import dev.deltaforge.examples.webindex.Page;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.duckdb.DuckDBFunctions;
+
+/**
+ * The four tables of {@code webindex} on DuckDB, from a whole crawl in Parquet to Parquet.
+ *
+ * <p>A Java function cannot return a list to DuckDB, so the extractor returns one string for each
+ * page. {@code #1} ends its parts, {@code #2} its links and {@code #3} their fields. Only an anchor
+ * can hold a {@code #} of its own, which travels as {@code #0}.
+ */
+final class DuckDbWebIndex implements AutoCloseable {
+  private static final String SCRIPT =
+      """
+      CREATE TABLE extracted AS
+      SELECT source, part[1] AS domain, part[2] AS terms, part[3]::BIGINT AS weight, part[4] AS links
+      FROM (SELECT url AS source, string_split(extract_page(url, html), '#1') AS part
+            FROM read_parquet('$crawl/*'));
+
+      CREATE TABLE links AS
+      SELECT source, source_domain, weight, field[1] AS target, field[2] AS domain,
+        replace(field[3], '#0', '#') AS anchor, field[4] AS terms
+      FROM (SELECT source, domain AS source_domain, weight,
+              string_split(unnest(string_split(links, '#2')), '#3') AS field
+            FROM extracted WHERE links != '');
+
+      COPY (SELECT target, source, anchor, weight FROM links) TO '$out/inlinks' ($parquet);
+
+      CREATE TABLE pages AS
+      SELECT domain, target AS url, count(*) AS inlinks, sum(weight)::BIGINT AS score
+      FROM links GROUP BY target, domain;
+
+      COPY (SELECT url, inlinks, score FROM pages) TO '$out/pages' ($parquet);
+
+      CREATE TABLE counts AS
+      SELECT domain, term, count(*) AS count
+      FROM (SELECT domain, unnest(string_split(terms, ' ')) AS term
+            FROM (SELECT domain, terms FROM extracted UNION ALL SELECT domain, terms FROM links)
+            WHERE terms != '')
+      GROUP BY domain, term;
+
+      COPY counts TO '$out/domain_terms' ($parquet);
+
+      COPY (
+        SELECT domain, coalesce(crawled, 0) AS crawled, coalesce(inlinks, 0) AS inlinks,
+          coalesce(score, 0) AS score, coalesce(referring_domains, 0) AS referring_domains,
+          [{'source': it.source, 'target': it.target, 'weight': -it.rank}
+            FOR it IN coalesce(best_links, [])] AS top_links,
+          [{'url': it.url, 'score': -it.rank} FOR it IN coalesce(best_pages, [])] AS top_pages,
+          [{'term': it.term, 'count': -it.rank} FOR it IN coalesce(best_terms, [])] AS top_terms
+        FROM (SELECT domain, count(*) AS crawled FROM extracted GROUP BY domain)
+        FULL JOIN (SELECT domain, min({'rank': -score, 'url': url}, 10) AS best_pages
+                   FROM pages GROUP BY domain) USING (domain)
+        LEFT JOIN (SELECT domain, count(*) AS inlinks, sum(weight)::BIGINT AS score,
+                     count(DISTINCT source_domain) AS referring_domains,
+                     min({'rank': -weight, 'source': source, 'target': target}, 10) AS best_links
+                   FROM links WHERE domain != source_domain GROUP BY domain) USING (domain)
+        LEFT JOIN (SELECT domain, min({'rank': -count, 'term': term}, 20) AS best_terms
+                   FROM counts GROUP BY domain) USING (domain)
+      ) TO '$out/domains' ($parquet);
+
+      DROP TABLE extracted; DROP TABLE links; DROP TABLE pages; DROP TABLE counts""";
+
+  private static final String PARQUET = "FORMAT parquet, PER_THREAD_OUTPUT, OVERWRITE";
+
+  private final Connection database = DriverManager.getConnection("jdbc:duckdb:");
+
+  /** Opens a database in memory, which overflows to {@code spill}. */
+  DuckDbWebIndex(Path spill) throws SQLException {
+    execute("SET threads = " + Runtime.getRuntime().availableProcessors());
+    execute("SET preserve_insertion_order = false");
+    execute("SET temp_directory = '%s'".formatted(quoted(spill)));
+    DuckDBFunctions.scalarFunction()
+        .withName("extract_page")
+        .withParameters(String.class, String.class)
+        .withReturnType(String.class)
+        .withFunction(DuckDbWebIndex::extract)
+        // Otherwise the optimizer may copy the call into each expression that uses its result.
+        .withVolatile()
+        .register(database);
+  }
+
+  /** The crawl must have one line for each page, and no deletes. */
+  void convert(Path jsonLines, Path parquet) {
+    execute(
+        """
+        COPY (FROM read_ndjson('%s/*', columns = {url: 'VARCHAR', html: 'VARCHAR'}))
+        TO '%s' (%s, ROW_GROUP_SIZE_BYTES '32MB')"""
+            .formatted(quoted(jsonLines), quoted(parquet), PARQUET));
+  }
+
+  /** Writes each table to its folder under {@code out}. Every page is parsed once. */
+  void run(Path crawl, Path out) {
+    for (String statement : SCRIPT.split(";")) {
+      execute(
+          statement
+              .replace("$parquet", PARQUET)
+              .replace("$crawl", quoted(crawl))
+              .replace("$out", quoted(out)));
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    database.close();
+  }
+
+  private static String extract(String url, String html) {
+    Page page = Page.parse(url, html);
+    StringBuilder packed = new StringBuilder(4096).append(page.domain()).append("#1");
+    packed.append(String.join(" ", page.terms())).append("#1");
+    packed.append(page.links().isEmpty() ? 0 : page.links().get(0).weight()).append("#1");
+    String separator = "";
+    for (Link link : page.links()) {
+      packed.append(separator).append(link.target()).append("#3").append(link.targetDomain());
+      packed.append("#3").append(link.anchor().replace("#", "#0")).append("#3");
+      packed.append(link.external() ? String.join(" ", link.terms()) : "");
+      separator = "#2";
+    }
+    return packed.toString();
+  }
+
+  private void execute(String sql) {
+    try (Statement statement = database.createStatement()) {
+      statement.execute(sql);
+    } catch (SQLException e) {
+      throw new IllegalStateException("DuckDB failed: " + e.getMessage(), e);
+    }
+  }
+
+  private static String quoted(Path path) {
+    return path.toString().replace("'", "''");
+  }
+}
