@@ -1,5 +1,7 @@
 package dev.deltaforge.benchmarks.baseline;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.deltaforge.examples.webindex.Link;
 import dev.deltaforge.examples.webindex.Page;
 import java.nio.file.Path;
@@ -7,6 +9,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import org.apache.spark.sql.Row;
 import org.duckdb.DuckDBFunctions;
 
 /**
@@ -15,6 +18,9 @@ import org.duckdb.DuckDBFunctions;
  * <p>A Java function cannot return a list to DuckDB, so the extractor returns one string for each
  * page. {@code #1} ends its parts, {@code #2} its links and {@code #3} their fields. Only an anchor
  * can hold a {@code #} of its own, which travels as {@code #0}.
+ *
+ * <p>As on Spark, each domain's terms are counted by hand, which saves a third of the whole run.
+ * They arrive as one string, so a domain may have about two million pages at most.
  */
 final class DuckDbWebIndex implements AutoCloseable {
   private static final String SCRIPT =
@@ -40,13 +46,14 @@ final class DuckDbWebIndex implements AutoCloseable {
       COPY (SELECT url, inlinks, score FROM pages) TO '$out/pages' ($parquet);
 
       CREATE TABLE counts AS
-      SELECT domain, term, count(*) AS count
-      FROM (SELECT domain, unnest(string_split(terms, ' ')) AS term
+      SELECT domain, part[1] AS terms, part[2] AS counts, part[3] AS commonest
+      FROM (SELECT domain, string_split(count_terms(string_agg(terms, ' ')), '#1') AS part
             FROM (SELECT domain, terms FROM extracted UNION ALL SELECT domain, terms FROM links)
-            WHERE terms != '')
-      GROUP BY domain, term;
+            WHERE terms != '' GROUP BY domain);
 
-      COPY counts TO '$out/domain_terms' ($parquet);
+      COPY (SELECT domain, unnest(string_split(terms, ' ')) AS term,
+              unnest(string_split(counts, ' '))::BIGINT AS count FROM counts)
+      TO '$out/domain_terms' ($parquet);
 
       COPY (
         SELECT domain, coalesce(crawled, 0) AS crawled, coalesce(inlinks, 0) AS inlinks,
@@ -62,8 +69,10 @@ final class DuckDbWebIndex implements AutoCloseable {
                      count(DISTINCT source_domain) AS referring_domains,
                      min({'rank': -weight, 'source': source, 'target': target}, 10) AS best_links
                    FROM links WHERE domain != source_domain GROUP BY domain) USING (domain)
-        LEFT JOIN (SELECT domain, min({'rank': -count, 'term': term}, 20) AS best_terms
-                   FROM counts GROUP BY domain) USING (domain)
+        LEFT JOIN (SELECT domain, list_sort(
+                     [{'rank': split_part(it, '#3', 1)::BIGINT, 'term': split_part(it, '#3', 2)}
+                       FOR it IN string_split(commonest, '#2')]) AS best_terms
+                   FROM counts) USING (domain)
       ) TO '$out/domains' ($parquet);
 
       DROP TABLE extracted; DROP TABLE links; DROP TABLE pages; DROP TABLE counts""";
@@ -83,6 +92,13 @@ final class DuckDbWebIndex implements AutoCloseable {
         .withReturnType(String.class)
         .withFunction(DuckDbWebIndex::extract)
         // Otherwise the optimizer may copy the call into each expression that uses its result.
+        .withVolatile()
+        .register(database);
+    DuckDBFunctions.scalarFunction()
+        .withName("count_terms")
+        .withParameter(String.class)
+        .withReturnType(String.class)
+        .withFunction(DuckDbWebIndex::countTerms)
         .withVolatile()
         .register(database);
   }
@@ -122,6 +138,24 @@ final class DuckDbWebIndex implements AutoCloseable {
       packed.append(separator).append(link.target()).append("#3").append(link.targetDomain());
       packed.append("#3").append(link.anchor().replace("#", "#0")).append("#3");
       packed.append(link.external() ? String.join(" ", link.terms()) : "");
+      separator = "#2";
+    }
+    return packed.toString();
+  }
+
+  /** Returns one domain's different terms, their counts, and the commonest with their ranks. */
+  private static String countTerms(String joined) {
+    TermCounts terms = new TermCounts();
+    terms.addAll(joined.getBytes(UTF_8));
+    StringBuilder packed = new StringBuilder(new String(terms.terms(), UTF_8));
+    String separator = "#1";
+    for (long count : terms.counts()) {
+      packed.append(separator).append(count);
+      separator = " ";
+    }
+    separator = "#1";
+    for (Row term : terms.commonest(20)) {
+      packed.append(separator).append(term.getLong(0)).append("#3").append(term.getString(1));
       separator = "#2";
     }
     return packed.toString();
