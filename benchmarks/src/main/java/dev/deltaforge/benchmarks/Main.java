@@ -4,6 +4,7 @@ import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
+import dev.deltaforge.benchmarks.compare.ReadsCommand;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
@@ -19,6 +20,7 @@ public final class Main {
             .addSubcommand(new DuckDbCommand())
             .addSubcommand(new GrowthCommand())
             .addSubcommand(new ChurnCommand())
+            .addSubcommand(new ReadsCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)

@@ -10,15 +10,39 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BenchmarkIT {
-  /** The benchmark fails unless the four tables have the digests of those that Spark SQL made. */
+  /** The benchmark fails unless the four tables have the digests of those that both reruns made. */
   @Test
-  void serverAgreesWithSparkAfterEveryKindOfLoad(@TempDir Path folder)
+  void serverAgreesWithBothRerunsAfterEveryKindOfLoad(@TempDir Path folder)
       throws IOException, InterruptedException {
     String options =
         "--pages 3000 --seed 1 --loads tick:50x3,day,recrawl,cosmetic,storm --mode incremental --warmups 1 --rounds 1 --cores 2 --heap 1g";
 
     assertThat(run(options, folder))
-        .containsPattern("\nRESULT build_wall_s=.* storm_core_s=.* spark_core_s=[0-9.]+\n$");
+        .containsPattern(
+            "\nRESULT build_wall_s=.* storm_core_s=.* spark_core_s=.* duckdb_core_s=[0-9.]+\n$");
+  }
+
+  @Test
+  void twoCommandsShareAWebCrawlAndAddUpToOneComparison(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String options =
+        "--profile web --pages 100 --loads day:20,noisy --rounds 1 --cores 2 --heap 1g --against .. --data %1$s/data --results %1$s/results --only "
+            .formatted(folder);
+
+    run(options + "old", folder);
+
+    assertThat(run(options + "new", folder))
+        .containsPattern("\\| noisy .* 0.45 (met|MISSED)")
+        .contains("equal digests: new 1, old 1.");
+  }
+
+  /** The command fails unless every read at rest gets its key's row. */
+  @Test
+  void keysAreReadBesideRuns(@TempDir Path folder) throws IOException, InterruptedException {
+    String options =
+        "reads --pages 500 --loads storm --seconds 0 --connections 4 --rounds 1 --cores 2 --heap 1g";
+
+    assertThat(run(options, folder)).contains("| new | storm | ");
   }
 
   /** The scenario fails unless its sums are right. None of its figures has a limit. */

@@ -57,7 +57,9 @@ public final class DuckDbCommand implements Callable<Integer> {
     try (SparkSession reader = BaselineCommand.connect("local[*]")) {
       Rerun rerun =
           new Rerun(
-              costs.subList(warmups, costs.size()), List.of(), Digests.of(reader, tables.toString()));
+              costs.subList(warmups, costs.size()),
+              List.of(),
+              Digests.of(reader, tables.toString()));
       System.out.println(new ObjectMapper().writeValueAsString(rerun));
     }
     return 0;

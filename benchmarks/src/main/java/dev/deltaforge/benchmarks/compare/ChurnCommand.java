@@ -54,8 +54,7 @@ public final class ChurnCommand implements Callable<Integer> {
     Path logs = setup.newFolder();
     Path data = logs.resolve("data");
     Machine machine = setup.announce(logs);
-    Workload workload =
-        new Workload(setup.corpus(loads), data.resolve("batches"), FILES, Compression.ZST);
+    Workload workload = setup.workload(loads, data, FILES, Compression.ZST);
     List<Machine.Server> servers = new ArrayList<>();
     try {
       List<ServerDriver> drivers = new ArrayList<>();
@@ -66,10 +65,10 @@ public final class ChurnCommand implements Callable<Integer> {
       }
       workload.writeSteps(0).forEach(step -> compare(step, drivers));
       turns.forEach((load, all) -> table.add(line(load, all)));
-      Rerun rerun = machine.rerun(workload.writeFinalCrawl(), data.resolve("spark"));
+      Rerun rerun = machine.rerun("spark", workload.writeFinalCrawl(), data.resolve("spark"));
       ServerDriver.check(
           drivers.get(0).digests().equals(rerun.digests()), "Our tables are not Spark's.");
-      table.add(Report.format("%s,,,,%.2f,,,", Report.BASELINE, rerun.costs().get(0).coreS()));
+      table.add(Report.format("%s,,,,%.2f,,,", Side.SPARK, rerun.costs().get(0).coreS()));
     } finally {
       servers.forEach(Machine.Server::close);
       DataFolders.delete(data);

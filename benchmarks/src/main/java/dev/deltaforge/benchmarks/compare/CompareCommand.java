@@ -13,10 +13,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,21 +30,52 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     description =
-        "Take a server through a crawl and its loads, in turns with a full rerun on Spark.")
+        "Take a server through a crawl and its loads, in turns with full reruns on Spark and DuckDB.")
 public final class CompareCommand implements Callable<Integer> {
+  /** The days come first, so that after the last of them the server still keeps every version. */
+  private static final String SYNTHETIC_LOADS = "dayx30,tickx48,recrawl";
+
+  private static final String WEB_LOADS = "dayx30,tickx48,noisyx36,recrawl";
+
   @Mixin final Setup setup = new Setup();
 
   @Option(
       names = "--loads",
-      description =
-          "What follows the build, as for `generate`. Default: tickx48,dayx30,recrawl, and for the web also noisyx36.")
+      description = {
+        "What follows the build, as for `generate`.",
+        "Default: " + SYNTHETIC_LOADS + ", or for a web crawl " + WEB_LOADS + "."
+      })
   String loads;
 
   @Option(names = "--warmups", description = "How many of the first ticks to report apart.")
   int warmups = 12;
 
-  @Option(names = "--rounds", description = "Each has a new store, a new server, and then Spark.")
+  @Option(
+      names = "--rounds",
+      description = "In each, every side takes a turn. With 0, only generate and report.")
   int rounds = 3;
+
+  @Option(
+      names = "--against",
+      paramLabel = "FOLDER",
+      description = "Another checkout or distribution, whose server is the side `old`.")
+  Path against;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "SIDE",
+      description = "Measure only these, in this order: any of ${COMPLETION-CANDIDATES}.")
+  List<Side> only;
+
+  @Option(names = "--no-spark", description = "Skip both reruns, and check by `verify` instead.")
+  boolean noReruns;
+
+  @Option(
+      names = "--results",
+      paramLabel = "FOLDER",
+      description = "Add this command's rounds to those here, and check and report them together.")
+  Path keptResults;
 
   @Option(names = "--partitions", description = "Default: as for `init`.")
   String partitions;
@@ -55,9 +88,6 @@ public final class CompareCommand implements Callable<Integer> {
 
   @Option(names = "--compression", description = "Of batches: plain, gz or zst.")
   Compression compression = Compression.GZ;
-
-  @Option(names = "--no-spark", description = "Skip the baseline, and check by `verify` instead.")
-  boolean noSpark;
 
   @Option(
       names = "--servers",
@@ -72,87 +102,130 @@ public final class CompareCommand implements Callable<Integer> {
       description = "With --servers: the processes to measure, with their descendants.")
   Map<Long, String> pids = Map.of();
 
-  private final Report report = new Report();
   private Path logs;
-  private Path data;
+  private Path scratch;
+  private Machine machine;
+  private Workload workload;
+  private boolean hasRerun;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    List<Side> sides = sides();
     logs = setup.newFolder();
-    data = logs.resolve("data");
-    String usual = setup.isWeb() ? "tickx48,dayx30,noisyx36,recrawl" : "tickx48,dayx30,recrawl";
-    Workload crawl =
-        new Workload(
-            setup.corpus(loads == null ? usual : loads),
-            data.resolve("batches"),
-            files,
-            compression);
-    Machine machine = setup.announce(logs);
+    scratch = logs.resolve("data");
+    machine = setup.announce(logs);
+    String usualLoads = setup.isWeb() ? WEB_LOADS : SYNTHETIC_LOADS;
+    workload = setup.workload(loads == null ? usualLoads : loads, scratch, files, compression);
+    Results results = new Results((keptResults == null ? logs : keptResults).resolve(setting()));
+    hasRerun =
+        Stream.concat(sides.stream(), results.rounds().stream().map(Round::side))
+            .anyMatch(Side::isRerun);
+    List<Round> measured = new ArrayList<>();
     try {
-      compare(crawl, machine);
+      List<Workload.Step> steps = workload.writeSteps(warmups);
+      Path finalCrawl = sides.stream().anyMatch(Side::isRerun) ? workload.writeFinalCrawl() : null;
+      for (int turn = 0; turn < (servers == null ? rounds : 1); turn++) {
+        for (Side side : sides) {
+          Round round = side.isRerun() ? rerun(side, finalCrawl) : serve(side, steps);
+          results.add(round);
+          measured.add(round);
+        }
+      }
     } finally {
-      DataFolders.delete(data);
+      DataFolders.delete(scratch);
     }
-    System.out.println(report.table());
-    report.tableByRole().ifPresent(System.out::println);
-    System.out.println(report.summary());
+    print(measured, results.rounds());
     return 0;
   }
 
-  private void compare(Workload crawl, Machine machine) throws IOException, InterruptedException {
-    List<Workload.Step> steps = crawl.writeSteps(warmups);
-    Path finalCrawl = noSpark ? null : crawl.writeFinalCrawl();
-    for (int round = 0; round < (servers == null ? rounds : 1); round++) {
-      Map<String, Digest> ours =
-          servers == null ? driveOwnServer(steps, machine) : driveGivenServers(steps);
-      if (!noSpark) {
-        Rerun rerun = machine.rerun(finalCrawl, data.resolve("spark"));
-        ServerDriver.check(
-            ours.equals(rerun.digests()),
-            "Our tables are %s, and Spark's %s.",
-            ours,
-            rerun.digests());
-        record(Report.BASELINE, rerun.costs().get(0), data.resolve("spark"));
-      }
+  private List<Side> sides() {
+    if (only != null) {
+      ServerDriver.check(against != null || !only.contains(Side.OLD), "`old` needs --against.");
+      return only;
     }
+    return Stream.of(Side.values())
+        .filter(side -> side.isRerun() ? !noReruns : side != Side.OLD || against != null)
+        .toList();
   }
 
-  private Map<String, Digest> driveOwnServer(List<Workload.Step> steps, Machine machine)
+  /** Names all that rounds must have in common to be compared. */
+  private String setting() throws IOException {
+    return Report.format(
+        "%s-%dcores-%s-%s-%dwarmups%s",
+        workload.name(),
+        machine.cores(),
+        setup.heap,
+        mode,
+        warmups,
+        partitions == null ? "" : "-" + partitions + "partitions");
+  }
+
+  /** The last line has this command's own rounds, and those of {@code old} only if it was alone. */
+  private void print(List<Round> measured, List<Round> all) {
+    boolean hasNew = measured.stream().anyMatch(round -> round.side() == Side.NEW);
+    Report ours = new Report();
+    Report old = new Report();
+    for (Round round : measured) {
+      round.samples().forEach((round.side() == Side.OLD && hasNew ? old : ours)::add);
+    }
+    if (!old.isEmpty()) {
+      System.out.println("The old side:\n\n" + old.table() + "\nThe others:\n");
+    }
+    if (!ours.isEmpty()) {
+      System.out.println(ours.table());
+      ours.tableByRole().ifPresent(System.out::println);
+    }
+    System.out.println(
+        new Comparison(all, setup.isWeb() ? Comparison.WEB_MUSTS : Comparison.SYNTHETIC_MUSTS));
+    System.out.println(ours.summary());
+  }
+
+  private Round rerun(Side side, Path finalCrawl) throws IOException, InterruptedException {
+    Path work = scratch.resolve(side.toString());
+    Rerun rerun = machine.rerun(side.toString(), finalCrawl, work);
+    Sample sample = sample(side, side.toString(), rerun.costs().get(0), work);
+    DataFolders.delete(work);
+    return new Round(side, List.of(sample), List.of(rerun.digests()));
+  }
+
+  private Round serve(Side side, List<Workload.Step> steps)
       throws IOException, InterruptedException {
+    if (servers != null) {
+      Map<ProcessHandle, String> roles = new HashMap<>();
+      pids.forEach((pid, role) -> roles.put(ProcessHandle.of(pid).orElseThrow(), role));
+      return drive(side, steps, new ServerDriver(servers, new Meter(roles), mode));
+    }
     List<String> options = partitions == null ? List.of() : List.of("--partitions", partitions);
-    try (Machine.Server server = machine.serve(data.resolve("store"), options)) {
-      return drive(steps, server.url(), server.meter());
+    Machine host = side == Side.OLD ? machine.running(against) : machine;
+    try (Machine.Server server = host.serve(scratch.resolve("store"), options)) {
+      return drive(side, steps, new ServerDriver(server.url(), server.meter(), mode));
     } finally {
-      DataFolders.delete(data.resolve("store"));
+      DataFolders.delete(scratch.resolve("store"));
     }
   }
 
-  private Map<String, Digest> driveGivenServers(List<Workload.Step> steps) throws IOException {
-    Map<ProcessHandle, String> roles = new HashMap<>();
-    pids.forEach((pid, role) -> roles.put(ProcessHandle.of(pid).orElseThrow(), role));
-    return drive(steps, servers, new Meter(roles));
-  }
-
-  private Map<String, Digest> drive(List<Workload.Step> steps, String urls, Meter meter)
+  private Round drive(Side side, List<Workload.Step> steps, ServerDriver server)
       throws IOException {
-    ServerDriver deltaForge = new ServerDriver(urls, meter, mode);
+    List<Sample> samples = new ArrayList<>();
+    List<Map<String, Digest>> digests = new ArrayList<>();
     for (Workload.Step step : steps) {
-      record(step.load(), deltaForge.publish(step), data.resolve("store"));
+      samples.add(sample(side, step.load(), server.publish(step), scratch.resolve("store")));
+      digests.add(server.digests());
       Files.writeString(
-          logs.resolve("runs.jsonl"),
-          deltaForge.lastRun() + "\n",
+          logs.resolve(side == Side.NEW ? "runs.jsonl" : "runs-" + side + ".jsonl"),
+          server.lastRun() + "\n",
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }
-    if (noSpark) {
-      deltaForge.verify();
+    if (!hasRerun) {
+      server.verify();
     }
-    return deltaForge.digests();
+    return new Round(side, samples, digests);
   }
 
-  private void record(String load, Cost cost, Path kept) {
-    report.add(new Sample(load, cost, DataFolders.size(kept.toFile())));
+  private static Sample sample(Side side, String load, Cost cost, Path kept) {
     System.err.println(
-        Report.format("%-10s %8.3f s %9.2f core-s", load, cost.wallS(), cost.coreS()));
+        Report.format("%-6s %-10s %8.3f s %9.2f core-s", side, load, cost.wallS(), cost.coreS()));
+    return new Sample(load, cost, DataFolders.size(kept.toFile()));
   }
 }

@@ -15,20 +15,22 @@ import java.util.function.ToDoubleFunction;
  * that a rare large merge counts in full.
  */
 final class Report {
-  static final String BASELINE = "spark";
-
   private static final String HEADER =
       """
-      | load | runs | wall s: median (range) | p99 | core-s: mean (range) | Spark / this | peak MB | read MB | written MB | kept MB |
-      | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+      | load | runs | wall s: median (range) | p99 | core-s: mean (range) | peak MB | read MB | written MB | kept MB |
+      | --- | --- | --- | --- | --- | --- | --- | --- | --- |
       """;
   private static final String ROW =
-      "| %s | %d | %.3f (%.3f to %.3f) | %.3f | %.2f (%.2f to %.2f) | %s | %.0f | %.1f | %.1f | %.0f |%n";
+      "| %s | %d | %.3f (%.3f to %.3f) | %.3f | %.2f (%.2f to %.2f) | %.0f | %.1f | %.1f | %.0f |%n";
 
   private final Map<String, List<Sample>> byLoad = new LinkedHashMap<>();
 
   void add(Sample sample) {
     byLoad.computeIfAbsent(sample.load(), load -> new ArrayList<>()).add(sample);
+  }
+
+  boolean isEmpty() {
+    return byLoad.isEmpty();
   }
 
   /** Returns a table in Markdown. */
@@ -48,7 +50,6 @@ final class Report {
                     cores(load).mean(),
                     cores(load).percentile(0),
                     cores(load).percentile(100),
-                    saving(load),
                     spread(load, it -> it.cost().peakBytes()).percentile(100) / 1e6,
                     spread(load, it -> it.cost().readBytes()).mean() / 1e6,
                     spread(load, it -> it.cost().writtenBytes()).mean() / 1e6,
@@ -88,12 +89,6 @@ final class Report {
               cores(load).mean()));
     }
     return line.toString();
-  }
-
-  private String saving(String load) {
-    return byLoad.containsKey(BASELINE) && cores(load).mean() > 0
-        ? format("%.2f", cores(BASELINE).mean() / cores(load).mean())
-        : "";
   }
 
   private Distribution wall(String load) {

@@ -1,6 +1,8 @@
 package dev.deltaforge.benchmarks.compare;
 
 import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.Workload;
+import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
 import dev.deltaforge.corpus.Load;
 import dev.deltaforge.corpus.Profile;
@@ -31,8 +33,8 @@ final class Setup {
   @Option(
       names = "--seed",
       showDefaultValue = Visibility.NEVER,
-      description = "Default: a fresh one.")
-  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+      description = "Default: a fresh one, or 1 with --data.")
+  Long seed;
 
   @Option(names = "--cores", description = "Both sides are pinned to the same ones.")
   int cores = 8;
@@ -47,6 +49,18 @@ final class Setup {
           "Where to make a folder for the data, which is deleted, and the logs, which stay.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--data",
+      paramLabel = "FOLDER",
+      description = "Keep the generated batches here, for this command and later ones.")
+  Path keptData;
+
+  private final long freshSeed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  long seed() {
+    return seed != null ? seed : keptData != null ? 1 : freshSeed;
+  }
+
   boolean isWeb() {
     return html != null || Profile.named(profile).equals(Profile.WEB);
   }
@@ -55,9 +69,13 @@ final class Setup {
     return pages != null ? pages : isWeb() ? 22_000 : 1_000_000;
   }
 
-  Corpus corpus(String loads) throws IOException {
+  /** Returns the batches, which go under {@code scratch} unless they are to be kept. */
+  Workload workload(String loads, Path scratch, int files, Compression compression)
+      throws IOException {
     Profile looks = html == null ? Profile.named(profile) : Profile.copiesOf(html);
-    return new Corpus(pages(), seed, Load.parse(loads), looks);
+    Corpus corpus = new Corpus(pages(), seed(), Load.parse(loads), looks);
+    Path folder = keptData == null ? scratch.resolve("batches") : keptData.toAbsolutePath();
+    return new Workload(corpus, folder, files, compression);
   }
 
   Path newFolder() throws IOException {
@@ -70,7 +88,7 @@ final class Setup {
     Machine machine = new Machine(cores, heap, logs.resolve("processes.log"));
     System.out.println(
         Report.format(
-            "%,d pages, seed %d, %d cores. Logs: %s", pages(), seed, machine.cores(), logs));
+            "%,d pages, seed %d, %d cores. Logs: %s", pages(), seed(), machine.cores(), logs));
     return machine;
   }
 }

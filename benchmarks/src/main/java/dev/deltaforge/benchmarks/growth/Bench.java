@@ -6,8 +6,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** Where a scenario runs, and at what share of its full size. */
-record Bench(Path data, Path log, int cores, double scale) {
+/**
+ * Where a scenario runs, and at what share of its full size.
+ *
+ * @param cgroup under which to limit memory; null for this process's own
+ */
+record Bench(Path data, Path log, int cores, double scale, Path cgroup) {
   static final String USUAL_HEAP = "8g";
 
   Machine machine(String heap) throws IOException {

@@ -2,6 +2,7 @@ package dev.deltaforge.benchmarks.growth;
 
 import dev.deltaforge.benchmarks.harness.DataFolders;
 import dev.deltaforge.benchmarks.harness.Machine;
+import dev.deltaforge.benchmarks.harness.MemoryLimit;
 import dev.deltaforge.benchmarks.harness.ServerDriver;
 import dev.deltaforge.benchmarks.harness.Workload;
 import dev.deltaforge.benchmarks.meter.Cost;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The scenarios on {@code webindex}. Each run must be incremental and find exactly the pages that
@@ -25,6 +27,9 @@ record Crawls(Bench bench) {
 
   /** What the script's default share of a 4 GiB machine comes to. */
   private static final String DENSE_HEAP = "2400m";
+
+  private static final long GIB = 1L << 30;
+  private static final String LIMIT = "dense: enforced memory, page cache included";
 
   private record Life(Cost build, Costs changes, long freshBytes, long lastBytes) {}
 
@@ -72,18 +77,38 @@ record Crawls(Bench bench) {
   }
 
   /**
-   * The ticks have one core, and the build as many as asked for. Memory is not capped, but the page
-   * cache is emptied of the store before each tick.
+   * The ticks have one core, and the build as many as asked for. Both have 4 GiB for the server and
+   * its page cache together, and the page cache is emptied of the store before each tick. Where no
+   * cgroup can be made the scenario still runs, and misses its first figure.
    */
   List<Figure> dense() throws IOException, InterruptedException {
+    Machine builder = bench.machine(DENSE_HEAP);
     Machine oneCore = new Machine(1, DENSE_HEAP, bench.log());
-    Life life = live(3_300_000, "tickx6", 64, bench.machine(DENSE_HEAP), oneCore, Crawls::evict);
+    MemoryLimit limit;
+    try {
+      limit = MemoryLimit.create(bench.cgroup(), 4 * GIB);
+    } catch (IOException refused) {
+      return dense(
+          builder, oneCore, () -> new Figure(LIMIT, Double.NaN, 4, "NOT ENFORCED: " + refused));
+    }
+    try (limit) {
+      return dense(
+          builder.within(limit),
+          oneCore.within(limit),
+          () -> new Figure(LIMIT, 4, 4, "GiB; reached " + limit.timesReached() + " times"));
+    }
+  }
+
+  private List<Figure> dense(Machine builder, Machine oneCore, Supplier<Figure> limit)
+      throws IOException, InterruptedException {
+    Life life = live(3_300_000, "tickx6", 64, builder, oneCore, Crawls::evict);
     double peak = Math.max(life.build.peakBytes(), life.changes.percentile(100, Cost::peakBytes));
     return List.of(
+        limit.get(),
         Figure.noted("dense: build", life.build().wallS(), "s, for " + life.freshBytes + " bytes"),
-        new Figure("dense: most resident memory", peak / (1L << 30), 4, "GiB"),
+        new Figure("dense: most resident memory", peak / GIB, 4, "GiB"),
         new Figure("dense: slowest tick", life.changes().percentile(100, Cost::wallS), 60, "s"),
-        Figure.noted("dense: median tick", life.changes().percentile(50, Cost::wallS), "s"));
+        new Figure("dense: median tick", life.changes().percentile(50, Cost::wallS), 10, "s"));
   }
 
   private Life live(long pages, String loads, int partitions)
@@ -138,7 +163,7 @@ record Crawls(Bench bench) {
   /** Needs no privilege: {@code dd} advises the kernel to drop each file's pages. */
   private static void evict(Path store) throws IOException, InterruptedException {
     String[] command =
-        "find . -name *.seg -exec dd if={} iflag=nocache count=0 status=none ;".split(" ");
+        "find . -type f -exec dd if={} iflag=nocache count=0 status=none ;".split(" ");
     new ProcessBuilder(command).directory(store.toFile()).start().waitFor();
   }
 }

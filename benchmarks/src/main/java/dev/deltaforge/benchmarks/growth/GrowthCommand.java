@@ -41,13 +41,21 @@ public final class GrowthCommand implements Callable<Integer> {
   @Option(names = "--work", paramLabel = "FOLDER", description = "Where data and logs go.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--cgroup",
+      paramLabel = "FOLDER",
+      description =
+          "DENSE limits memory in a new child of this cgroup. Default: the command's own.")
+  Path cgroup;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path logs =
         Files.createTempDirectory(
             Files.createDirectories(parent.toAbsolutePath()), "deltaforge-growth-");
     System.err.println("Logs: " + logs);
-    Bench bench = new Bench(logs.resolve("data"), logs.resolve("processes.log"), cores, scale);
+    Bench bench =
+        new Bench(logs.resolve("data"), logs.resolve("processes.log"), cores, scale, cgroup);
     List<Figure> figures = new ArrayList<>();
     for (Scenario scenario : scenarios) {
       try {

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 public final class DataFolders {
   private DataFolders() {}
 
-  static List<Path> list(Path folder) throws IOException {
+  public static List<Path> list(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files.sorted().toList();
     }

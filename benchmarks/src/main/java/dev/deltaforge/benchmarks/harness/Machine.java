@@ -20,10 +20,12 @@ import java.util.stream.IntStream;
  * heap.
  */
 public final class Machine {
-  private final Path root = Path.of(System.getProperty("benchmark.root"));
+  private static final Path ROOT = Path.of(System.getProperty("benchmark.root"));
+
   private final List<Integer> cores;
   private final String heap;
   private final Path log;
+  private final List<String> launcher;
 
   /** A running {@code serve}. */
   public record Server(Process process, String url) implements AutoCloseable {
@@ -44,6 +46,26 @@ public final class Machine {
     this.cores = allowed.subList(Math.max(0, allowed.size() - cores), allowed.size());
     this.heap = heap;
     this.log = log;
+    this.launcher = List.of(ROOT.resolve("deltaforge").toString());
+  }
+
+  private Machine(Machine like, List<String> launcher) {
+    this.cores = like.cores;
+    this.heap = like.heap;
+    this.log = like.log;
+    this.launcher = launcher;
+  }
+
+  /** Returns the same cores and heap, with the DeltaForge of another checkout or distribution. */
+  public Machine running(Path checkout) {
+    Path script = checkout.toAbsolutePath().resolve("deltaforge");
+    ServerDriver.check(Files.isExecutable(script), "There is no launcher at %s.", script);
+    return new Machine(this, List.of(script.toString()));
+  }
+
+  /** Returns a machine that starts DeltaForge under a limit on its memory. */
+  public Machine within(MemoryLimit limit) {
+    return new Machine(this, limit.around(launcher));
   }
 
   public int cores() {
@@ -58,7 +80,7 @@ public final class Machine {
       init.addAll(List.of("--pipeline", "webindex"));
     }
     init.addAll(initOptions);
-    finish(start("deltaforge", init, Redirect.DISCARD));
+    finish(start(launcher, init, Redirect.DISCARD));
     return serve(store);
   }
 
@@ -70,9 +92,7 @@ public final class Machine {
     }
     Process server =
         start(
-            "deltaforge",
-            List.of("serve", store, "--port", port, "--every", "off"),
-            Redirect.DISCARD);
+            launcher, List.of("serve", store, "--port", port, "--every", "off"), Redirect.DISCARD);
     while (!isListening(port)) {
       if (server.waitFor(100, TimeUnit.MILLISECONDS)) {
         throw new IOException("The server did not start. See %s.".formatted(log));
@@ -83,26 +103,28 @@ public final class Machine {
 
   /** Fails unless the store's last version equals a run from scratch. */
   public void verify(Path store) throws IOException, InterruptedException {
-    finish(start("deltaforge", List.of("verify", store), Redirect.DISCARD));
+    finish(start(launcher, List.of("verify", store), Redirect.DISCARD));
   }
 
   /** Returns the jar of this module, for a server to load its jobs from. */
   public Path ownJar() {
-    return root.resolve("benchmarks/target/benchmarks.jar");
+    return ROOT.resolve("benchmarks/target/benchmarks.jar");
   }
 
-  /** Has the baseline index {@code crawl} three times in one JVM, and time the last. */
-  public Rerun rerun(Path crawl, Path work) throws IOException, InterruptedException {
-    List<Object> arguments =
-        List.of("spark", "--crawl", crawl, "--work", work, "--master", "local[" + cores() + "]");
+  /** Has the baseline {@code spark} or {@code duckdb} warm up on a crawl, and time one more run. */
+  public Rerun rerun(String baseline, Path crawl, Path work)
+      throws IOException, InterruptedException {
+    List<String> script = List.of(ROOT.resolve("benchmarks/run").toString());
+    List<Object> arguments = List.of(baseline, "--crawl", crawl, "--work", work);
     return new ObjectMapper()
-        .readValue(finish(start("benchmarks/run", arguments, Redirect.PIPE)), Rerun.class);
+        .readValue(finish(start(script, arguments, Redirect.PIPE)), Rerun.class);
   }
 
-  private Process start(String script, List<Object> arguments, Redirect output) throws IOException {
+  private Process start(List<String> script, List<Object> arguments, Redirect output)
+      throws IOException {
     String pinned = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
-    ProcessBuilder builder =
-        new ProcessBuilder("taskset", "-c", pinned, root.resolve(script).toString());
+    ProcessBuilder builder = new ProcessBuilder("taskset", "-c", pinned);
+    builder.command().addAll(script);
     arguments.forEach(argument -> builder.command().add(argument.toString()));
     for (String options : List.of("DELTAFORGE_JAVA_OPTS", "BENCHMARK_JAVA_OPTS")) {
       builder.environment().merge(options, "-Xmx" + heap, (given, ours) -> ours + " " + given);

@@ -14,11 +14,11 @@ class ReportTest {
     for (int tick = 200; tick >= 1; tick--) {
       report.add(new Sample("tick", new Cost(tick, tick == 7 ? 201 : 1, 0, 0, 0, Map.of()), 0));
     }
-    report.add(new Sample(Report.BASELINE, new Cost(30, 300, 0, 0, 0, Map.of()), 0));
+    report.add(new Sample("spark", new Cost(30, 300, 0, 0, 0, Map.of()), 0));
 
     assertThat(report.summary())
         .startsWith("RESULT tick_wall_s=100.000 tick_p99_s=198.000 tick_core_s=2.000 ");
-    assertThat(report.table()).contains("| 2.00 (1.00 to 201.00) | 150.00 |");
+    assertThat(report.table()).contains("| 2.00 (1.00 to 201.00) |");
     assertThat(report.tableByRole()).isEmpty();
   }
 
