@@ -4,13 +4,16 @@ import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
 import dev.deltaforge.cli.command.operate.BackupCommand;
+import dev.deltaforge.cli.command.operate.CancelCommand;
 import dev.deltaforge.cli.command.operate.CleanCommand;
 import dev.deltaforge.cli.command.operate.DeployCommand;
 import dev.deltaforge.cli.command.operate.InitCommand;
 import dev.deltaforge.cli.command.operate.PinCommand;
 import dev.deltaforge.cli.command.operate.ServeCommand;
+import dev.deltaforge.cli.command.publish.RollbackCommand;
 import dev.deltaforge.cli.command.publish.RunCommand;
 import dev.deltaforge.cli.command.publish.SubmitCommand;
+import dev.deltaforge.cli.command.read.BatchesCommand;
 import dev.deltaforge.cli.command.read.ChangesCommand;
 import dev.deltaforge.cli.command.read.ExplainCommand;
 import dev.deltaforge.cli.command.read.ExportCommand;
@@ -44,8 +47,11 @@ public final class Main {
           InitCommand.class,
           SubmitCommand.class,
           RunCommand.class,
+          CancelCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
+          BatchesCommand.class,
+          RollbackCommand.class,
           GetCommand.class,
           ChangesCommand.class,
           ExportCommand.class,

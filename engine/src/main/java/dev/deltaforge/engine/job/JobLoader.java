@@ -4,6 +4,9 @@ import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.watch.JobHooks;
+import dev.deltaforge.engine.watch.JobRewriter;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.File;
@@ -28,7 +31,7 @@ import java.util.zip.ZipException;
  * Loads a job from the bytes of its jars. Beyond them it sees only the JDK and our API, so a job's
  * libraries never meet ours or Spark's. It leaves no files behind, even after a crash.
  */
-final class JobLoader extends ClassLoader {
+final class JobLoader extends ClassLoader implements JobClasses {
   private static final String API = Job.class.getPackageName() + ".";
 
   static {
@@ -36,9 +39,20 @@ final class JobLoader extends ClassLoader {
   }
 
   private final List<JarFile> jars = new ArrayList<>();
+  private volatile boolean tainted;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
+  }
+
+  @Override
+  public void taint() {
+    tainted = true;
+  }
+
+  @Override
+  public boolean isTainted() {
+    return tainted;
   }
 
   /** Adds a jar, to be searched after the others. */
@@ -74,7 +88,7 @@ final class JobLoader extends ClassLoader {
       throw e;
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
       throw unfit(className, String.valueOf(e.getCause()), e);
-    } catch (RuntimeException | LinkageError e) {
+    } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
     }
   }
@@ -86,13 +100,15 @@ final class JobLoader extends ClassLoader {
       return Job.class.getClassLoader().loadClass(name);
     } else if (name.equals(Lambdas.class.getName())) {
       return Lambdas.class;
+    } else if (name.equals(JobHooks.class.getName())) {
+      return JobHooks.class;
     }
     URL resource = findResource(classFile(name));
     if (resource == null) {
       throw new ClassNotFoundException(name);
     }
     try (InputStream in = resource.openStream()) {
-      byte[] bytes = LambdaLinking.redirect(in.readAllBytes());
+      byte[] bytes = LambdaLinking.redirect(JobRewriter.rewrite(in.readAllBytes()));
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);

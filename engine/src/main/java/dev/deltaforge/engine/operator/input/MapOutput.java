@@ -17,10 +17,10 @@ import dev.deltaforge.store.sorted.Partitions;
 final class MapOutput implements Outlet {
   private static final Hasher64 MIXER = Hashing.komihash5_0();
 
-  private final Outlet next;
   private final Outlet counted = this::passOn;
   private final Hasher64 secretHash;
   private final HeldRows held;
+  private Outlet next;
   private boolean holding;
   private boolean holdsAll;
   private long hash;
@@ -76,6 +76,12 @@ final class MapOutput implements Outlet {
       holdsAll = false;
       passOn(channel, via, row, weight);
     }
+  }
+
+  /** Drops what is held, and every row from now on. */
+  void discardAll() {
+    next = Outlet.NOWHERE;
+    held.clear();
   }
 
   long hash() {
