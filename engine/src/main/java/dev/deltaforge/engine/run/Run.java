@@ -49,7 +49,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
             runner.thresholds(),
             lanes,
             pending,
-            pending.byLane(runner, lanes),
+            pending.byLane(runner, lanes, base),
             destination,
             base,
             salt,
