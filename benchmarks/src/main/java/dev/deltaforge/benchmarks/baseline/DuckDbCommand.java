@@ -35,8 +35,8 @@ public final class DuckDbCommand implements Callable<Integer> {
       description = "Holds crawl/ and tables/, in Parquet.")
   Path work;
 
-  @Option(names = "--warmups", description = "Untimed runs. Only the extractor needs them.")
-  int warmups = 1;
+  @Option(names = "--warmups", description = "Untimed runs.")
+  int warmups = 2;
 
   @Option(names = "--repeats", description = "Timed runs.")
   int repeats = 1;

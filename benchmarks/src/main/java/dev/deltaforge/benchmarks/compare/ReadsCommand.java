@@ -44,7 +44,7 @@ public final class ReadsCommand implements Callable<Integer> {
   int connections = 64;
 
   @Option(names = "--seconds", description = "Of reading at rest, after as long to warm up.")
-  int seconds = 10;
+  int seconds = 15;
 
   @Option(names = "--rounds", description = "Each has a new store and a new server.")
   int rounds = 3;
