@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -65,10 +66,11 @@ public final class CompareCommand implements Callable<Integer> {
       names = "--only",
       split = ",",
       paramLabel = "SIDE",
-      description = "Measure only these, in this order: any of ${COMPLETION-CANDIDATES}.")
+      description =
+          "Measure these, in this order: any of ${COMPLETION-CANDIDATES}. Default: all but only-new.")
   List<Side> only;
 
-  @Option(names = "--no-spark", description = "Skip both reruns, and check by `verify` instead.")
+  @Option(names = "--no-spark", description = "Skip both reruns, and check by `verify` alone.")
   boolean noReruns;
 
   @Option(
@@ -143,7 +145,7 @@ public final class CompareCommand implements Callable<Integer> {
       ServerDriver.check(against != null || !only.contains(Side.OLD), "`old` needs --against.");
       return only;
     }
-    return Stream.of(Side.values())
+    return Stream.of(Side.NEW, Side.OLD, Side.SPARK, Side.DUCKDB)
         .filter(side -> side.isRerun() ? !noReruns : side != Side.OLD || against != null)
         .toList();
   }
@@ -160,30 +162,28 @@ public final class CompareCommand implements Callable<Integer> {
         partitions == null ? "" : "-" + partitions + "partitions");
   }
 
-  /** The last line has this command's own rounds, and those of {@code old} only if it was alone. */
+  /** The last line has this command's reruns, and its first server in the order of {@link Side}. */
   private void print(List<Round> measured, List<Round> all) {
-    boolean hasNew = measured.stream().anyMatch(round -> round.side() == Side.NEW);
-    Report ours = new Report();
-    Report old = new Report();
+    Side first = measured.stream().map(Round::side).sorted().findFirst().orElse(Side.NEW);
+    Map<Side, Report> reports = new TreeMap<>();
     for (Round round : measured) {
-      round.samples().forEach((round.side() == Side.OLD && hasNew ? old : ours)::add);
+      Side table = round.side().isRerun() ? first : round.side();
+      round.samples().forEach(reports.computeIfAbsent(table, side -> new Report())::add);
     }
-    if (!old.isEmpty()) {
-      System.out.println("The old side:\n\n" + old.table() + "\nThe others:\n");
-    }
-    if (!ours.isEmpty()) {
-      System.out.println(ours.table());
-      ours.tableByRole().ifPresent(System.out::println);
-    }
+    reports.forEach(
+        (side, report) -> {
+          System.out.println("The side " + side + ":\n\n" + report.table());
+          report.tableByRole().ifPresent(System.out::println);
+        });
     System.out.println(
         new Comparison(all, setup.isWeb() ? Comparison.WEB_MUSTS : Comparison.SYNTHETIC_MUSTS));
-    System.out.println(ours.summary());
+    System.out.println(reports.getOrDefault(first, new Report()).summary());
   }
 
   private Round rerun(Side side, Path finalCrawl) throws IOException, InterruptedException {
     Path work = scratch.resolve(side.toString());
     Rerun rerun = machine.rerun(side.toString(), finalCrawl, work);
-    Sample sample = sample(side, side.toString(), rerun.costs().get(0), work);
+    Sample sample = sample(side, side.toString(), rerun.costs().get(0), work, 0);
     DataFolders.delete(work);
     return new Round(side, List.of(sample), List.of(rerun.digests()));
   }
@@ -193,23 +193,32 @@ public final class CompareCommand implements Callable<Integer> {
     if (servers != null) {
       Map<ProcessHandle, String> roles = new HashMap<>();
       pids.forEach((pid, role) -> roles.put(ProcessHandle.of(pid).orElseThrow(), role));
-      return drive(side, steps, new ServerDriver(servers, new Meter(roles), mode));
+      return drive(side, steps, servers, new Meter(roles));
     }
     List<String> options = partitions == null ? List.of() : List.of("--partitions", partitions);
     Machine host = side == Side.OLD ? machine.running(against) : machine;
     try (Machine.Server server = host.serve(scratch.resolve("store"), options)) {
-      return drive(side, steps, new ServerDriver(server.url(), server.meter(), mode));
+      return drive(side, steps, server.url(), server.meter());
     } finally {
       DataFolders.delete(scratch.resolve("store"));
     }
   }
 
-  private Round drive(Side side, List<Workload.Step> steps, ServerDriver server)
+  private Round drive(Side side, List<Workload.Step> steps, String urls, Meter meter)
       throws IOException {
+    ServerDriver server = new ServerDriver(urls, meter.continuous(), mode);
+    Path cache = scratch.resolve("client");
+    DataFolders.delete(cache);
     List<Sample> samples = new ArrayList<>();
     List<Map<String, Digest>> digests = new ArrayList<>();
     for (Workload.Step step : steps) {
-      samples.add(sample(side, step.load(), server.publish(step), scratch.resolve("store")));
+      double before = Meter.endedChildrenCoreS();
+      Cost cost =
+          side == Side.ONLY_NEW
+              ? server.publish(step, files -> machine.submitOnlyNew(urls, files, cache))
+              : server.publish(step);
+      double clientCoreS = Meter.endedChildrenCoreS() - before;
+      samples.add(sample(side, step.load(), cost, scratch.resolve("store"), clientCoreS));
       digests.add(server.digests());
       Files.writeString(
           logs.resolve(side == Side.NEW ? "runs.jsonl" : "runs-" + side + ".jsonl"),
@@ -217,15 +226,16 @@ public final class CompareCommand implements Callable<Integer> {
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }
-    if (!hasRerun) {
+    // Digests are the server's own word. Only `verify` reads the saved rows and input back.
+    if (side != Side.OLD || !hasRerun) {
       server.verify();
     }
     return new Round(side, samples, digests);
   }
 
-  private static Sample sample(Side side, String load, Cost cost, Path kept) {
+  private static Sample sample(Side side, String load, Cost cost, Path kept, double clientCoreS) {
     System.err.println(
-        Report.format("%-6s %-10s %8.3f s %9.2f core-s", side, load, cost.wallS(), cost.coreS()));
-    return new Sample(load, cost, DataFolders.size(kept.toFile()));
+        Report.format("%-8s %-10s %8.3f s %9.2f core-s", side, load, cost.wallS(), cost.coreS()));
+    return new Sample(load, cost, DataFolders.size(kept.toFile()), clientCoreS);
   }
 }

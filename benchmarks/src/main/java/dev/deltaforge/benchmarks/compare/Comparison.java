@@ -21,7 +21,19 @@ import java.util.stream.Stream;
 record Comparison(List<Round> rounds, Map<String, Double> musts) {
   /** The shares that this release promises, where the old side is version 0.1. */
   static final Map<String, Double> SYNTHETIC_MUSTS =
-      Map.of("build", 0.8, "tick", 0.7, "day", 0.6, "recrawl", 0.8);
+      Map.of(
+          "build",
+          0.8,
+          "tick",
+          0.7,
+          "day",
+          0.6,
+          "recrawl",
+          0.8,
+          "tick, only-new",
+          0.4,
+          "recrawl, only-new",
+          0.35);
 
   static final Map<String, Double> WEB_MUSTS =
       Map.of("build", 0.7, "tick", 0.9, "noisy", 0.45, "day", 0.6, "recrawl", 0.9);
@@ -37,12 +49,12 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
     StringBuilder text = new StringBuilder();
     text.append("| core-s | new | old | new / old | must | rerun / new |\n");
     text.append("| --- ".repeat(6)).append("|\n");
-    rounds.stream()
-        .filter(round -> !round.side().isRerun())
-        .flatMap(round -> round.samples().stream().map(Sample::load))
-        .filter(load -> !load.equals("warmup"))
-        .distinct()
-        .forEach(load -> text.append(row(load)));
+    List<Side> ours =
+        Stream.of(Side.NEW, Side.ONLY_NEW).filter(side -> !of(side).isEmpty()).toList();
+    for (Side side : ours.isEmpty() ? List.of(Side.NEW) : ours) {
+      loads().forEach(load -> text.append(row(side, load)));
+    }
+    text.append(clients()).append(tails());
     for (Side rerun : List.of(Side.SPARK, Side.DUCKDB)) {
       String mark = cheaperRerun().equals(Optional.of(rerun)) ? ", the cheaper rerun" : "";
       cost(rerun, rerun.toString())
@@ -58,22 +70,58 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
         .toString();
   }
 
-  private String row(String load) {
-    Optional<Distribution> ours = cost(Side.NEW, load);
+  private Stream<String> loads() {
+    return rounds.stream()
+        .filter(round -> !round.side().isRerun())
+        .flatMap(round -> round.samples().stream().map(Sample::load))
+        .filter(load -> !load.equals("warmup"))
+        .distinct();
+  }
+
+  private String row(Side server, String load) {
+    String name = server == Side.NEW ? load : load + ", " + server;
+    Optional<Distribution> ours = cost(server, load);
     Optional<Distribution> old = cost(Side.OLD, load);
     Optional<Double> share = ratio(ours, old);
     Optional<Distribution> rerun = cheaperRerun().flatMap(side -> cost(side, side.toString()));
     return format(
         "| %s | %s | %s | %s | %s | %s |%n",
-        load,
+        name,
         ours.map(Comparison::cell).orElse(""),
         old.map(Comparison::cell).orElse(""),
         share.map(it -> format("%.3f", it)).orElse(""),
         share
-            .filter(it -> musts.containsKey(load))
-            .map(it -> verdict(it, musts.get(load)))
+            .filter(it -> musts.containsKey(name))
+            .map(it -> verdict(it, musts.get(name)))
             .orElse(""),
         ratio(rerun, ours).map(it -> format("%.2f", it)).orElse(""));
+  }
+
+  private String clients() {
+    if (of(Side.ONLY_NEW).isEmpty()) {
+      return "";
+    }
+    ToDoubleFunction<List<Sample>> mean = all -> new Distribution(all, Sample::clientCoreS).mean();
+    return loads()
+        .map(
+            load ->
+                format("%s %.2f", load, overRounds(Side.ONLY_NEW, load, mean).orElseThrow().mean()))
+        .collect(Collectors.joining(", ", "The client of only-new, core-s: ", ".\n"));
+  }
+
+  /** Of fewer than a hundred ticks in a round, the 99th percentile is the costliest one. */
+  private String tails() {
+    ToDoubleFunction<List<Sample>> tail =
+        all -> {
+          Distribution costs = new Distribution(all, it -> it.cost().coreS());
+          return costs.percentile(99) / costs.percentile(50);
+        };
+    List<String> cells =
+        Stream.of(Side.values())
+            .flatMap(
+                side -> overRounds(side, "tick", tail).map(it -> side + " " + cell(it)).stream())
+            .toList();
+    return cells.isEmpty() ? "" : "Ticks, p99 / median: " + String.join(", ", cells) + ".\n";
   }
 
   /** Both sides are held against the old one's fresh build, so that the yardstick stands still. */

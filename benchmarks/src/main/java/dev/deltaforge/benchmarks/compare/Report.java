@@ -29,10 +29,6 @@ final class Report {
     byLoad.computeIfAbsent(sample.load(), load -> new ArrayList<>()).add(sample);
   }
 
-  boolean isEmpty() {
-    return byLoad.isEmpty();
-  }
-
   /** Returns a table in Markdown. */
   String table() {
     StringBuilder table = new StringBuilder(HEADER);

@@ -41,7 +41,7 @@ record Crawls(Bench bench) {
   List<Figure> tenTimesTheCorpus() throws IOException, InterruptedException {
     Costs small = live(200_000, "day:0.2x60", 64).changes().warm();
     Costs large = live(2_000_000, "day:0.02x60", 64).changes().warm();
-    return List.of(large.against(small, "the same changes on a 10× corpus", 2));
+    return List.of(large.against(small, "the same changes on a 10× corpus", 1.5));
   }
 
   List<Figure> manyPartitions() throws IOException, InterruptedException {
@@ -60,13 +60,13 @@ record Crawls(Bench bench) {
             ticks.percentile(99, Cost::coreS),
             ticks.percentile(50, Cost::coreS),
             "core-s",
-            3),
+            2),
         Figure.ratio(
             "300 ticks: p99 wait against the median",
             ticks.percentile(99, Cost::wallS),
             ticks.percentile(50, Cost::wallS),
             "s",
-            3),
+            2),
         new Costs(ticks.all().subList(250, 300))
             .against(
                 new Costs(ticks.all().subList(0, 50)),
@@ -129,7 +129,7 @@ record Crawls(Bench bench) {
     Cost build;
     long freshBytes;
     try (Machine.Server server = builder.serve(bench.store(), init)) {
-      driver = new ServerDriver(server.url(), server.meter(), "incremental");
+      driver = new ServerDriver(server.url(), server.meter().continuous(), "incremental");
       build = publish(driver, steps.get(0));
       freshBytes = cleanBytes(driver);
     }

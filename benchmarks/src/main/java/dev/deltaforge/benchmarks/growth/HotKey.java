@@ -25,10 +25,14 @@ record HotKey(Bench bench) {
     Life small = live(bench.scaled(VALUES / 10));
     Life large = live(bench.scaled(VALUES));
     return List.of(
-        large.before.against(small.before, "100 leaders deleted, with 10× the values", 2),
+        large.before.against(small.before, "100 leaders deleted, with 10× the values", 1.5),
         Figure.ratio(
-            "a million leaders deleted", large.million.coreS(), small.million.coreS(), "core-s", 2),
-        large.after.against(small.after, "100 leaders deleted after that million", 2),
+            "a million leaders deleted",
+            large.million.coreS(),
+            small.million.coreS(),
+            "core-s",
+            1.5),
+        large.after.against(small.after, "100 leaders deleted after that million", 1.5),
         Figure.noted("100 leaders: read", large.before.mean(Cost::readBytes) / 1e6, "MB"),
         Figure.noted("turning hot", large.turnHot.coreS(), "core-s"),
         Figure.noted("turning cold", large.turnCold.coreS(), "core-s"));

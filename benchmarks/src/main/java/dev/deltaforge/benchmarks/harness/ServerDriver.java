@@ -7,8 +7,11 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.client.Query;
 import dev.deltaforge.store.sorted.Digest;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * Uses DeltaForge's servers as a crawler and a reader would, and measures what each batch costs.
@@ -34,14 +37,19 @@ public final class ServerDriver {
 
   /** Carries on with another server of the same store. */
   public ServerDriver movedTo(Machine.Server server) {
-    return new ServerDriver(Client.connect(server.url()), server.meter(), mode);
+    return new ServerDriver(Client.connect(server.url()), server.meter().continuous(), mode);
   }
 
   /** Measures one batch, from the start of its submission until a reader is shown its version. */
   public Cost publish(Workload.Step step) {
+    return publish(step, files -> client.submit(NewBatch.of("crawl"), files).inputVersion());
+  }
+
+  /** The same, with another client, which submits the files and returns their input version. */
+  public Cost publish(Workload.Step step, ToLongFunction<List<Path>> submit) {
     return meter.measure(
         () -> {
-          long submitted = client.submit(NewBatch.of("crawl"), step.files()).inputVersion();
+          long submitted = submit.applyAsLong(step.files());
           lastRun = client.run(mode);
           long seen = client.rows(Query.of("domains").withLimit(1)).inputVersion();
           check(
@@ -71,7 +79,7 @@ public final class ServerDriver {
     return digests;
   }
 
-  /** Has the servers recompute the last version, for when there is no baseline to compare with. */
+  /** Has the servers recompute the last version from their input, and compare it with its rows. */
   public void verify() {
     JsonNode verification = client.verify(lastRun.path("version").asLong());
     check(verification.path("ok").asBoolean(), "The last version is wrong: %s", verification);

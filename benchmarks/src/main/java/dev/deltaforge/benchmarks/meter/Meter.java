@@ -1,6 +1,8 @@
 package dev.deltaforge.benchmarks.meter;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Measures some processes and their descendants, which must all outlive the measurement. */
@@ -23,7 +26,12 @@ public final class Meter {
   private static final double QUIET_CORES_A_PROCESS = 0.01;
   private static final int MOST_SPELLS = 1000;
 
+  /** A server starts its clean-up this long after a run, unless another run has begun. */
+  private static final Duration DELAY_OF_CLEAN_UP = Duration.ofSeconds(1);
+
   private final Map<ProcessHandle, String> roles;
+  private final boolean isContinuous;
+  private Totals lastRest;
 
   public Meter(ProcessHandle root) {
     this(Map.of(root, "all"));
@@ -31,16 +39,42 @@ public final class Meter {
 
   /** Counts each process's descendants under its own role. */
   public Meter(Map<ProcessHandle, String> roles) {
+    this(roles, false);
+  }
+
+  private Meter(Map<ProcessHandle, String> roles, boolean isContinuous) {
     this.roles = Map.copyOf(roles);
+    this.isContinuous = isContinuous;
+  }
+
+  /**
+   * Returns a meter for a server's whole life. Each measurement waits for the clean-up that follows
+   * a run, and starts where the one before it ended, so that no background work goes uncounted.
+   */
+  public Meter continuous() {
+    return new Meter(roles, true);
+  }
+
+  /** Returns the user and system time of all this process's children that have ended. */
+  public static double endedChildrenCoreS() {
+    try {
+      return times(Files.readString(Path.of("/proc/self/stat"))).skip(2).sum() * TICK_S;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Times {@code work}, then keeps counting until the processes have come to rest. */
   public Cost measure(Runnable work) {
-    Totals before = totals();
+    Totals before = isContinuous && lastRest != null ? lastRest : totals();
     long start = System.nanoTime();
     work.run();
     double wallS = (System.nanoTime() - start) / 1e9;
+    if (isContinuous && !roles.isEmpty()) {
+      Uninterruptibles.sleepUninterruptibly(DELAY_OF_CLEAN_UP);
+    }
     Totals after = totalsAtRest();
+    lastRest = after;
     Map<String, Double> byRole = new TreeMap<>();
     after.ticksByRole.forEach(
         (role, ticks) -> byRole.put(role, (ticks - before.ticksByRole.get(role)) * TICK_S));
@@ -55,7 +89,7 @@ public final class Meter {
 
   /** Waits out start-up or background work, so that the next measurement has none of it. */
   public void awaitRest() {
-    totalsAtRest();
+    lastRest = totalsAtRest();
   }
 
   private Totals totalsAtRest() {
@@ -84,6 +118,15 @@ public final class Meter {
     return totals;
   }
 
+  /**
+   * After the command's name come the state, ten more fields, and four times: user and system, of
+   * the process and of the children that it has waited for.
+   */
+  private static LongStream times(String stat) {
+    String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
+    return Stream.of(fields).skip(11).limit(4).mapToLong(Long::parseLong);
+  }
+
   private static final class Totals {
     final Map<String, Long> ticksByRole = new HashMap<>();
     int processes;
@@ -98,10 +141,7 @@ public final class Meter {
         String stat = Files.readString(proc.resolve("stat"));
         List<String> io = Files.readAllLines(proc.resolve("io"));
         List<String> status = Files.readAllLines(proc.resolve("status"));
-        // After the command's name come the state, ten more fields, and four times: user and
-        // system, of the process and of the children that it has waited for.
-        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
-        ticks += Stream.of(fields).skip(11).limit(4).mapToLong(Long::parseLong).sum();
+        ticks += times(stat).sum();
         peakBytes += 1024 * field(status, "VmHWM:");
         readBytes += field(io, "rchar:");
         writtenBytes += field(io, "write_bytes:");

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,16 @@ class ComparisonTest {
         .contains("| day | 5.00 (4.00-6.00) | 10.00 (10.00-10.00) | 0.500 | 0.6 met | 15.00 |")
         .contains("duckdb: 75.00 (75.00-75.00) core-s, the cheaper rerun.")
         .contains("4.00 after 30 days with all versions kept, 2.00 times old fresh; must 3.0 met.");
+  }
+
+  @Test
+  void sendingOnlyWhatIsNewHasItsOwnRowsAndTicksHaveTheirTail() {
+    List<Round> rounds = List.of(ticks(Side.OLD, 2, 2, 2), ticks(Side.ONLY_NEW, 0.5, 2, 0.5));
+
+    assertThat(new Comparison(rounds, Comparison.SYNTHETIC_MUSTS).toString())
+        .containsPattern("tick, only-new .* 0.500 \\| 0.4 MISSED")
+        .contains("The client of only-new, core-s: tick 2.00.")
+        .contains("Ticks, p99 / median: old 1.00 (1.00-1.00), only-new 4.00 (4.00-4.00).");
   }
 
   @Test
@@ -63,8 +74,14 @@ class ComparisonTest {
     return new Round(side, samples, List.of());
   }
 
+  private static Round ticks(Side side, double... coreS) {
+    return new Round(
+        side, DoubleStream.of(coreS).mapToObj(it -> sample("tick", it, 1)).toList(), List.of());
+  }
+
   private static Sample sample(String load, double coreS, double keptGb) {
-    return new Sample(load, new Cost(1, coreS, 0, 0, 0, Map.of()), (long) (keptGb * 1e9));
+    return new Sample(
+        load, new Cost(1, coreS, 0, 0, 0, Map.of()), (long) (keptGb * 1e9), 2 * coreS);
   }
 
   private static Round answers(Side side, long... hashes) {
