@@ -74,7 +74,6 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
     return rounds.stream()
         .filter(round -> !round.side().isRerun())
         .flatMap(round -> round.samples().stream().map(Sample::load))
-        .filter(load -> !load.equals("warmup"))
         .distinct();
   }
 
