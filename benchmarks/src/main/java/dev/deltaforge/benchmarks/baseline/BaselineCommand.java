@@ -77,6 +77,8 @@ public final class BaselineCommand implements Callable<Integer> {
             .setIfMissing("spark.executor.extraClassPath", System.getProperty("java.class.path"))
             .setIfMissing("spark.executor.extraJavaOptions", "-XX:+UseParallelGC")
             .setIfMissing("spark.sql.codegen.aggregate.map.twolevel.enabled", "false")
+            // The default of 4,096 web pages in each task does not fit in the heap.
+            .setIfMissing("spark.sql.parquet.columnarReaderBatchSize", "128")
             .setIfMissing("spark.sql.inMemoryColumnarStorage.compressed", "false")
             .setIfMissing("spark.sql.inMemoryColumnarStorage.batchSize", "1000");
     // Trying a dictionary on these columns costs much and saves little.

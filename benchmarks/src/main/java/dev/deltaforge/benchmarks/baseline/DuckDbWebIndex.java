@@ -19,7 +19,7 @@ import org.duckdb.DuckDBFunctions;
  * page. {@code #1} ends its parts, {@code #2} its links and {@code #3} their fields. Only an anchor
  * can hold a {@code #} of its own, which travels as {@code #0}.
  *
- * <p>As on Spark, each domain's terms are counted by hand, which saves a third of the whole run.
+ * <p>As on Spark, each domain's terms are counted by hand, which saves up to a quarter of a run.
  * They arrive as one string, so a domain may have about two million pages at most.
  */
 final class DuckDbWebIndex implements AutoCloseable {
