@@ -1,12 +1,8 @@
 package dev.deltaforge.engine.ingest.stream;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
-import java.util.zip.DataFormatException;
-import java.util.zip.Inflater;
 import java.util.zip.ZipException;
 
 /**
@@ -21,48 +17,38 @@ final class Gunzip extends BulkStream {
   private static final int HAS_COMMENT = 16;
 
   private final InputStream in;
-  private final ByteBuffer packed = ByteBuffer.allocate(32 << 10).limit(0);
-  private final Inflater inflater = new Inflater(true);
+  private final BitInput bits;
+  private final Inflate inflate;
   private final CRC32 crc = new CRC32();
   private boolean inMember;
+  private long memberBytes;
 
   Gunzip(InputStream in) {
     this.in = in;
+    bits = new BitInput(in);
+    inflate = new Inflate(bits);
   }
 
   @Override
   protected int readSome(byte[] into, int offset, int length) throws IOException {
-    while (inMember || fill()) {
+    while (inMember || bits.hasMore()) {
       if (!inMember) {
         startMember();
       }
-      int count = inflate(into, offset, length);
-      if (count > 0) {
+      int count = inflate.read(into, offset, length);
+      if (count >= 0) {
         crc.update(into, offset, count);
+        memberBytes += count;
         return count;
       }
-      if (inflater.finished()) {
-        endMember();
-      } else {
-        requireMore();
-      }
+      endMember();
     }
     return -1;
   }
 
   @Override
   public void close() throws IOException {
-    inflater.end();
     in.close();
-  }
-
-  private int inflate(byte[] into, int offset, int length) throws ZipException {
-    try {
-      inflater.setInput(packed);
-      return inflater.inflate(into, offset, length);
-    } catch (DataFormatException e) {
-      throw new ZipException("the gzip data is corrupt (" + e.getMessage() + ")");
-    }
   }
 
   private void startMember() throws IOException {
@@ -76,13 +62,15 @@ final class Gunzip extends BulkStream {
       texts -= number(1) == 0 ? 1 : 0;
     }
     skipBytes((flags & HAS_HEADER_CRC) == 0 ? 0 : 2);
-    inflater.reset();
+    inflate.reset();
+    memberBytes = 0;
     crc.reset();
     inMember = true;
   }
 
   private void endMember() throws IOException {
-    if (number(4) != (int) crc.getValue() || number(4) != (int) inflater.getBytesWritten()) {
+    bits.skipToNextByte();
+    if (number(4) != (int) crc.getValue() || number(4) != (int) memberBytes) {
       throw new ZipException("the gzip data before it fails its checksum");
     }
     inMember = false;
@@ -96,24 +84,6 @@ final class Gunzip extends BulkStream {
 
   /** Reads a number of so many bytes, low first. */
   private int number(int bytes) throws IOException {
-    int value = 0;
-    for (int i = 0; i < bytes; i++) {
-      requireMore();
-      value |= (packed.get() & 0xFF) << Byte.SIZE * i;
-    }
-    return value;
-  }
-
-  private void requireMore() throws IOException {
-    if (!fill()) {
-      throw new EOFException("the gzip data is cut short");
-    }
-  }
-
-  private boolean fill() throws IOException {
-    if (!packed.hasRemaining()) {
-      packed.position(0).limit(Math.max(0, in.read(packed.array())));
-    }
-    return packed.hasRemaining();
+    return bits.read(bytes * Byte.SIZE);
   }
 }
