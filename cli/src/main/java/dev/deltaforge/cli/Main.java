@@ -4,6 +4,7 @@ import dev.deltaforge.cli.command.CompletionCommand;
 import dev.deltaforge.cli.command.cluster.ClusterCommand;
 import dev.deltaforge.cli.command.cluster.NodeCommand;
 import dev.deltaforge.cli.command.operate.BackupCommand;
+import dev.deltaforge.cli.command.operate.CancelCommand;
 import dev.deltaforge.cli.command.operate.CleanCommand;
 import dev.deltaforge.cli.command.operate.DeployCommand;
 import dev.deltaforge.cli.command.operate.InitCommand;
@@ -12,6 +13,9 @@ import dev.deltaforge.cli.command.operate.ServeCommand;
 import dev.deltaforge.cli.command.publish.RollbackCommand;
 import dev.deltaforge.cli.command.publish.RunCommand;
 import dev.deltaforge.cli.command.publish.SubmitCommand;
+import dev.deltaforge.cli.command.quarantine.QuarantineCommand;
+import dev.deltaforge.cli.command.quarantine.QuarantinedCommand;
+import dev.deltaforge.cli.command.quarantine.ReleaseCommand;
 import dev.deltaforge.cli.command.read.BatchesCommand;
 import dev.deltaforge.cli.command.read.ChangesCommand;
 import dev.deltaforge.cli.command.read.ExplainCommand;
@@ -46,6 +50,7 @@ public final class Main {
           InitCommand.class,
           SubmitCommand.class,
           RunCommand.class,
+          CancelCommand.class,
           StatusCommand.class,
           HistoryCommand.class,
           BatchesCommand.class,
@@ -55,6 +60,9 @@ public final class Main {
           ExportCommand.class,
           VerifyCommand.class,
           ExplainCommand.class,
+          QuarantineCommand.class,
+          QuarantinedCommand.class,
+          ReleaseCommand.class,
           DeployCommand.class,
           PinCommand.class,
           CleanCommand.class,

@@ -8,9 +8,11 @@ import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.server.election.Order;
 import dev.deltaforge.server.metrics.Metrics;
@@ -33,8 +35,10 @@ public final class EngineWork implements Work {
   private final Supplier<JobCode> job;
   private final Supplier<Runner> runners;
   private final int keepVersions;
+  private final PoisonPolicy poison;
   private final Logbook logbook;
   private final Bell publications;
+  private final Cancellations cancellations;
   private volatile Connection connection;
   private volatile boolean closed;
 
@@ -46,13 +50,16 @@ public final class EngineWork implements Work {
       Supplier<JobCode> job,
       Supplier<Runner> runners,
       int keepVersions,
+      PoisonPolicy poison,
       Metrics metrics,
       Bell publications) {
     this.store = store;
     this.job = job;
     this.runners = runners;
     this.keepVersions = keepVersions;
+    this.poison = poison;
     this.publications = publications;
+    cancellations = new Cancellations(store.storage());
     logbook = new Logbook(store, metrics);
   }
 
@@ -110,10 +117,10 @@ public final class EngineWork implements Work {
     } else if (order instanceof Order.ListWorkers) {
       return Map.of("workers", connected().runner().workers());
     } else if (order instanceof Order.Verify verify) {
-      return store
-          .kept()
-          .holding(
-              verify.version(), () -> connected().engine().verify(job.get(), verify.version()));
+      Supplier<Object> check = () -> connected().engine().verify(job.get(), verify.version());
+      return cancellations.during("verify", () -> store.kept().holding(verify.version(), check));
+    } else if (order instanceof Order.Cancel) {
+      return Map.of("cancelled", cancellations.cancelAll());
     } else if (order instanceof Order.Export export) {
       Exporter exporter = new Exporter(store, connected().runner(), job.get());
       return store
@@ -137,7 +144,8 @@ public final class EngineWork implements Work {
   private synchronized Connection connected() {
     if (connection == null && !closed) {
       Runner runner = runners.get();
-      connection = new Connection(runner, new Engine(store, runner));
+      connection =
+          new Connection(runner, new Engine(store, cancellations.cancellable(runner), poison));
       if (closed) {
         runner.close();
       }
@@ -152,7 +160,7 @@ public final class EngineWork implements Work {
     Instant started = Instant.now();
     RunReport report;
     try {
-      report = run.apply(connected().engine());
+      report = cancellations.during("run", () -> run.apply(connected().engine()));
     } catch (RuntimeException e) {
       logbook.failed(started);
       throw e;
