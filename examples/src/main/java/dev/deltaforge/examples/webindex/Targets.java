@@ -10,7 +10,8 @@ import org.jsoup.parser.Tag;
  * <p>That call costs as much as parsing the page does. So a <i>plain</i> link on a plain base,
  * which resolves by joining two strings, is resolved here, and any other is left to jsoup. Plain
  * means printable ASCII, a lower-case scheme and host with no port or user, and no dot segment or
- * empty segment, except for leading ones that climb no higher than the root.
+ * empty segment, except for leading ones that climb no higher than the root. A link such as {@code
+ * //example.com/a} takes the base's scheme first.
  */
 final class Targets {
   private static final int NOT_PLAIN = -1;
@@ -36,7 +37,15 @@ final class Targets {
 
   /** Returns the link's target, or nothing if that has no normal form. */
   Optional<String> of(String href) {
-    return plainTargetOf(href).or(() -> askJsoup(href));
+    return plainTargetOf(href).or(() -> leavesTheWeb(href) ? Optional.empty() : askJsoup(href));
+  }
+
+  /**
+   * Returns whether the link has a common scheme that is not the web's. For such a scheme jsoup has
+   * Java search the class path for a handler and then throw, which is slow.
+   */
+  private static boolean leavesTheWeb(String href) {
+    return href.startsWith("javascript:") || href.startsWith("mailto:") || href.startsWith("tel:");
   }
 
   /** Returns the link's target if the link is plain. */
@@ -47,7 +56,12 @@ final class Targets {
     if (pathStart != NOT_PLAIN) {
       return absolute(href, pathStart, end);
     }
-    return basePathStart != NOT_PLAIN ? relative(href, end) : Optional.empty();
+    if (basePathStart == NOT_PLAIN) {
+      return Optional.empty();
+    }
+    return href.startsWith("//")
+        ? plainTargetOf(base.substring(0, base.indexOf('/')) + href)
+        : relative(href, end);
   }
 
   private Optional<String> askJsoup(String href) {
