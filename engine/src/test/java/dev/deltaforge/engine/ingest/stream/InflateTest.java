@@ -32,6 +32,17 @@ class InflateTest {
   }
 
   @Test
+  void agreesWithZlibOnTheLongestCodeWordsAndTheFarthestMatches() throws IOException {
+    for (int round = 0; round < 40 * SCALE; round++) {
+      byte[] packed = RandomDeflate.of(random, 400_000);
+
+      assertThat(Arrays.mismatch(ours(packed), zlib(packed).orElseThrow()))
+          .as("round %d", round)
+          .isEqualTo(-1);
+    }
+  }
+
+  @Test
   void acceptsDamagedDataExactlyIfZlibDoesAndGivesTheSameBytes() throws IOException {
     int accepted = 0;
     int rounds = 10_000 * SCALE;
