@@ -25,7 +25,23 @@ its input eight bytes at a time, so that one load serves a whole length and dist
 window that has room to overrun. That saves 35 to 43% of zlib's time.
 
 **What keeps it right.** Every gzip member ends with a CRC-32 and a length, which we check, so a decoding error refuses the batch instead of
-changing it. `InflateTest` compares the decoder with zlib on random and on damaged streams.
+changing it. `InflateTest` compares the decoder with zlib on random and on damaged streams, and on streams with the longest
+code words and the farthest matches, which zlib's compressor never writes.
+
+## What it costs elsewhere
+
+An open gzip stream now holds about 175 KB of heap, most of it the window, and tables are built more slowly than in zlib. An independent review
+timed inputs that are nearly all set-up. The figures are milliseconds, the best of four passes.
+
+| input | the JDK's zlib | our decoder |
+| --- | --- | --- |
+| 10,000 files of 300 bytes | 41 | 97 |
+| 100,000 members of 60 bytes | 36 | 15 |
+| 20,000 members of 2 KB | 58 | 71 |
+| 200,000 empty blocks with dynamic codes | 141 | 181 |
+| the same, each followed by a block with the fixed codes | 128 | 156 |
+
+The last row took 687 ms at first, because the fixed codes were rebuilt after every dynamic block. They are now built once for the process.
 
 ## A wrong guess
 

@@ -29,8 +29,8 @@ cross a network three times (HDFS), and where they stay (snapshots). Neither of 
 disk much slower than this one would favour compression too.
 
 **Our own gzip framing.** The JDK's reader takes trailing garbage for the end of the file. Commons Compress is strict, and
-was our first choice (4abf101), but it took 28% longer and brought four jars. Now the JDK's `Inflater` does the work, and we
-read the headers.
+was our first choice (4abf101), but it took 28% longer and brought four jars. So we read the headers ourselves. The JDK's
+`Inflater` did the rest, until [our own decoder](gzip.md) replaced it.
 
 **zstd-jni accepts some cut files.** A test cuts a file of two frames at every byte. The library's stream reported a clean
 end whenever the first frame had ended within its last read, which would have lost lines silently. Giving it the last byte

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.ingest.stream;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.zip.ZipException;
 
 /**
  * The two Huffman codes of a DEFLATE block (RFC 1951, sections 3.2.5 to 3.2.7).
@@ -31,6 +32,9 @@ final class BlockCodes {
   private static final int[] HEADER_MEANINGS =
       IntStream.range(0, HEADER_ORDER.length).map(symbol -> symbol << VALUE_SHIFT).toArray();
 
+  /** The codes that the format fixes. All streams share them, so never {@link #read} into them. */
+  static final BlockCodes FIXED = fixed();
+
   final HuffmanCode literalsAndLengths = new HuffmanCode(LITERAL_TABLE_BITS, LITERAL_MEANINGS);
   final HuffmanCode distances = new HuffmanCode(DISTANCE_TABLE_BITS, DISTANCE_MEANINGS);
 
@@ -38,24 +42,25 @@ final class BlockCodes {
   private final HuffmanCode header = new HuffmanCode(7, HEADER_MEANINGS);
 
   private final byte[] lengths = new byte[288 + 32];
-  private boolean fixed;
 
-  /** Becomes the codes that the format fixes. */
-  void setFixed() throws IOException {
-    if (!fixed) {
-      Arrays.fill(lengths, 0, 288, (byte) 8);
-      Arrays.fill(lengths, 144, 256, (byte) 9);
-      Arrays.fill(lengths, 256, 280, (byte) 7);
-      Arrays.fill(lengths, 288, lengths.length, (byte) 5);
-      literalsAndLengths.set(lengths, 0, 288);
-      distances.set(lengths, 288, 32);
-      fixed = true;
+  private static BlockCodes fixed() {
+    BlockCodes codes = new BlockCodes();
+    byte[] lengths = codes.lengths;
+    Arrays.fill(lengths, 0, 288, (byte) 8);
+    Arrays.fill(lengths, 144, 256, (byte) 9);
+    Arrays.fill(lengths, 256, 280, (byte) 7);
+    Arrays.fill(lengths, 288, lengths.length, (byte) 5);
+    try {
+      codes.literalsAndLengths.set(lengths, 0, 288);
+      codes.distances.set(lengths, 288, 32);
+    } catch (ZipException e) {
+      throw new AssertionError("the fixed codes are valid", e);
     }
+    return codes;
   }
 
   /** Becomes the codes that a block's header describes. */
   void read(BitInput in) throws IOException {
-    fixed = false;
     int literalCount = in.read(5) + 257;
     int distanceCount = in.read(5) + 1;
     int headerCount = in.read(4) + 4;

@@ -28,7 +28,8 @@ final class Inflate {
   }
 
   private final BitInput in;
-  private final BlockCodes codes = new BlockCodes();
+  private final BlockCodes dynamicCodes = new BlockCodes();
+  private BlockCodes codes = BlockCodes.FIXED;
 
   /**
    * What matches may refer to, then what is not yet handed out, then room for a copy to overrun.
@@ -84,8 +85,11 @@ final class Inflate {
     state = State.IN_CODED_BLOCK;
     switch (in.read(2)) {
       case 0 -> startStoredBlock();
-      case 1 -> codes.setFixed();
-      case 2 -> codes.read(in);
+      case 1 -> codes = BlockCodes.FIXED;
+      case 2 -> {
+        dynamicCodes.read(in);
+        codes = dynamicCodes;
+      }
       default -> throw corrupt("a block is of no known type");
     }
   }
