@@ -1,10 +1,8 @@
 package dev.deltaforge.benchmarks.compare;
 
 import dev.deltaforge.benchmarks.baseline.Rerun;
-import dev.deltaforge.benchmarks.harness.Crawl;
 import dev.deltaforge.benchmarks.harness.DataFolders;
 import dev.deltaforge.benchmarks.harness.Machine;
-import dev.deltaforge.benchmarks.harness.RealPages;
 import dev.deltaforge.benchmarks.harness.ServerDriver;
 import dev.deltaforge.benchmarks.harness.Workload;
 import dev.deltaforge.benchmarks.meter.Cost;
@@ -15,10 +13,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,18 +31,53 @@ import picocli.CommandLine.Option;
     showDefaultValues = true,
     sortOptions = false,
     description =
-        "Take a server through a crawl and its loads, in turns with a full rerun on Spark.")
+        "Take a server through a crawl and its loads, in turns with full reruns on Spark and DuckDB.")
 public final class CompareCommand implements Callable<Integer> {
+  /** The days come first, so that after the last of them the server still keeps every version. */
+  private static final String SYNTHETIC_LOADS = "dayx30,tickx48,recrawl";
+
+  private static final String WEB_LOADS = "dayx30,tickx48,noisyx36,recrawl";
+
   @Mixin final Setup setup = new Setup();
 
-  @Option(names = "--loads", description = "What follows the build, as for `generate`.")
-  String loads = "tickx60,dayx3,recrawl";
+  @Option(
+      names = "--loads",
+      description = {
+        "What follows the build, as for `generate`.",
+        "Default: " + SYNTHETIC_LOADS + ", or for a web crawl " + WEB_LOADS + "."
+      })
+  String loads;
 
   @Option(names = "--warmups", description = "How many of the first ticks to report apart.")
   int warmups = 12;
 
-  @Option(names = "--rounds", description = "Each has a new store, a new server, and then Spark.")
+  @Option(
+      names = "--rounds",
+      description = "In each, every side takes a turn. With 0, only generate and report.")
   int rounds = 3;
+
+  @Option(
+      names = "--against",
+      paramLabel = "FOLDER",
+      description = "Another checkout or distribution, whose server is the side `old`.")
+  Path against;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "SIDE",
+      description =
+          "Measure these, in this order: any of ${COMPLETION-CANDIDATES}. Default: all but only-new.")
+  List<Side> only;
+
+  @Option(names = "--no-spark", description = "Skip both reruns, and check by `verify` alone.")
+  boolean noReruns;
+
+  @Option(
+      names = "--results",
+      paramLabel = "FOLDER",
+      description = "Add this command's rounds to those here, and check and report them together.")
+  Path keptResults;
 
   @Option(names = "--partitions", description = "Default: as for `init`.")
   String partitions;
@@ -53,16 +89,7 @@ public final class CompareCommand implements Callable<Integer> {
   int files = 8;
 
   @Option(names = "--compression", description = "Of batches: plain, gz or zst.")
-  Compression compression = Compression.ZST;
-
-  @Option(
-      names = "--html",
-      paramLabel = "FOLDER",
-      description = "Crawl the HTML files under this folder, in place of --pages.")
-  Path html;
-
-  @Option(names = "--no-spark", description = "Skip the baseline, and check by `verify` instead.")
-  boolean noSpark;
+  Compression compression = Compression.GZ;
 
   @Option(
       names = "--servers",
@@ -77,92 +104,138 @@ public final class CompareCommand implements Callable<Integer> {
       description = "With --servers: the processes to measure, with their descendants.")
   Map<Long, String> pids = Map.of();
 
-  private final Report report = new Report();
   private Path logs;
-  private Path data;
+  private Path scratch;
+  private Machine machine;
+  private Workload workload;
+  private boolean hasRerun;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    List<Side> sides = sides();
     logs = setup.newFolder();
-    data = logs.resolve("data");
-    Crawl crawl = crawl();
-    Machine machine = setup.announce(logs);
+    scratch = logs.resolve("data");
+    machine = setup.announce(logs);
+    String usualLoads = setup.isWeb() ? WEB_LOADS : SYNTHETIC_LOADS;
+    workload = setup.workload(loads == null ? usualLoads : loads, scratch, files, compression);
+    Results results = new Results((keptResults == null ? logs : keptResults).resolve(setting()));
+    hasRerun =
+        Stream.concat(sides.stream(), results.rounds().stream().map(Round::side))
+            .anyMatch(Side::isRerun);
+    List<Round> measured = new ArrayList<>();
     try {
-      compare(crawl, machine);
+      List<Workload.Step> steps = workload.writeSteps(warmups);
+      Path finalCrawl = sides.stream().anyMatch(Side::isRerun) ? workload.writeFinalCrawl() : null;
+      for (int turn = 0; turn < (servers == null ? rounds : 1); turn++) {
+        for (Side side : sides) {
+          Round round = side.isRerun() ? rerun(side, finalCrawl) : serve(side, steps);
+          results.add(round);
+          measured.add(round);
+        }
+      }
     } finally {
-      DataFolders.delete(data);
+      DataFolders.delete(scratch);
     }
-    System.out.println(report.table());
-    report.tableByRole().ifPresent(System.out::println);
-    System.out.println(report.summary());
+    print(measured, results.rounds());
     return 0;
   }
 
-  private Crawl crawl() throws IOException {
-    Workload synthetic =
-        new Workload(setup.corpus(loads), data.resolve("batches"), files, compression);
-    if (html == null) {
-      return synthetic;
+  private List<Side> sides() {
+    if (only != null) {
+      ServerDriver.check(against != null || !only.contains(Side.OLD), "`old` needs --against.");
+      return only;
     }
-    RealPages real = new RealPages(html, synthetic);
-    setup.pages = real.size();
-    return real;
+    return Stream.of(Side.NEW, Side.OLD, Side.SPARK, Side.DUCKDB)
+        .filter(side -> side.isRerun() ? !noReruns : side != Side.OLD || against != null)
+        .toList();
   }
 
-  private void compare(Crawl crawl, Machine machine) throws IOException, InterruptedException {
-    List<Workload.Step> steps = crawl.writeSteps(warmups);
-    Path finalCrawl = noSpark ? null : crawl.writeFinalCrawl();
-    for (int round = 0; round < (servers == null ? rounds : 1); round++) {
-      Map<String, Digest> ours =
-          servers == null ? driveOwnServer(steps, machine) : driveGivenServers(steps);
-      if (!noSpark) {
-        Rerun rerun = machine.rerun(finalCrawl, data.resolve("spark"));
-        ServerDriver.check(
-            ours.equals(rerun.digests()),
-            "Our tables are %s, and Spark's %s.",
-            ours,
-            rerun.digests());
-        record(Report.BASELINE, rerun.costs().get(0), data.resolve("spark"));
-      }
-    }
+  /** Names all that rounds must have in common to be compared. */
+  private String setting() throws IOException {
+    return Report.format(
+        "%s-%dcores-%s-%s-%dwarmups%s",
+        workload.name(),
+        machine.cores(),
+        setup.heap,
+        mode,
+        warmups,
+        partitions == null ? "" : "-" + partitions + "partitions");
   }
 
-  private Map<String, Digest> driveOwnServer(List<Workload.Step> steps, Machine machine)
+  /** The last line has this command's reruns, and its first server in the order of {@link Side}. */
+  private void print(List<Round> measured, List<Round> all) {
+    Side first = measured.stream().map(Round::side).sorted().findFirst().orElse(Side.NEW);
+    Map<Side, Report> reports = new TreeMap<>();
+    for (Round round : measured) {
+      Side table = round.side().isRerun() ? first : round.side();
+      round.samples().forEach(reports.computeIfAbsent(table, side -> new Report())::add);
+    }
+    reports.forEach(
+        (side, report) -> {
+          System.out.println("The side " + side + ":\n\n" + report.table());
+          report.tableByRole().ifPresent(System.out::println);
+        });
+    System.out.println(
+        new Comparison(all, setup.isWeb() ? Comparison.WEB_MUSTS : Comparison.SYNTHETIC_MUSTS));
+    System.out.println(reports.getOrDefault(first, new Report()).summary());
+  }
+
+  private Round rerun(Side side, Path finalCrawl) throws IOException, InterruptedException {
+    Path work = scratch.resolve(side.toString());
+    Rerun rerun = machine.rerun(side.toString(), finalCrawl, work);
+    Sample sample = sample(side, side.toString(), rerun.costs().get(0), work, 0);
+    DataFolders.delete(work);
+    return new Round(side, List.of(sample), List.of(rerun.digests()));
+  }
+
+  private Round serve(Side side, List<Workload.Step> steps)
       throws IOException, InterruptedException {
+    if (servers != null) {
+      Map<ProcessHandle, String> roles = new HashMap<>();
+      pids.forEach((pid, role) -> roles.put(ProcessHandle.of(pid).orElseThrow(), role));
+      return drive(side, steps, servers, new Meter(roles));
+    }
     List<String> options = partitions == null ? List.of() : List.of("--partitions", partitions);
-    try (Machine.Server server = machine.serve(data.resolve("store"), options)) {
-      return drive(steps, server.url(), server.meter());
+    Machine host = side == Side.OLD ? machine.running(against) : machine;
+    try (Machine.Server server = host.serve(scratch.resolve("store"), options)) {
+      return drive(side, steps, server.url(), server.meter());
     } finally {
-      DataFolders.delete(data.resolve("store"));
+      DataFolders.delete(scratch.resolve("store"));
     }
   }
 
-  private Map<String, Digest> driveGivenServers(List<Workload.Step> steps) throws IOException {
-    Map<ProcessHandle, String> roles = new HashMap<>();
-    pids.forEach((pid, role) -> roles.put(ProcessHandle.of(pid).orElseThrow(), role));
-    return drive(steps, servers, new Meter(roles));
-  }
-
-  private Map<String, Digest> drive(List<Workload.Step> steps, String urls, Meter meter)
+  private Round drive(Side side, List<Workload.Step> steps, String urls, Meter meter)
       throws IOException {
-    ServerDriver deltaForge = new ServerDriver(urls, meter, mode);
+    ServerDriver server = new ServerDriver(urls, meter.continuous(), mode);
+    Path cache = scratch.resolve("client");
+    DataFolders.delete(cache);
+    List<Sample> samples = new ArrayList<>();
+    List<Map<String, Digest>> digests = new ArrayList<>();
     for (Workload.Step step : steps) {
-      record(step.load(), deltaForge.publish(step), data.resolve("store"));
+      double before = Meter.endedChildrenCoreS();
+      Cost cost =
+          side == Side.ONLY_NEW
+              ? server.publish(step, files -> machine.submitOnlyNew(urls, files, cache))
+              : server.publish(step);
+      double clientCoreS = Meter.endedChildrenCoreS() - before;
+      samples.add(sample(side, step.load(), cost, scratch.resolve("store"), clientCoreS));
+      digests.add(server.digests());
       Files.writeString(
-          logs.resolve("runs.jsonl"),
-          deltaForge.lastRun() + "\n",
+          logs.resolve(side == Side.NEW ? "runs.jsonl" : "runs-" + side + ".jsonl"),
+          server.lastRun() + "\n",
           StandardOpenOption.CREATE,
           StandardOpenOption.APPEND);
     }
-    if (noSpark) {
-      deltaForge.verify();
+    // Digests are the server's own word. Only `verify` reads the saved rows and input back.
+    if (side != Side.OLD || !hasRerun) {
+      server.verify();
     }
-    return deltaForge.digests();
+    return new Round(side, samples, digests);
   }
 
-  private void record(String load, Cost cost, Path kept) {
-    report.add(new Sample(load, cost, DataFolders.size(kept.toFile())));
+  private static Sample sample(Side side, String load, Cost cost, Path kept, double clientCoreS) {
     System.err.println(
-        Report.format("%-10s %8.3f s %9.2f core-s", load, cost.wallS(), cost.coreS()));
+        Report.format("%-8s %-10s %8.3f s %9.2f core-s", side, load, cost.wallS(), cost.coreS()));
+    return new Sample(load, cost, DataFolders.size(kept.toFile()), clientCoreS);
   }
 }
