@@ -23,9 +23,20 @@ public interface Council extends AutoCloseable {
   Activity activity();
 
   /** Tells all the servers that a batch was accepted, without waiting. */
-  void arrived();
+  default void arrived() {
+    countUploads(0);
+  }
 
-  /** Has {@code listener} called, briefly, after each arrival and announcement at any server. */
+  /** Tells all the servers, without waiting, that an upload has begun here (1) or ended (-1). */
+  void countUploads(int change);
+
+  /** Returns how many uploads all the servers have under way, as last heard. Never blocks. */
+  int uploads();
+
+  /**
+   * Has {@code listener} called, briefly, after each upload, arrival and announcement at any
+   * server.
+   */
   void listen(Runnable listener);
 
   /** Returns how often to poll the store for batches and versions that nobody announces. */

@@ -8,18 +8,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * News that every server hears and none waits for: the leader's activity, and that a batch came.
- * Nothing but promptness and display depends on it, so news may be lost.
+ * News that every server hears and none waits for: the leader's activity, and the uploads. Nothing
+ * but promptness and display depends on it, so news may be lost.
  */
 final class Noticeboard implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Noticeboard.class);
   private static final String FOLDER = "/news";
   private static final String ACTIVITY = FOLDER + "/activity";
-  private static final String ARRIVAL = FOLDER + "/arrival";
+  private static final String UPLOADS = FOLDER + "/uploads-";
 
   private final CuratorFramework zookeeper;
   private final CuratorCache news;
   private final Runnable listener;
+  private final UploadCounts uploads;
 
   /** What this server last announced; null unless it leads. */
   private volatile Activity own;
@@ -28,6 +29,7 @@ final class Noticeboard implements AutoCloseable {
     this.zookeeper = zookeeper;
     this.listener = listener;
     news = CuratorCache.build(zookeeper, FOLDER);
+    uploads = new UploadCounts(zookeeper, news, UPLOADS);
     news.listenable()
         .addListener(
             (type, before, after) -> {
@@ -36,7 +38,13 @@ final class Noticeboard implements AutoCloseable {
                 correct();
               }
             });
-    zookeeper.getConnectionStateListenable().addListener((client, state) -> correct());
+    zookeeper
+        .getConnectionStateListenable()
+        .addListener(
+            (client, state) -> {
+              correct();
+              uploads.repeat();
+            });
     news.start();
   }
 
@@ -50,8 +58,13 @@ final class Noticeboard implements AutoCloseable {
     own = null;
   }
 
-  void arrived() {
-    post(ARRIVAL, new byte[0]);
+  void countUploads(int change) {
+    uploads.add(change);
+    listener.run();
+  }
+
+  int uploads() {
+    return uploads.total();
   }
 
   Activity activity() {

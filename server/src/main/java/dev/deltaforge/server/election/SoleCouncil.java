@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** A server that knows of no others, and so leads until it stops. */
@@ -11,6 +12,7 @@ public final class SoleCouncil implements Council {
   private volatile String url;
   private volatile Runnable listener = () -> {};
   private final CompletableFuture<Leader> leader = new CompletableFuture<>();
+  private final AtomicInteger uploads = new AtomicInteger();
   private volatile Activity activity = Activity.NONE;
 
   @Override
@@ -31,8 +33,14 @@ public final class SoleCouncil implements Council {
   }
 
   @Override
-  public void arrived() {
+  public void countUploads(int change) {
+    uploads.addAndGet(change);
     listener.run();
+  }
+
+  @Override
+  public int uploads() {
+    return uploads.get();
   }
 
   @Override

@@ -94,8 +94,13 @@ public final class ZooKeeperCouncil implements Council {
   }
 
   @Override
-  public void arrived() {
-    news.arrived();
+  public void countUploads(int change) {
+    news.countUploads(change);
+  }
+
+  @Override
+  public int uploads() {
+    return news.uploads();
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** Takes batches: in one request, or as staged files that one last request accepts together. */
@@ -31,13 +32,14 @@ public final class BatchRoutes {
   private final Ingest ingest;
   private final Supplier<JobCode> job;
   private final Receipts receipts;
-  private final Runnable arrivals;
+  private final IntConsumer uploads;
 
-  public BatchRoutes(Ingest ingest, Supplier<JobCode> job, byte[] secret, Runnable arrivals) {
+  /** {@code uploads} hears of each batch's request as it begins (1), and once it has ended (-1). */
+  public BatchRoutes(Ingest ingest, Supplier<JobCode> job, byte[] secret, IntConsumer uploads) {
     this.ingest = ingest;
     this.job = job;
     this.receipts = new Receipts(secret);
-    this.arrivals = arrivals;
+    this.uploads = uploads;
   }
 
   public List<Route> routes(Gates gates) {
@@ -57,8 +59,9 @@ public final class BatchRoutes {
   private void submit(Context request) throws IOException {
     answer(
         request,
-        ingest.submit(
-            submission(request), name(request), packing(request), request.bodyInputStream()));
+        () ->
+            ingest.submit(
+                submission(request), name(request), packing(request), request.bodyInputStream()));
   }
 
   private void stage(Context request) throws IOException {
@@ -72,11 +75,17 @@ public final class BatchRoutes {
     Submission submission = submission(request);
     List<Staged> files =
         receipts.redeemAll(request.bodyInputStream(), signed -> WIRE.read(signed, Staged.class));
-    answer(request, ingest.accept(submission, files));
+    answer(request, () -> ingest.accept(submission, files));
   }
 
-  private void answer(Context request, Submitted accepted) throws IOException {
-    arrivals.run();
+  private void answer(Context request, Supplier<Submitted> upload) throws IOException {
+    Submitted accepted;
+    uploads.accept(1);
+    try {
+      accepted = upload.get();
+    } finally {
+      uploads.accept(-1);
+    }
     Answers.json(request, accepted);
   }
 

@@ -5,29 +5,50 @@ import java.time.Instant;
 
 /**
  * Holds a run back while batches keep arriving. A run that left with the first of them would make
- * all the others wait for it, and then for their own. It waits until no batch has come for an
- * eighth of the last run's time, but for no more than twice that run's time in all.
+ * all the others wait for it, and then for their own.
+ *
+ * <p>It waits until no server has an upload under way, and no batch has come for an eighth of the
+ * last run's time. Two limits keep that from taking for ever. After twice that run's time, it waits
+ * only for as many batches as had been begun by then, so a steady stream is cut off. And uploads of
+ * which none has begun or ended for a run's time are no longer waited for, since a run of their own
+ * would cost no more.
  */
 final class Burst {
   /** A longer run counts as this long, since a big build says nothing of the small run after it. */
   private static final Duration LONGEST_RUN = Duration.ofSeconds(8);
 
+  /** How long a leader that has not timed a run yet waits for slow uploads. */
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
+
   private Duration run = Duration.ZERO;
+  private Duration patience = FIRST_PATIENCE;
   private long waiting;
   private Instant first;
   private Instant latest;
 
-  /** Returns whether to run now, given how many batches wait. */
-  boolean isOver(Instant now, long pending) {
+  /** How many batches the run expects: those that wait, and those that were on their way. */
+  private long expected;
+
+  private int underWay;
+  private Instant lastMovement = Instant.EPOCH;
+
+  /** How many of the uploads under way are not waited for. */
+  private int stalled;
+
+  /** Returns whether to run now, given how many batches wait and how many uploads are under way. */
+  boolean isOver(Instant now, long pending, int uploads) {
+    int coming = coming(now, pending, uploads);
     if (pending != waiting) {
       first = waiting == 0 ? now : first;
       latest = now;
-      waiting = pending;
     }
-    // A clock that was set back ends the wait, as one that was set forward does.
-    return waiting > 0
-        && (Duration.between(latest, now).abs().compareTo(pause()) >= 0
-            || Duration.between(first, now).abs().compareTo(run.multipliedBy(2)) >= 0);
+    boolean isLate = waiting > 0 && hasPassed(run.multipliedBy(2), first, now);
+    expected = isLate ? expected : pending + coming;
+    waiting = pending;
+    if (waiting == 0) {
+      return false;
+    }
+    return isLate ? coming == 0 || pending >= expected : coming == 0 && isQuiet(now);
   }
 
   Duration nextLook(Duration usual) {
@@ -37,10 +58,33 @@ final class Burst {
 
   void runTook(Duration took) {
     run = took.compareTo(LONGEST_RUN) < 0 ? took : LONGEST_RUN;
+    patience = run;
     waiting = 0;
+  }
+
+  /** Returns how many uploads are worth waiting for. */
+  private int coming(Instant now, long pending, int uploads) {
+    if (uploads != underWay || pending != waiting) {
+      lastMovement = now;
+      underWay = uploads;
+      // If one of the stalled uploads has ended, then the others may be about to.
+      stalled = uploads < stalled ? 0 : stalled;
+    } else if (hasPassed(patience, lastMovement, now)) {
+      stalled = uploads;
+    }
+    return uploads - stalled;
+  }
+
+  private boolean isQuiet(Instant now) {
+    return hasPassed(pause(), latest, now);
   }
 
   private Duration pause() {
     return run.dividedBy(8);
+  }
+
+  /** A clock that was set back ends a wait, as one that was set forward does. */
+  private static boolean hasPassed(Duration wait, Instant since, Instant now) {
+    return Duration.between(since, now).abs().compareTo(wait) >= 0;
   }
 }

@@ -111,10 +111,10 @@ public final class Scheduler implements Leader {
   }
 
   private void connect() {
-    timetable = new Timetable(schedule, Instant.now());
+    timetable = new Timetable(schedule, Instant.now(), council::uploads);
     announcer.idle();
     try {
-      work.connect().ifPresent(last -> timetable = new Timetable(schedule, last));
+      work.connect().ifPresent(last -> timetable = new Timetable(schedule, last, council::uploads));
     } catch (Throwable e) {
       fail(explain(e));
     }

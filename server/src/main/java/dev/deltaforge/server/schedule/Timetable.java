@@ -2,6 +2,7 @@ package dev.deltaforge.server.schedule;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -18,6 +19,7 @@ final class Timetable {
   private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
 
   private final Schedule schedule;
+  private final IntSupplier uploads;
   private final Burst burst = new Burst();
   private Instant nextTick;
   private Instant retry;
@@ -26,8 +28,13 @@ final class Timetable {
   /** While runs are held back, how many batches were pending when that began; otherwise -1. */
   private long pendingWhenHeld = -1;
 
-  /** The first period counts from {@code start}. */
   Timetable(Schedule schedule, Instant start) {
+    this(schedule, start, () -> 0);
+  }
+
+  /** The first period counts from {@code start}. {@code uploads} counts those under way. */
+  Timetable(Schedule schedule, Instant start, IntSupplier uploads) {
+    this.uploads = uploads;
     this.schedule = schedule;
     nextTick = schedule.period().map(start::plus).orElse(Instant.MAX);
   }
@@ -52,7 +59,9 @@ final class Timetable {
       return !now.isBefore(retry) || retry.isAfter(now.plus(LONGEST_BACK_OFF));
     }
     if (now.isBefore(nextTick)) {
-      return schedule.equals(Schedule.NOW) && burst.isOver(now, pending.getAsLong());
+      // In this order, an upload that ends meanwhile is counted twice, and not missed.
+      int underWay = uploads.getAsInt();
+      return schedule.equals(Schedule.NOW) && burst.isOver(now, pending.getAsLong(), underWay);
     }
     // Ticks that were missed are not made up for, and later ones keep to the beat.
     Duration period = schedule.period().orElseThrow();

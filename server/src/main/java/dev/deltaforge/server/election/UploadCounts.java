@@ -1,0 +1,98 @@
+package dev.deltaforge.server.election;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.apache.zookeeper.CreateMode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells all servers how many uploads each has under way. A server's count is an ephemeral node, and
+ * every write to it also means that a batch may have been accepted. Only one write is in flight at
+ * a time, so the uploads of a burst share them. A count that is lost or stale costs only some
+ * waiting. Thread-safe.
+ */
+final class UploadCounts {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadCounts.class);
+
+  private final CuratorFramework zookeeper;
+  private final CuratorCache posted;
+  private final String prefix;
+  private final String ownPath;
+  private int own;
+  private boolean inFlight;
+  private boolean hasNews;
+
+  /** The nodes' paths start with {@code prefix}, and {@code posted} must follow them. */
+  UploadCounts(CuratorFramework zookeeper, CuratorCache posted, String prefix) {
+    this.zookeeper = zookeeper;
+    this.posted = posted;
+    this.prefix = prefix;
+    ownPath = prefix + UUID.randomUUID();
+  }
+
+  /** Changes this server's count, and tells the others, even if the change is 0. */
+  void add(int change) {
+    synchronized (this) {
+      own += change;
+      hasNews = true;
+    }
+    post();
+  }
+
+  int total() {
+    int others =
+        posted.stream()
+            .filter(node -> node.getPath().startsWith(prefix) && !node.getPath().equals(ownPath))
+            .mapToInt(node -> Integer.parseInt(new String(node.getData(), UTF_8)))
+            .sum();
+    synchronized (this) {
+      return own + others;
+    }
+  }
+
+  private void post() {
+    byte[] count;
+    synchronized (this) {
+      if (inFlight || !hasNews || !zookeeper.getZookeeperClient().isConnected()) {
+        return;
+      }
+      inFlight = true;
+      hasNews = false;
+      count = Integer.toString(own).getBytes(UTF_8);
+    }
+    try {
+      zookeeper
+          .create()
+          .orSetData()
+          .creatingParentsIfNeeded()
+          .withMode(CreateMode.EPHEMERAL)
+          .inBackground((client, outcome) -> landed())
+          .withUnhandledErrorListener((message, failure) -> landed())
+          .forPath(ownPath, count);
+    } catch (Exception e) {
+      LOG.debug("The other servers miss some news.", e);
+      landed();
+    }
+  }
+
+  /**
+   * Writes the count again, since a write may have been lost with the connection or the session.
+   */
+  void repeat() {
+    synchronized (this) {
+      hasNews = true;
+    }
+    landed();
+  }
+
+  private void landed() {
+    synchronized (this) {
+      inFlight = false;
+    }
+    post();
+  }
+}
