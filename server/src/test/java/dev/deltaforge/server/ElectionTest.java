@@ -15,6 +15,8 @@ import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
 import dev.deltaforge.server.election.ZooKeeperCouncil;
 import dev.deltaforge.store.error.ErrorCode;
+import java.net.Socket;
+import java.net.URI;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -110,6 +112,32 @@ class ElectionTest extends ServerCase {
       submit(viaSecond, "document " + batch, "a");
       heard.acquire();
     }
+  }
+
+  @Test
+  void anUploadAtOneServerIsCountedAtAnotherUntilItEndsOrBreaksOff() throws Exception {
+    URI url = URI.create(second.url());
+    String start = "PUT /v1/inputs/documents/batches/%s HTTP/1.1\r\nHost: %s\r\nContent-Length: 2\r\n\r\n\n";
+    try (var ending = new Socket(url.getHost(), url.getPort());
+        var broken = new Socket(url.getHost(), url.getPort())) {
+      ending.getOutputStream().write(start.formatted("a", url.getAuthority()).getBytes(UTF_8));
+      broken.getOutputStream().write(start.formatted("b", url.getAuthority()).getBytes(UTF_8));
+      await(() -> firstCouncil.uploads() == 2);
+
+      ending.getOutputStream().write('\n');
+      await(() -> firstCouncil.uploads() == 1);
+    }
+    await(() -> firstCouncil.uploads() == 0);
+  }
+
+  @Test
+  void theUploadsOfAServerThatHasGoneAreNotCounted() throws Exception {
+    secondCouncil.countUploads(1);
+    await(() -> firstCouncil.uploads() == 1);
+
+    second.close();
+
+    await(() -> firstCouncil.uploads() == 0);
   }
 
   @Test

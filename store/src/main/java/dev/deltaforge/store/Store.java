@@ -152,6 +152,11 @@ public final class Store implements AutoCloseable {
     return ledger.versions().head();
   }
 
+  /** As {@link #head}, but with a sync of its own, for a caller that does the sharing itself. */
+  public Version headUnshared() {
+    return ledger.versions().headUnshared();
+  }
+
   /** As the number of {@link #head}, but cheap enough to poll, and so it may lag. */
   public long peekHead() {
     return ledger.versions().peek();

@@ -29,7 +29,7 @@ public final class Head implements AutoCloseable {
     this.poll = poll;
     this.store = store;
     this.news = news;
-    version = new Latest<>(store::head, DEADLINE);
+    version = new Latest<>(store::headUnshared, DEADLINE);
     ends = new Latest<>(this::readEnds, DEADLINE);
     glimpse = new Latest<>(store::peekHead, DEADLINE);
   }

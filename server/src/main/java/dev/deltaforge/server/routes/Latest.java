@@ -16,14 +16,22 @@ import java.util.function.Supplier;
  * Asks the storage what is latest, with a deadline that the storage's own calls do not have.
  *
  * <p>Invariant: a caller gets the result of a read that began after it called, so nothing older
- * than what any server has already shown. All who call during one read share the next.
+ * than what any server has already shown. All who call during one read share the next. That one
+ * does not wait for a slow read to end, or its callers would wait for two slow reads.
  */
 final class Latest<T> implements AutoCloseable {
+  /** Reads that overlap start this far apart, so they cost no more than quick ones in a row do. */
+  private static final Duration SPACING = Duration.ofMillis(20);
+
+  private static final int MOST_AT_ONCE = 8;
+
   private final Supplier<T> look;
   private final Duration deadline;
-  private final ExecutorService thread = Executors.newSingleThreadExecutor(Threads.named("latest"));
+  private final ExecutorService threads = Executors.newFixedThreadPool(MOST_AT_ONCE, Threads.named("latest"));
   private CompletableFuture<T> next;
   private long nextAskedNanos;
+  private long lastBegunNanos;
+  private int underWay;
 
   Latest(Supplier<T> look, Duration deadline) {
     this.look = look;
@@ -37,10 +45,10 @@ final class Latest<T> implements AutoCloseable {
       if (next == null) {
         next = new CompletableFuture<>();
         nextAskedNanos = System.nanoTime();
-        thread.execute(this::lookOnce);
+        threads.execute(this::lookOnce);
       }
       result = next;
-      // While a read hangs, latecomers are refused at once and can try another server.
+      // While all reads hang, latecomers are refused at once and can try another server.
       leftNanos = nextAskedNanos + deadline.toNanos() - System.nanoTime();
     }
     try {
@@ -56,16 +64,32 @@ final class Latest<T> implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.shutdown();
+    threads.shutdown();
   }
 
   private void lookOnce() {
-    CompletableFuture<T> result;
+    begin().completeAsync(look, Runnable::run);
     synchronized (this) {
-      result = next;
-      next = null;
+      underWay--;
+      notifyAll();
     }
-    result.completeAsync(look, Runnable::run);
+  }
+
+  /** Waits until the next read may begin, and returns what its callers wait for. */
+  private synchronized CompletableFuture<T> begin() {
+    long due = lastBegunNanos + 1000000L * dev.deltaforge.store.Knobs.get("spacing", 20);
+    try {
+      while (underWay > 0 && due - System.nanoTime() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, due - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    underWay++;
+    lastBegunNanos = System.nanoTime();
+    CompletableFuture<T> result = next;
+    next = null;
+    return result;
   }
 
   private static DeltaForgeException unconfirmed(String reason, Exception cause) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -14,6 +16,28 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class LatestTest {
+  @Test
+  void aSlowLookDoesNotHoldUpTheNext() throws Exception {
+    var looks = new AtomicLong();
+    var begun = new CompletableFuture<Void>();
+    var release = new CompletableFuture<Long>();
+    Supplier<Long> firstHangs =
+        () -> {
+          long number = looks.incrementAndGet();
+          return begun.complete(null) ? release.join() : number;
+        };
+    try (var latest = new Latest<>(firstHangs, Duration.ofSeconds(30))) {
+      var first = new FutureTask<>(latest::get);
+      new Thread(first).start();
+      begun.join();
+
+      assertThat(latest.get()).isEqualTo(2);
+
+      release.complete(1L);
+      assertThat(first.get()).isEqualTo(1);
+    }
+  }
+
   @Test
   void nobodyGetsALookThatBeganBeforeItAsked() throws Exception {
     var head = new AtomicLong();

@@ -25,6 +25,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.util.Daemon;
@@ -34,11 +35,12 @@ final class HdfsStorage implements Storage {
   private final Hdfs hdfs;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
   private final Callers callers = new Callers(threads);
+  private final Pipelines pipelines = new Pipelines();
   private final HedgedWrites hedged;
 
   HdfsStorage(String location, Configuration settings) {
     hdfs = Hdfs.connect(location, settings);
-    hedged = new HedgedWrites(hdfs, threads);
+    hedged = new HedgedWrites(hdfs, threads, pipelines);
   }
 
   @Override
@@ -151,6 +153,20 @@ final class HdfsStorage implements Storage {
   @Override
   public void expectReaders(List<String> paths, int machines) {
     new PopularFiles(hdfs).expectReaders(paths, machines);
+  }
+
+  @Override
+  public void sendUploadsTo(Collection<String> hosts) {
+    Set<String> wanted = Set.copyOf(hosts);
+    try {
+      pipelines.sendUploadsTo(
+          Stream.of(hdfs.client().getDataNodeStats(DatanodeReportType.LIVE))
+              .filter(node -> wanted.contains(node.getHostName()) || wanted.contains(node.getIpAddr()))
+              .map(Pipeline::addressOf)
+              .toList());
+    } catch (IOException refusedOrUnreachable) {
+      // Some clusters list their DataNodes only to an administrator. Uploads then go anywhere.
+    }
   }
 
   @Override

@@ -3,6 +3,9 @@ package dev.deltaforge.spark.hdfs;
 import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import dev.deltaforge.store.Knobs;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -31,10 +34,12 @@ final class HedgedWrites {
 
   private final Hdfs hdfs;
   private final Executor threads;
-  private final Semaphore turns = new Semaphore(WRITES_AT_ONCE, true);
+  private final Pipelines pipelines;
+  private final Semaphore turns = new Semaphore(384, true);
   private final AtomicLong usualMillis = new AtomicLong();
 
-  HedgedWrites(Hdfs hdfs, Executor threads) {
+  HedgedWrites(Hdfs hdfs, Executor threads, Pipelines pipelines) {
+ this.pipelines = pipelines;
     this.hdfs = hdfs;
     this.threads = threads;
   }
@@ -53,20 +58,44 @@ final class HedgedWrites {
 
   /** As {@link #write}, but waits its turn. Log entries do not, since many wait for each. */
   SyncedFile writeInTurn(String path, byte[] bytes, int length, Then then) throws IOException {
+    int permits = 384 / Knobs.get("writes", 32);
     try {
-      turns.acquire();
+      turns.acquire(permits);
     } catch (InterruptedException e) {
       throw Hdfs.interrupted();
     }
     try {
       return write(path, bytes, length, then);
     } finally {
-      turns.release();
+      turns.release(permits);
     }
   }
 
   /** Returns the file that holds the bytes: {@code path}, or a twin in its folder. */
   SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
+    if (then == Then.WRITE_ON || Knobs.get("sticky", 1) == 0) {
+      return race(path, bytes, length, then, List.of());
+    }
+    Pipeline pipeline = pipelines.take(path, length);
+    boolean worked = false;
+    try {
+      SyncedFile file = race(path, bytes, length, then, pipeline.nodes);
+      worked = file.path().equals(path);
+      if (worked && pipeline.nodes.isEmpty()) {
+        pipeline.nodes = file.holders();
+      }
+      return file;
+    } finally {
+      if (worked) {
+        pipelines.giveBack(path, pipeline);
+      } else {
+        pipelines.drop(pipeline);
+      }
+    }
+  }
+
+  /** Only the first attempt asks for the {@code favoured} DataNodes. */
+  private SyncedFile race(String path, byte[] bytes, int length, Then then, List<InetSocketAddress> favoured) throws IOException {
     CompletionService<Boolean> attempts = new ExecutorCompletionService<>(threads);
     CompletableFuture<SyncedFile> winner = new CompletableFuture<>();
     long leastPatience = hdfs.duration("hedge-write-after").toMillis();
@@ -76,7 +105,9 @@ final class HedgedWrites {
       while (true) {
         if (started < MOST_ATTEMPTS) {
           String name = started++ == 0 ? path : stagingName(path);
-          attempts.submit(() -> attempt(name, !name.equals(path), bytes, length, then, winner));
+          boolean isTwin = !name.equals(path);
+          List<InetSocketAddress> nodes = isTwin ? List.of() : favoured;
+          attempts.submit(() -> attempt(name, isTwin, nodes, bytes, length, then, winner));
         }
         long patience = Math.max(leastPatience, SLOW_FACTOR * usualMillis.get());
         Future<Boolean> ended = attempts.poll(patience, TimeUnit.MILLISECONDS);
@@ -109,13 +140,14 @@ final class HedgedWrites {
   private boolean attempt(
       String name,
       boolean isTwin,
+ List<InetSocketAddress> favoured,
       byte[] bytes,
       int length,
       Then then,
       CompletableFuture<SyncedFile> winner)
       throws IOException {
     long start = System.nanoTime();
-    SyncedFile file = new SyncedFile(hdfs, name);
+    SyncedFile file = new SyncedFile(hdfs, name, favoured);
     boolean useful = false;
     try {
       file.write(bytes, 0, length);

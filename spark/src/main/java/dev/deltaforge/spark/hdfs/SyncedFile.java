@@ -2,7 +2,9 @@ package dev.deltaforge.spark.hdfs;
 
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
-import java.util.EnumSet;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.Path;
@@ -23,20 +25,16 @@ final class SyncedFile {
   private final long failoversBefore = CountedFailovers.count();
   private final FSDataOutputStream out;
 
-  SyncedFile(Hdfs hdfs, String path) throws IOException {
+  /** Asks for the {@code favoured} DataNodes, if there are any. */
+  SyncedFile(Hdfs hdfs, String path, List<InetSocketAddress> favoured) throws IOException {
     this.hdfs = hdfs;
     this.path = path;
-    Path file = hdfs.resolve(path);
-    this.out =
-        hdfs.client()
-            .createNonRecursive(
-                file,
-                FsPermission.getFileDefault(),
-                EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK),
-                BUFFER_BYTES,
-                hdfs.client().getDefaultReplication(file),
-                hdfs.client().getDefaultBlockSize(file),
-                null);
+    // The builder makes no missing folder, unless it is told to.
+    var builder = hdfs.client().createFile(hdfs.resolve(path));
+    if (!favoured.isEmpty()) {
+      builder.favoredNodes(favoured.toArray(InetSocketAddress[]::new));
+    }
+    out = builder.overwrite(false).syncBlock().bufferSize(BUFFER_BYTES).build();
   }
 
   void write(byte[] bytes, int offset, int length) throws IOException {
@@ -46,6 +44,18 @@ final class SyncedFile {
   /** Returns once every DataNode of the pipeline has all that was written. */
   void flush() throws IOException {
     out.hflush();
+  }
+
+  /** Returns the DataNodes of a finished file's first block, nearest first, or none. */
+  List<InetSocketAddress> holders() {
+    try {
+      return hdfs.blocks(path, 0, 1).stream()
+          .flatMap(block -> Stream.of(block.getLocations()))
+          .map(Pipeline::addressOf)
+          .toList();
+    } catch (IOException e) {
+      return List.of();
+    }
   }
 
   String path() {

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** The published versions. An entry's summary is the version, and its body the state. */
 public final class VersionLog {
@@ -37,9 +38,18 @@ public final class VersionLog {
 
   /** Returns the confirmed last version. */
   public Version head() {
+    return last(log::head);
+  }
+
+  /** As {@link #head}. See {@link Log#headUnshared}. */
+  public Version headUnshared() {
+    return last(log::headUnshared);
+  }
+
+  private Version last(LongSupplier number) {
     Optional<Version> head;
     do {
-      head = version(log.head());
+      head = version(number.getAsLong());
     } while (head.isEmpty());
     return head.get();
   }

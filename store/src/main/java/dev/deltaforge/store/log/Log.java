@@ -54,6 +54,11 @@ public final class Log {
     return barriers.join(null);
   }
 
+  /** As {@link #head}, but starts at once, beside any other call, as another process would. */
+  public long headUnshared() {
+    return confirm();
+  }
+
   /**
    * Returns a confirmed number, and syncs only if it sees something new. So it is cheap to poll,
    * but during a failover of the storage it may miss the newest entries.

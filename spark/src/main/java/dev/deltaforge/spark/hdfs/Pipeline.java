@@ -1,0 +1,27 @@
+package dev.deltaforge.spark.hdfs;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.apache.hadoop.hdfs.protocol.DatanodeID;
+
+/** The DataNodes that a write asks for, in order. {@link Pipelines} guards its counts. */
+final class Pipeline {
+  /** Empty until the NameNode has chosen them. */
+  volatile List<InetSocketAddress> nodes;
+
+  /** Whether several writes may use it at once. */
+  final boolean isShared;
+
+  int writes;
+  long bytes;
+
+  Pipeline(List<InetSocketAddress> nodes, boolean isShared) {
+ this.isShared = isShared;
+    this.nodes = nodes;
+  }
+
+  /** Names a DataNode as Hadoop's client does, which would otherwise warn at every write. */
+  static InetSocketAddress addressOf(DatanodeID node) {
+    return InetSocketAddress.createUnresolved(node.getHostName(), node.getXferPort());
+  }
+}
