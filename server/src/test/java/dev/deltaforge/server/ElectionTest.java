@@ -15,13 +15,12 @@ import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
 import dev.deltaforge.server.election.ZooKeeperCouncil;
 import dev.deltaforge.store.error.ErrorCode;
-import java.net.Socket;
-import java.net.URI;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +116,8 @@ class ElectionTest extends ServerCase {
   @Test
   void anUploadAtOneServerIsCountedAtAnotherUntilItEndsOrBreaksOff() throws Exception {
     URI url = URI.create(second.url());
-    String start = "PUT /v1/inputs/documents/batches/%s HTTP/1.1\r\nHost: %s\r\nContent-Length: 2\r\n\r\n\n";
+    String start =
+        "PUT /v1/inputs/documents/batches/%s HTTP/1.1\r\nHost: %s\r\nContent-Length: 2\r\n\r\n\n";
     try (var ending = new Socket(url.getHost(), url.getPort());
         var broken = new Socket(url.getHost(), url.getPort())) {
       ending.getOutputStream().write(start.formatted("a", url.getAuthority()).getBytes(UTF_8));

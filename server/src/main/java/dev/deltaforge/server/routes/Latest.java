@@ -27,7 +27,8 @@ final class Latest<T> implements AutoCloseable {
 
   private final Supplier<T> look;
   private final Duration deadline;
-  private final ExecutorService threads = Executors.newFixedThreadPool(MOST_AT_ONCE, Threads.named("latest"));
+  private final ExecutorService threads =
+      Executors.newFixedThreadPool(MOST_AT_ONCE, Threads.named("latest"));
   private CompletableFuture<T> next;
   private long nextAskedNanos;
   private long lastBegunNanos;
@@ -77,7 +78,7 @@ final class Latest<T> implements AutoCloseable {
 
   /** Waits until the next read may begin, and returns what its callers wait for. */
   private synchronized CompletableFuture<T> begin() {
-    long due = lastBegunNanos + 1000000L * dev.deltaforge.store.Knobs.get("spacing", 20);
+    long due = lastBegunNanos + SPACING.toNanos();
     try {
       while (underWay > 0 && due - System.nanoTime() > 0) {
         TimeUnit.NANOSECONDS.timedWait(this, due - System.nanoTime());

@@ -73,7 +73,9 @@ class BurstTest {
   private int firstDue(int from, IntUnaryOperator pending, IntUnaryOperator uploads) {
     return IntStream.range(from, 1000)
         .filter(
-            t -> burst.isOver(EPOCH.plusMillis(100L * t), pending.applyAsInt(t), uploads.applyAsInt(t)))
+            t ->
+                burst.isOver(
+                    EPOCH.plusMillis(100L * t), pending.applyAsInt(t), uploads.applyAsInt(t)))
         .findFirst()
         .orElseThrow();
   }

@@ -161,7 +161,8 @@ final class HdfsStorage implements Storage {
     try {
       pipelines.sendUploadsTo(
           Stream.of(hdfs.client().getDataNodeStats(DatanodeReportType.LIVE))
-              .filter(node -> wanted.contains(node.getHostName()) || wanted.contains(node.getIpAddr()))
+              .filter(
+                  node -> wanted.contains(node.getHostName()) || wanted.contains(node.getIpAddr()))
               .map(Pipeline::addressOf)
               .toList());
     } catch (IOException refusedOrUnreachable) {

@@ -5,7 +5,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import dev.deltaforge.store.Knobs;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -35,11 +34,11 @@ final class HedgedWrites {
   private final Hdfs hdfs;
   private final Executor threads;
   private final Pipelines pipelines;
-  private final Semaphore turns = new Semaphore(384, true);
+  private final Semaphore turns = new Semaphore(WRITES_AT_ONCE, true);
   private final AtomicLong usualMillis = new AtomicLong();
 
   HedgedWrites(Hdfs hdfs, Executor threads, Pipelines pipelines) {
- this.pipelines = pipelines;
+    this.pipelines = pipelines;
     this.hdfs = hdfs;
     this.threads = threads;
   }
@@ -58,44 +57,38 @@ final class HedgedWrites {
 
   /** As {@link #write}, but waits its turn. Log entries do not, since many wait for each. */
   SyncedFile writeInTurn(String path, byte[] bytes, int length, Then then) throws IOException {
-    int permits = 384 / Knobs.get("writes", 32);
     try {
-      turns.acquire(permits);
+      turns.acquire();
     } catch (InterruptedException e) {
       throw Hdfs.interrupted();
     }
     try {
       return write(path, bytes, length, then);
     } finally {
-      turns.release(permits);
+      turns.release();
     }
   }
 
   /** Returns the file that holds the bytes: {@code path}, or a twin in its folder. */
   SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
-    if (then == Then.WRITE_ON || Knobs.get("sticky", 1) == 0) {
+    if (then == Then.WRITE_ON) {
       return race(path, bytes, length, then, List.of());
     }
     Pipeline pipeline = pipelines.take(path, length);
-    boolean worked = false;
-    try {
-      SyncedFile file = race(path, bytes, length, then, pipeline.nodes);
-      worked = file.path().equals(path);
-      if (worked && pipeline.nodes.isEmpty()) {
+    SyncedFile file = race(path, bytes, length, then, pipeline.nodes);
+    if (file.path().equals(path)) {
+      if (pipeline.nodes.isEmpty()) {
         pipeline.nodes = file.holders();
       }
-      return file;
-    } finally {
-      if (worked) {
-        pipelines.giveBack(path, pipeline);
-      } else {
-        pipelines.drop(pipeline);
-      }
+      pipelines.giveBack(path, pipeline);
     }
+    return file;
   }
 
   /** Only the first attempt asks for the {@code favoured} DataNodes. */
-  private SyncedFile race(String path, byte[] bytes, int length, Then then, List<InetSocketAddress> favoured) throws IOException {
+  private SyncedFile race(
+      String path, byte[] bytes, int length, Then then, List<InetSocketAddress> favoured)
+      throws IOException {
     CompletionService<Boolean> attempts = new ExecutorCompletionService<>(threads);
     CompletableFuture<SyncedFile> winner = new CompletableFuture<>();
     long leastPatience = hdfs.duration("hedge-write-after").toMillis();
@@ -140,7 +133,7 @@ final class HedgedWrites {
   private boolean attempt(
       String name,
       boolean isTwin,
- List<InetSocketAddress> favoured,
+      List<InetSocketAddress> favoured,
       byte[] bytes,
       int length,
       Then then,

@@ -4,19 +4,19 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 
-/** The DataNodes that a write asks for, in order. {@link Pipelines} guards its counts. */
+/** The DataNodes that a write asks for, in order. {@link Pipelines} guards its state. */
 final class Pipeline {
   /** Empty until the NameNode has chosen them. */
   volatile List<InetSocketAddress> nodes;
 
-  /** Whether several writes may use it at once. */
-  final boolean isShared;
+  /** Whether it is one of those that lead to the readers of uploads. */
+  final boolean isToReaders;
 
-  int writes;
+  boolean isBusy;
   long bytes;
 
-  Pipeline(List<InetSocketAddress> nodes, boolean isShared) {
- this.isShared = isShared;
+  Pipeline(List<InetSocketAddress> nodes, boolean isToReaders) {
+    this.isToReaders = isToReaders;
     this.nodes = nodes;
   }
 

@@ -16,15 +16,15 @@ import java.util.stream.IntStream;
  * DataNodes. On a large cluster nearly every write then pays for first contacts between machines,
  * and meets a DataNode whose code is still interpreted.
  *
- * <p>An upload goes to three of the hosts that will read it. Any other file takes a pipeline that
- * has just worked and is idle, or else lets the NameNode choose a new one. A pipeline is dropped
- * when a write on it fails or is overtaken, and when it has had its share of bytes, so that disks
- * fill evenly. All this is only a request: the NameNode replaces a DataNode that is silent or full,
- * or that would break its rule on racks. Thread-safe.
+ * <p>An upload goes to three of the hosts that will read it, if such a triple is idle, so a few
+ * readers never hold a burst up. Any other file takes a pipeline that has just worked and is idle,
+ * or else lets the NameNode choose a new one. A pipeline is dropped when a write on it fails or is
+ * overtaken, and when it has had its share of bytes, so that disks fill evenly. All this is only a
+ * request: the NameNode replaces a DataNode that is silent or full, or that would break its rule on
+ * racks. Thread-safe.
  */
 final class Pipelines {
   static final long MOST_BYTES = 128 << 20;
-  static final int MOST_WRITES_TO_READERS = 1;
 
   /** What a tiny file counts as, so that a pipeline with a dead DataNode is not kept for long. */
   private static final int LEAST_BYTES = 256 << 10;
@@ -44,7 +44,9 @@ final class Pipelines {
     List<InetSocketAddress> hosts =
         readers.stream()
             .distinct()
-            .sorted(Comparator.comparingLong(node -> Hashing.komihash5_0().hashCharsToLong(node.toString())))
+            .sorted(
+                Comparator.comparingLong(
+                    node -> Hashing.komihash5_0().hashCharsToLong(node.toString())))
             .toList();
     toReaders.clear();
     for (int first = 0; hosts.size() >= WIDTH && first < hosts.size(); first += WIDTH) {
@@ -52,38 +54,33 @@ final class Pipelines {
           new Pipeline(
               IntStream.range(first, first + WIDTH)
                   .mapToObj(i -> hosts.get(i % hosts.size()))
-                  .toList(), true));
+                  .toList(),
+              true));
     }
   }
 
-  /** Returns a pipeline for a file, which must then be given back or dropped. */
+  /** Returns a pipeline for a file, which is used again only if it is given back. */
   synchronized Pipeline take(String path, int bytes) {
-    Pipeline taken = path.startsWith(Folders.UPLOADS + "/") ? leastBusyToReaders() : null;
+    Pipeline taken = path.startsWith(Folders.UPLOADS + "/") ? idleToReaders() : null;
     if (taken == null) {
       taken = idleFor(path).isEmpty() ? new Pipeline(List.of(), false) : idleFor(path).pop();
     }
-    taken.writes++;
+    taken.isBusy = true;
     taken.bytes += Math.max(bytes, LEAST_BYTES);
     return taken;
   }
 
   synchronized void giveBack(String path, Pipeline pipeline) {
-    pipeline.writes--;
-    if (!pipeline.isShared && pipeline.bytes < MOST_BYTES && !pipeline.nodes.isEmpty()) {
+    pipeline.isBusy = false;
+    if (!pipeline.isToReaders && pipeline.bytes < MOST_BYTES && !pipeline.nodes.isEmpty()) {
       idleFor(path).push(pipeline);
     }
   }
 
-  synchronized void drop(Pipeline pipeline) {
-    toReaders.remove(pipeline);
-  }
-
-  private Pipeline leastBusyToReaders() {
+  private Pipeline idleToReaders() {
     return toReaders.stream()
-        .filter(pipeline -> pipeline.writes < MOST_WRITES_TO_READERS && pipeline.bytes < MOST_BYTES)
-        .min(
-            Comparator.<Pipeline>comparingInt(pipeline -> pipeline.writes)
-                .thenComparingLong(pipeline -> pipeline.bytes))
+        .filter(pipeline -> !pipeline.isBusy && pipeline.bytes < MOST_BYTES)
+        .min(Comparator.comparingLong(pipeline -> pipeline.bytes))
         .orElse(null);
   }
 

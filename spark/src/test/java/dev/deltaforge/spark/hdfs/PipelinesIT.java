@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PipelinesIT {
   @Test
-  void smallFilesStayOnAFewPipelinesAndOutliveTheirDataNodes(@TempDir Path folder) throws IOException {
+  void smallFilesStayOnAFewPipelinesAndOutliveTheirDataNodes(@TempDir Path folder)
+      throws IOException {
     try (var hdfs = new MiniHdfs(folder, 6);
         Storage storage = patient(hdfs)) {
       storage.makeRoot();
@@ -49,7 +50,8 @@ class PipelinesIT {
       file.write(new byte[10], 0, 10);
       file.finish();
     }
-    var blocks = hdfs.cluster.getFileSystem(0).getClient().getBlockLocations("/store/" + path, 0, 1);
+    var blocks =
+        hdfs.cluster.getFileSystem(0).getClient().getBlockLocations("/store/" + path, 0, 1);
     return Set.of(blocks[0].getNames());
   }
 }

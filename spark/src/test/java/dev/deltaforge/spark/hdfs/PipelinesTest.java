@@ -39,20 +39,7 @@ class PipelinesTest {
     assertThat(pipelines.take(UPLOAD, 1).nodes).isEmpty();
 
     pipelines.sendUploadsTo(THREE);
-    for (int i = 0; i < Pipelines.MOST_WRITES_TO_READERS; i++) {
-      assertThat(pipelines.take(UPLOAD, 1).nodes).hasSize(3);
-    }
-    assertThat(pipelines.take(UPLOAD, 1).nodes).isEmpty();
-  }
-
-  @Test
-  void aPipelineThatFailedIsNotAskedForAgain() {
-    pipelines.sendUploadsTo(THREE);
-    Pipeline other = pipelines.take(UPLOAD, 1);
-
-    pipelines.drop(pipelines.take(UPLOAD, 1));
-    pipelines.giveBack(UPLOAD, other);
-
+    assertThat(pipelines.take(UPLOAD, 1).nodes).hasSize(3);
     assertThat(pipelines.take(UPLOAD, 1).nodes).isEmpty();
   }
 
@@ -68,7 +55,9 @@ class PipelinesTest {
   }
 
   private static List<InetSocketAddress> nodes(int count) {
-    return IntStream.range(0, count).mapToObj(n -> InetSocketAddress.createUnresolved("host" + n, 1)).toList();
+    return IntStream.range(0, count)
+        .mapToObj(n -> InetSocketAddress.createUnresolved("host" + n, 1))
+        .toList();
   }
 
   private Pipeline write(String path, int bytes) {

@@ -74,9 +74,8 @@ final class Committer {
       long start = System.nanoTime();
       Optional<Map<String, Receipt>> receipts = tryCommit(offers);
       if (receipts.isPresent()) {
-        int fair = dev.deltaforge.store.Knobs.get("fair", 1);
-        long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS * (fair == 0 ? 1 : 4));
-        pauseNanos = commits.hasQueue() ? fair * took / 2 + ThreadLocalRandom.current().nextLong(took + 1) : 0;
+        long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
+        pauseNanos = commits.hasQueue() ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
         return receipts.get();
       }
     }

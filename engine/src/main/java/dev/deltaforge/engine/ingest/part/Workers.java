@@ -31,7 +31,7 @@ public final class Workers implements AutoCloseable {
   /** The caller counts as one of the threads. */
   public Workers(int threads) {
     this.threads = threads;
-    this.turns = new Semaphore(threads * 60, true);
+    this.turns = new Semaphore(threads, true);
     this.free = new Semaphore(threads - 1);
   }
 
@@ -52,16 +52,16 @@ public final class Workers implements AutoCloseable {
    * processors to readers. It does not wait long, since those others may be stuck in a write.
    */
   <T> T inTurn(Supplier<T> work) {
-    boolean hasTurn = false; int permits = threads * 60 / dev.deltaforge.store.Knobs.get("parse", threads);
+    boolean hasTurn = false;
     try {
-      hasTurn = turns.tryAcquire(permits, LONGEST_WAIT_MILLIS, TimeUnit.MILLISECONDS);
+      hasTurn = turns.tryAcquire(LONGEST_WAIT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     try {
       return work.get();
     } finally {
-      turns.release(hasTurn ? permits : 0);
+      turns.release(hasTurn ? 1 : 0);
     }
   }
 

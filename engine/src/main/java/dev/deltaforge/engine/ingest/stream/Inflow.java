@@ -46,7 +46,7 @@ final class Inflow {
   private synchronized Turn awaitRoom(long deadline) {
     try {
       while (deadline - nanoTime.getAsLong() > 0
-          && turns.stream().filter(Turn::keepsPace).count() >= dev.deltaforge.store.Knobs.get("inflow", AT_ONCE)) {
+          && turns.stream().filter(Turn::keepsPace).count() >= AT_ONCE) {
         wait(POLL_MILLIS);
       }
     } catch (InterruptedException e) {
