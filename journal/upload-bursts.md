@@ -1,0 +1,64 @@
+# A burst of uploads
+
+On 994 workers, a tick's 990 uploads were acknowledged after 8 to 12 s, against 6 s on 253, and 4 of 17 ticks fell into two runs. Reads had a p99 of 360 ms
+during uploads. **A burst now makes one run, and reads are somewhat faster. Acknowledgements are no faster at the size that we could try, and
+cost as much as before.** The targets of 5 s and 100 ms are both missed.
+
+## How it was measured
+
+Every 14 s, 64 workers sent 1,024 zstd uploads of 2.85 MB to three servers of 8 cores, while two more machines read 2,000 keys a second from all three.
+Workers were virtual machines of 1 core and 4 GiB, and the control machines had 4 cores. The same files were sent each time under new ids, so the runs found no
+changes and took 1 to 2 s. Commit `cfd8d88` has switches that we changed between bursts, so that the variants took turns on the same warm JVMs.
+Each figure is one burst. The same variant varied by 1.5 s, and the last eight bursts were all slower, so small differences mean nothing.
+Core-seconds cover 12 s, with the reads and the run.
+
+| workers, homes | variant | runs | acknowledged, p99, s | reads, p99, ms | servers + DataNodes, core-s |
+| --- | --- | --- | --- | --- | --- |
+| 64, 32 | before (`4c999cd`) | 4 to 6 | 6.9, 7.5, 6.1, 6.4, 6.6 | 190, 240, 150, 200, 160 | 125 to 130 |
+| 64, 32 | uploads on the homes, four at once for each triple | 1 | 8.1, 8.1, 8.2, 7.5 | 96, 91, 88, 120 | 120 to 126 |
+| 125, 125 | **as it is now** | 1 | 5.8, 5.7, 7.2 | 170, 150, 160 | 120 to 134 |
+| | with a longer pause between commits, as in the next three rows | 1 | 6.0, 5.7 | 120, 170 | 124 to 135 |
+| | HDFS chooses the DataNodes | 1 | 5.6, 6.1, 6.6 | 160, 140, 160 | 124 to 127 |
+| | 64 writes and 12 senders at once, for 32 and 8 | 1 | 6.2, 5.4 | 190, 150 | 125 to 126 |
+| | one barrier at a time | 1 | 6.3, 8.0, 7.1 | 200, 240, 180 | 124 to 131 |
+| | five parsers at once, for eight | 1 | 7.3, 6.6 | 170, 160 | 129 to 132 |
+| | five parsers and four senders | 1 | 9.0, 9.8 | 230, 340 | 127 to 135 |
+
+## One burst, one run
+
+The leader used to look only at accepted batches. It started a run after a gap of an eighth of the last run's time, or after twice that time in all.
+But acknowledgements come in lumps, with gaps of up to a second, and a burst can outlast two short runs.
+
+Now each server keeps its count of uploads under way in ZooKeeper, and `Burst` waits for the sum to reach zero. To wait for that alone would
+let a steady stream, or one stalled client, put a run off for ever, so it has [two limits](../docs/http.md#who-runs-and-when). The price is that a batch which
+arrives beside a slow upload may wait for up to one run's time, once. Before, all 14 warm bursts fell into three to six runs. Afterwards none of over 45 was split.
+
+## Where the files go
+
+HDFS sends each file through three random DataNodes. With 994 of them, nearly every write crosses links that have been idle, where a first packet could take seconds.
+That includes each log entry, for which a whole group of uploads waits. `Pipelines` therefore asks for the same triples again, and sends uploads to triples of homes.
+A burst to 125 homes then needs about 210 links between servers and DataNodes, where it needed up to 3,000, and the run finds each upload on a home's own disk.
+
+**That gain is reasoned, and not measured.** Our network has no such delay below 256 machines, and on 125 workers the placement made no difference.
+
+Our first version let each server write four files at once to a triple. With 32 homes, that was slower than before. Each home took 250 MB, its one core was never idle,
+and the other workers had no writes. Now a triple takes one file at a time from each server, and the rest go to other DataNodes. We did not measure that on 32 homes again.
+More writes at once did not help there either: 64, 96 and 128 gave 7.4, 7.8 and 8.8 s.
+
+A worker's state files could have followed the ring of [helpers](damaged-network.md). Remembering the last pipeline that worked needs nothing from the driver, and serves the servers too.
+
+## Reads
+
+A read of the latest version needs a barrier that began after it arrived. Barriers ran one after another, so a read waited for up to two. Now the next one starts
+20 ms after the last, if that has not ended. Which barrier may answer which read is unchanged. A lease would avoid the barrier, but clocks would then decide
+what is safe, so we again did not build one. Reads stayed under 100 ms only while slow DataNodes held the servers back.
+
+## What is left
+
+- **The servers' machines are the limit.** With plain sockets and no other work, taking in and sending on a burst's bytes took 2.4 to 3.2 s. The first
+  acknowledgement comes after 1.4 s. More servers should help, but were not tried.
+- **The cost has no hot spot.** Over half of a DataNode's time is in the kernel, and no function of Hadoop's took 1%. We had guessed that checksums were slow there, and they are not.
+  To halve the cost, fewer bytes must be stored: 98% of a tick's lines are unchanged. [That would change what "never lost" rests on](ingest.md#nearer-the-floor).
+- **One server can win nearly every slot of the batch log,** and the others' uploads are then acknowledged together near the end. Pausing for longer after a win spread the
+  acknowledgements out, but did not bring the last one forward, so we removed it.
+- **The scan does not overlap the uploads.** It only finds their bytes nearby.
