@@ -185,7 +185,7 @@ public final class Fixtures {
     write(store.storage(), draft.stateFolder() + "/failed", "never named");
     String total = Integer.toString(read(store, kept).size());
     Segment count = write(store.storage(), draft.stateFolder() + "/count", total);
-    return new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of());
+    return new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of(), Map.of());
   }
 
   private static void readHeldVersion(Store store, Draft draft, long version) {

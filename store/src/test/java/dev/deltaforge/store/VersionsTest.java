@@ -68,7 +68,7 @@ class VersionsTest {
       segments.add(
           new Segment(file, random.nextInt(), 1L << 33, 90, i, i + 8, 1 << 20, 1 << 24, digest));
     }
-    State state = new State(Map.of("set", segments), Map.of("note", new byte[] {0, -1}));
+    State state = new State(Map.of("set", segments), Map.of(), Map.of("note", new byte[] {0, -1}));
     Table table =
         new Table("t", (Shape.Struct) Codec.of(Row.class).shape(), 1, state.digest("set"));
     Version version =
@@ -247,6 +247,6 @@ class VersionsTest {
 
   private State stateOf(Draft draft) {
     Segment merged = write(storage, draft.stateFolder() + "/merged", "merged");
-    return new State(Map.of(Fixtures.WORDS, List.of(merged)), Map.of());
+    return new State(Map.of(Fixtures.WORDS, List.of(merged)), Map.of(), Map.of());
   }
 }

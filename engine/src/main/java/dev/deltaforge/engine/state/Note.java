@@ -27,7 +27,7 @@ public record Note<T>(String name, Codec<T> codec) {
     codec.write(bytes, value);
     Map<String, byte[]> notes = new HashMap<>(state.notes());
     notes.put(name, bytes.toArray());
-    return new State(state.sets(), Map.copyOf(notes));
+    return new State(state.sets(), state.blobs(), Map.copyOf(notes));
   }
 
   static boolean isLasting(String name) {

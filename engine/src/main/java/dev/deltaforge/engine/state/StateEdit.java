@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.HashMap;
@@ -12,10 +13,12 @@ import java.util.TreeMap;
 /** Makes one state from another, by adding and removing segments. */
 public final class StateEdit {
   private final Map<String, Set<Segment>> sets = new HashMap<>();
+  private final Map<String, List<BlobFile>> blobs;
   private final Map<String, byte[]> notes;
 
   public StateEdit(State state) {
     state.sets().forEach(this::add);
+    blobs = new TreeMap<>(state.blobs());
     notes = state.notes();
   }
 
@@ -25,7 +28,7 @@ public final class StateEdit {
     sets.keySet().removeIf(set -> !Sets.isPrecious(set));
     Map<String, byte[]> notes = new HashMap<>(state.notes());
     notes.keySet().removeIf(name -> !Note.isLasting(name));
-    return new State(sets, notes);
+    return new State(sets, state.blobs(), notes);
   }
 
   public void add(String set, List<Segment> segments) {
@@ -40,6 +43,6 @@ public final class StateEdit {
     Map<String, List<Segment>> done = new TreeMap<>();
     sets.forEach((set, segments) -> done.put(set, List.copyOf(segments)));
     done.values().removeIf(List::isEmpty);
-    return new State(done, notes);
+    return new State(done, new TreeMap<>(blobs), notes);
   }
 }

@@ -20,7 +20,14 @@ import java.util.zip.CRC32C;
  */
 public final class EntryFile implements AutoCloseable {
   private static final int MAGIC = 0x44464C47;
-  private static final int FORMAT = 1;
+
+  /**
+   * Release 0.1 reads only format 1. It does not know that a version names blob files, so it must
+   * stop at these entries before its clean-up takes those files for garbage.
+   */
+  private static final int FORMAT = 2;
+
+  private static final int OLDEST_FORMAT = 1;
   private static final int HEADER = 32;
   private static final int CHECKSUM = Integer.BYTES;
 
@@ -76,11 +83,11 @@ public final class EntryFile implements AutoCloseable {
   }
 
   private void check(int magic, int format, long number, long expected) {
-    if (magic == MAGIC && format != FORMAT) {
+    if (magic == MAGIC && (format < OLDEST_FORMAT || format > FORMAT)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
-          "%s has format %d, and this DeltaForge reads format %d. Use the release that wrote it."
-              .formatted(path, format, FORMAT));
+          "%s has format %d, and this DeltaForge reads formats %d to %d. Use the release that wrote it."
+              .formatted(path, format, OLDEST_FORMAT, FORMAT));
     }
     if (magic != MAGIC || number != expected) {
       throw new DamagedFileException(path, "it does not hold entry " + expected);

@@ -28,7 +28,7 @@ final class Blocks {
       if (packed.length < Compression.bound(raw.length())) {
         packed = new byte[Compression.bound(raw.length() + raw.length() / 8)];
       }
-      int size = wanted.compress(raw.bytes(), raw.length(), packed);
+      int size = wanted.compress(raw.bytes(), 0, raw.length(), packed);
       if (size <= raw.length() - raw.length() / 4) {
         out.writeBytes(packed, 0, size);
         used = wanted;

@@ -7,28 +7,28 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import net.jpountz.lz4.LZ4Factory;
 
 /** The ways to pack a block. A block names its way by the position in this list. */
-enum Compression {
+public enum Compression {
   NONE {
     @Override
-    int compress(byte[] raw, int size, byte[] into) {
-      System.arraycopy(raw, 0, into, 0, size);
+    public int compress(byte[] raw, int offset, int size, byte[] into) {
+      System.arraycopy(raw, offset, into, 0, size);
       return size;
     }
 
     @Override
-    void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
+    public void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
       System.arraycopy(packed, offset, into, 0, size);
     }
   },
 
   LZ4 {
     @Override
-    int compress(byte[] raw, int size, byte[] into) {
-      return LZ4_CODECS.fastCompressor().compress(raw, 0, size, into, 0);
+    public int compress(byte[] raw, int offset, int size, byte[] into) {
+      return LZ4_CODECS.fastCompressor().compress(raw, offset, size, into, 0);
     }
 
     @Override
-    void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
+    public void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
       LZ4_CODECS.safeDecompressor().decompress(packed, offset, size, into, 0, rawSize);
     }
   },
@@ -39,16 +39,16 @@ enum Compression {
     private final Queue<ZstdDecompressCtx> decompressors = new ConcurrentLinkedQueue<>();
 
     @Override
-    int compress(byte[] raw, int size, byte[] into) {
+    public int compress(byte[] raw, int offset, int size, byte[] into) {
       ZstdCompressCtx idle = compressors.poll();
       ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setLevel(1);
-      int packedSize = context.compressByteArray(into, 0, into.length, raw, 0, size);
+      int packedSize = context.compressByteArray(into, 0, into.length, raw, offset, size);
       compressors.add(context);
       return packedSize;
     }
 
     @Override
-    void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
+    public void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
       ZstdDecompressCtx idle = decompressors.poll();
       ZstdDecompressCtx context = idle != null ? idle : new ZstdDecompressCtx();
       context.decompressByteArray(into, 0, rawSize, packed, offset, size);
@@ -59,11 +59,12 @@ enum Compression {
   private static final LZ4Factory LZ4_CODECS = LZ4Factory.fastestInstance();
 
   /** Returns enough room for any of these to compress {@code size} bytes into. */
-  static int bound(int size) {
+  public static int bound(int size) {
     return size + size / 128 + 128;
   }
 
-  abstract int compress(byte[] raw, int size, byte[] into);
+  /** Fills {@code into} from its start, and returns how many bytes that took. */
+  public abstract int compress(byte[] raw, int offset, int size, byte[] into);
 
-  abstract void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize);
+  public abstract void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize);
 }

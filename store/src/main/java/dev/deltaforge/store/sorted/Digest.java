@@ -29,6 +29,16 @@ public record Digest(long rows, long hash) implements Serializable {
     return "%016x".formatted(hash);
   }
 
+  /** Returns the hash of one row, which starts with its partition. */
+  public static long hashOf(byte[] row, int length) {
+    return hashOf(row, 0, length);
+  }
+
+  private static long hashOf(byte[] bytes, int offset, int length) {
+    // Odd, so that no weight can multiply it to zero.
+    return HASH.hashBytesToLong(bytes, offset + Partitions.PREFIX, length - Partitions.PREFIX) | 1;
+  }
+
   /** A digest in the making. */
   public static final class Sum {
     private long rows;
@@ -41,10 +51,8 @@ public record Digest(long rows, long hash) implements Serializable {
 
     /** Adds the row that starts, with its partition, at {@code offset}. */
     public void add(byte[] bytes, int offset, int length, long weight) {
-      int prefix = Partitions.PREFIX;
       rows += weight;
-      // Odd, so that no weight can multiply it to zero.
-      hash += weight * (HASH.hashBytesToLong(bytes, offset + prefix, length - prefix) | 1);
+      hash += weight * hashOf(bytes, offset, length);
     }
 
     public Digest digest() {

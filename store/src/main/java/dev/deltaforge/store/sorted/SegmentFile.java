@@ -12,9 +12,11 @@ import java.util.List;
  */
 public final class SegmentFile implements AutoCloseable {
   private static final byte[] MAGIC = {'D', 'F', 'S', 'E', 'G', 0, 0, 1};
+  private static final int BUFFER_BYTES = 256 << 10;
 
   private final FileSystem files;
   private final String path;
+  private final RowWriter buffered = new RowWriter();
   private NewFile file;
   private long size;
 
@@ -60,6 +62,7 @@ public final class SegmentFile implements AutoCloseable {
   /** Makes the finished segments durable. */
   public synchronized void finish() {
     if (file != null) {
+      flush();
       file.finish();
     }
   }
@@ -81,13 +84,40 @@ public final class SegmentFile implements AutoCloseable {
 
   /** Appends bytes, which need be no part of a segment, and returns their offset. */
   public synchronized long append(byte[] bytes, int length) {
+    flush();
+    long offset = reserve(length);
+    file.write(bytes, 0, length);
+    return offset;
+  }
+
+  /** As {@link #append}, for many small pieces, which are written together. */
+  public synchronized long appendBuffered(byte[] bytes, int from, int length) {
+    if (buffered.length() + length > BUFFER_BYTES) {
+      flush();
+    }
+    long offset = reserve(length);
+    if (length > BUFFER_BYTES) {
+      file.write(bytes, from, length);
+    } else {
+      buffered.writeBytes(bytes, from, from + length);
+    }
+    return offset;
+  }
+
+  private long reserve(int length) {
     if (file == null) {
       file = files.create(path);
       file.write(MAGIC, 0, MAGIC.length);
       size = MAGIC.length;
     }
-    file.write(bytes, 0, length);
     size += length;
     return size - length;
+  }
+
+  private void flush() {
+    if (buffered.length() > 0) {
+      file.write(buffered.bytes(), 0, buffered.length());
+      buffered.truncate(0);
+    }
   }
 }

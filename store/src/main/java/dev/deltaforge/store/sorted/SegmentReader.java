@@ -48,11 +48,13 @@ public final class SegmentReader implements AutoCloseable {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
   }
 
-  OpenFile file(String path) {
+  /** Returns a file, which stays open until this reader is closed. */
+  public OpenFile file(String path) {
     return open.computeIfAbsent(path, files::open);
   }
 
-  void count(int bytes) {
+  /** Adds to {@link #bytesRead}. */
+  public void count(int bytes) {
     bytesRead += bytes;
   }
 }

@@ -64,7 +64,8 @@ final class Publisher implements AutoCloseable {
     Version base = store.head();
     try (Draft draft = store.draft(base)) {
       byLane.forEach((lane, sorted) -> write(draft.stateFolder() + "/" + lane, sorted));
-      State state = new State(Map.of(Table.setOf(TABLE), List.copyOf(segments)), Map.of());
+      State state =
+          new State(Map.of(Table.setOf(TABLE), List.copyOf(segments)), Map.of(), Map.of());
       Table table = new Table(TABLE, shape, keyFields, state.digest(Table.setOf(TABLE)));
       draft.commit(
           new Version(

@@ -1,0 +1,42 @@
+package dev.deltaforge.store.blob;
+
+import java.io.Serializable;
+import java.util.Collection;
+
+/**
+ * Names the bodies that one file holds for one set, in the order of their keys. The file may hold
+ * segments too. A version names it for as long as any of that version's rows points into it.
+ *
+ * @param id what a {@link BlobPointer} calls it; random
+ * @param lastPartition inclusive
+ * @param end the offset after its last body
+ * @param bytes how much of the file its bodies take, live or dead
+ * @param live the bodies that the version's rows point to
+ */
+public record BlobFile(
+    long id,
+    String file,
+    int firstPartition,
+    int lastPartition,
+    long end,
+    long bytes,
+    BlobUsage live)
+    implements Serializable {
+  public static long bytesOf(Collection<BlobFile> files) {
+    return files.stream().mapToLong(BlobFile::bytes).sum();
+  }
+
+  public static BlobUsage usageOf(Collection<BlobFile> files) {
+    return files.stream().map(BlobFile::live).reduce(BlobUsage.NONE, BlobUsage::plus);
+  }
+
+  /** Returns whether it may hold bodies of a partition from {@code first} to {@code last}. */
+  public boolean overlaps(int first, int last) {
+    return firstPartition <= last && first <= lastPartition;
+  }
+
+  /** Returns the same file, after the rows that {@code released} sums up were retracted. */
+  public BlobFile without(BlobUsage released) {
+    return new BlobFile(id, file, firstPartition, lastPartition, end, bytes, live.minus(released));
+  }
+}

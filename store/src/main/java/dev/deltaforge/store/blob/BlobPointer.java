@@ -1,0 +1,69 @@
+package dev.deltaforge.store.blob;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.sorted.Digest;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The end of a row whose body is in a blob file. What comes before it, such as the record's key and
+ * fingerprint, is the row's <em>head</em>.
+ *
+ * <pre>
+ * row         = head, record hash (8), offset (8), stored size (4), raw size (4), file id (8), mark (8)
+ * stored body = the body as a zstd frame, or as it is if that is no smaller; CRC32C (4)
+ * </pre>
+ *
+ * <p>The checksum also covers the head, so one record's body cannot pass for another's. It does not
+ * cover the place, so a body moves to another file as it is.
+ *
+ * <p>Rows with inline bodies have no tag, because release 0.1 wrote none. A pointer is recognised
+ * by its mark, and a record that happens to end in those bytes is never stored inline.
+ *
+ * @param recordHash the {@link Digest#hashOf hash} of the row with its body inline
+ */
+public record BlobPointer(long recordHash, long offset, int storedSize, int rawSize, long fileId) {
+  static final int BYTES = 40;
+  static final int CHECKSUM = Integer.BYTES;
+
+  /** Drawn at random, and not valid as UTF-8. */
+  private static final long MARK = 0xF8B1_0BC3_97E4_D5FAL;
+
+  /** Returns whether a stored row ends in a pointer. */
+  public static boolean isIn(byte[] row, int length) {
+    return length > BYTES && ByteBuffer.wrap(row).getLong(length - Long.BYTES) == MARK;
+  }
+
+  /** Returns the pointer that a stored row ends in. */
+  public static BlobPointer in(byte[] row, int length) {
+    ByteBuffer in = ByteBuffer.wrap(row, length - BYTES, BYTES);
+    return new BlobPointer(in.getLong(), in.getLong(), in.getInt(), in.getInt(), in.getLong());
+  }
+
+  /** Returns the length that a stored row has with its body inline, without reading the body. */
+  public static int recordLength(byte[] row, int length) {
+    return isIn(row, length) ? length - BYTES + in(row, length).rawSize : length;
+  }
+
+  /** Returns the digest that a stored row has with its body inline, without reading the body. */
+  public static Digest recordDigest(byte[] row, int length, long weight) {
+    long hash = isIn(row, length) ? in(row, length).recordHash : Digest.hashOf(row, length);
+    return new Digest(weight, weight * hash);
+  }
+
+  static int checksum(byte[] row, int headEnd, byte[] body, int offset, int size) {
+    CRC32C crc = new CRC32C();
+    crc.update(row, 0, headEnd);
+    crc.update(body, offset, size);
+    return (int) crc.getValue();
+  }
+
+  void appendTo(RowWriter head) {
+    head.writeFixed(recordHash, Long.BYTES);
+    head.writeFixed(offset, Long.BYTES);
+    head.writeFixed(storedSize, Integer.BYTES);
+    head.writeFixed(rawSize, Integer.BYTES);
+    head.writeFixed(fileId, Long.BYTES);
+    head.writeFixed(MARK, Long.BYTES);
+  }
+}

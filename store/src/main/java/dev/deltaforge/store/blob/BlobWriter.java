@@ -1,0 +1,64 @@
+package dev.deltaforge.store.blob;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.sorted.Compression;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.SegmentFile;
+import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Appends bodies to a file, in the order of their keys. For one thread. */
+public final class BlobWriter {
+  private final SegmentFile file;
+  private final long id = ThreadLocalRandom.current().nextLong();
+  private byte[] stored = {};
+  private BlobUsage usage = BlobUsage.NONE;
+  private int firstPartition = Partitions.MAX;
+  private int lastPartition;
+  private long end;
+
+  public BlobWriter(SegmentFile file) {
+    this.file = file;
+  }
+
+  /** Writes the record's bytes from {@code headEnd} on, and makes {@code row} point to them. */
+  public void add(RowWriter record, int headEnd, RowWriter row) {
+    int rawSize = record.length() - headEnd;
+    int room = Compression.bound(rawSize) + BlobPointer.CHECKSUM;
+    if (stored.length < room) {
+      stored = new byte[room + room / 8];
+    }
+    int size = Compression.ZSTD.compress(record.bytes(), headEnd, rawSize, stored);
+    if (size >= rawSize) {
+      size = Compression.NONE.compress(record.bytes(), headEnd, rawSize, stored);
+    }
+    ByteBuffer.wrap(stored)
+        .putInt(size, BlobPointer.checksum(record.bytes(), headEnd, stored, 0, size));
+    long hash = Digest.hashOf(record.bytes(), record.length());
+    row.truncate(0).writeBytes(record.bytes(), 0, headEnd);
+    append(ByteBuffer.wrap(stored, 0, size + BlobPointer.CHECKSUM), hash, rawSize, row);
+  }
+
+  /** Copies the body of {@code old} without unpacking it, and makes {@code row} point to that. */
+  public void copy(byte[] old, int length, BlobReader from, RowWriter row) {
+    BlobPointer pointer = BlobPointer.in(old, length);
+    row.truncate(0).writeBytes(old, 0, length - BlobPointer.BYTES);
+    append(from.stored(old, length), pointer.recordHash(), pointer.rawSize(), row);
+  }
+
+  /** Returns what it has written so far. It may be named once the file is finished. */
+  public BlobFile written() {
+    return new BlobFile(id, file.path(), firstPartition, lastPartition, end, usage.bytes(), usage);
+  }
+
+  private void append(ByteBuffer body, long recordHash, int rawSize, RowWriter row) {
+    int size = body.remaining();
+    long offset = file.appendBuffered(body.array(), body.position(), size);
+    new BlobPointer(recordHash, offset, size, rawSize, id).appendTo(row);
+    usage = usage.plus(BlobUsage.of(row.bytes(), row.length()));
+    firstPartition = Math.min(firstPartition, Partitions.of(row.bytes()));
+    lastPartition = Math.max(lastPartition, Partitions.of(row.bytes()));
+    end = offset + size;
+  }
+}
