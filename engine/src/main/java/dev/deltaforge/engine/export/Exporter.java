@@ -12,7 +12,6 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
-import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -71,7 +70,7 @@ public final class Exporter {
   }
 
   private List<ShardFile> write(List<Shard> wholes, Staging staging) {
-    long bytes = wholes.stream().map(Shard::segments).mapToLong(Segment::bytesOf).sum();
+    long bytes = wholes.stream().mapToLong(Shard::bytes).sum();
     int lanes = runner.lanes(bytes * EXPANSION, store.partitions());
     List<ExportTask> tasks = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.merge;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.state.Note;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.Comparator;
@@ -34,13 +35,21 @@ final class DeadBytes {
     merged.forEach(segment -> byFile.merge(segment.file(), segment.bytes(), Long::sum));
   }
 
+  /** Counts the bodies of blob files that were let go, whose files may still hold segments. */
+  void addBlobs(List<BlobFile> emptied) {
+    emptied.forEach(blobs -> byFile.merge(blobs.file(), blobs.bytes(), Long::sum));
+  }
+
   /**
    * Returns files to empty, the deadest first, until the dead bytes are down to a share of the
    * live.
    */
   Set<String> worthEmptying(State state, double toleratedShare) {
+    // To move the segments out of a file that holds live bodies would free nothing.
+    Map<String, Long> dead = new HashMap<>(byFile);
+    state.blobs().values().forEach(ofSet -> ofSet.forEach(blobs -> dead.remove(blobs.file())));
     long excess =
-        byFile.values().stream().mapToLong(Long::longValue).sum()
+        dead.values().stream().mapToLong(Long::longValue).sum()
             - (long) (toleratedShare * state.bytes());
     if (excess <= 0) {
       return Set.of();
@@ -50,7 +59,7 @@ final class DeadBytes {
         .flatMap(List::stream)
         .forEach(segment -> live.merge(segment.file(), segment.bytes(), Long::sum));
     List<String> deadest =
-        byFile.keySet().stream()
+        dead.keySet().stream()
             .filter(
                 file -> live.containsKey(file) && live.get(file) <= MOST_COST * byFile.get(file))
             .sorted(Comparator.comparingDouble(file -> (double) live.get(file) / byFile.get(file)))

@@ -15,6 +15,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,9 +53,14 @@ public final class Merger {
   public Optional<Round> worthwhile(State state, long budgetBytes, Destination destination) {
     long round = Math.min(budgetBytes, thresholds.roundBytes() * finestLanes(state).count());
     List<MergeJob> jobs = MergePolicy.WORTHWHILE.choose(state, round, thresholds);
-    return jobs.isEmpty()
+    if (!jobs.isEmpty()) {
+      return Optional.of(new Round(run(jobs, state, destination), bytesOf(jobs)));
+    }
+    List<BlobJob> blobJobs =
+        BlobPolicy.choose(state, /* overdue= */ false, round, runner.thresholds());
+    return blobJobs.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Round(run(jobs, state, destination), bytesOf(jobs)));
+        : Optional.of(new Round(empty(blobJobs, state, destination), BlobJob.bytesOf(blobJobs)));
   }
 
   /**
@@ -62,10 +68,19 @@ public final class Merger {
    * inherited. So no run waits for the merging of what it wrote itself.
    */
   public State overdue(State kept, State next, long budgetBytes, Destination destination) {
-    return run(MergePolicy.OVERDUE.choose(kept, budgetBytes, thresholds), next, destination);
+    List<MergeJob> jobs = MergePolicy.OVERDUE.choose(kept, budgetBytes, thresholds);
+    State merged = run(jobs, next, destination);
+    long left = budgetBytes - bytesOf(jobs);
+    List<BlobJob> blobJobs =
+        BlobPolicy.choose(kept, /* overdue= */ true, left, runner.thresholds());
+    return empty(
+        blobJobs.stream().map(blobJob -> blobJob.in(merged)).toList(), merged, destination);
   }
 
-  /** Reads every row of the state, and fails unless each segment has the digest that it claims. */
+  /**
+   * Reads every row and body of the state. Fails unless each segment has the digest that it claims,
+   * and each blob file the live bodies.
+   */
   public void check(State state) {
     List<MergeJob> jobs = new ArrayList<>();
     state
@@ -74,6 +89,9 @@ public final class Merger {
             (set, segments) ->
                 segments.forEach(segment -> jobs.add(new MergeJob(set, List.of(segment)))));
     run(jobs, state, Destination.NOWHERE);
+    List<BlobJob> all = new ArrayList<>();
+    state.blobs().forEach((set, files) -> all.add(BlobJob.of(state, set, files)));
+    empty(all, state, Destination.NOWHERE);
   }
 
   /** Makes the merges in progress, and all later ones, fail soon. Does not wait. */
@@ -95,22 +113,39 @@ public final class Merger {
             (lane, own) ->
                 tasks.add(
                     new MergeTask(lane, finest, destination, thresholds.segmentBytes(), own)));
+    List<ArrayList<List<Segment>>> made =
+        runStage(new Stage<>(0, "merge", List.of(), tasks), lanes);
+    StateEdit edit = new StateEdit(state);
+    DeadBytes dead = new DeadBytes(state);
+    for (int task = 0; task < tasks.size(); task++) {
+      for (int i = 0; i < tasks.get(task).jobs().size(); i++) {
+        MergeJob merge = tasks.get(task).jobs().get(i);
+        replace(merge, made.get(task).get(i), edit);
+        dead.add(merge.segments());
+      }
+    }
+    return dead.notedIn(edit.finish());
+  }
+
+  private State empty(List<BlobJob> jobs, State state, Destination destination) {
+    if (jobs.isEmpty()) {
+      return state;
+    }
+    Lanes lanes = new Lanes(runner.lanes(BlobJob.bytesOf(jobs), partitions), partitions);
+    BlobCompaction compaction = new BlobCompaction(state, jobs);
+    List<BlobTask> tasks = compaction.tasks(lanes, destination, thresholds.segmentBytes());
+    return tasks.isEmpty()
+        ? state
+        : compaction.apply(runStage(new Stage<>(0, "compact blob files", List.of(), tasks), lanes));
+  }
+
+  private <R extends Serializable> List<R> runStage(Stage<R> stage, Lanes lanes) {
     try (Workflow workflow = runner.open(job, lanes.count())) {
       running = workflow;
       if (abandoned) {
         workflow.abandon();
       }
-      List<ArrayList<List<Segment>>> made = workflow.run(new Stage<>(0, "merge", List.of(), tasks));
-      StateEdit edit = new StateEdit(state);
-      DeadBytes dead = new DeadBytes(state);
-      for (int task = 0; task < tasks.size(); task++) {
-        for (int i = 0; i < tasks.get(task).jobs().size(); i++) {
-          MergeJob merge = tasks.get(task).jobs().get(i);
-          replace(merge, made.get(task).get(i), edit);
-          dead.add(merge.segments());
-        }
-      }
-      return dead.notedIn(edit.finish());
+      return workflow.run(stage);
     }
   }
 

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
@@ -14,6 +15,7 @@ import java.util.Set;
  *
  * @param full whether derived sets start empty, so that all kept input is to be mapped
  * @param saved the segments that hold the lane's rows, by set
+ * @param blobs the blob files that those rows point to, by set
  * @param parts the lane's share of each input's pending parts, by their place in the input's order
  * @param replaced the inputs whose pending parts are all that they are now to hold
  * @param spreadKeys by operator, the sorted hashes of keys that have values away from home
@@ -26,6 +28,7 @@ public record Assignment(
     int lane,
     boolean full,
     Map<String, List<Segment>> saved,
+    Map<String, List<BlobFile>> blobs,
     Map<String, Map<Integer, Part>> parts,
     Set<String> replaced,
     Map<String, long[]> spreadKeys,
@@ -34,6 +37,6 @@ public record Assignment(
     implements Serializable {
   public Assignment sampling(int stride) {
     return new Assignment(
-        thresholds, lanes, lane, full, saved, parts, replaced, spreadKeys, salt, stride);
+        thresholds, lanes, lane, full, saved, blobs, parts, replaced, spreadKeys, salt, stride);
   }
 }

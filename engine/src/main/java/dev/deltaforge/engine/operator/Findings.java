@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.cost.Work;
+import dev.deltaforge.engine.state.BlobChanges;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
 import java.io.Serializable;
@@ -32,6 +33,9 @@ public final class Findings implements Serializable {
 
   /** By set, the digest of all that it wrote. */
   public final Map<String, Digest> written = new HashMap<>();
+
+  /** What it did to the blob files of kept input. */
+  public final BlobChanges blobs = new BlobChanges();
 
   /** By key, how many more values are now saved away from home. */
   public final Map<SpreadKey, Long> spread = new HashMap<>();
@@ -71,6 +75,7 @@ public final class Findings implements Serializable {
     passedOn = passedOn.plus(other.passedOn);
     results = results.plus(other.results);
     other.written.forEach((set, digest) -> written.merge(set, digest, Digest::plus));
+    blobs.add(other.blobs);
     born += other.born;
     died += other.died;
     edited += other.edited;

@@ -5,10 +5,12 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.exchange.SpooledRows;
+import dev.deltaforge.engine.state.RecordWriter;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
@@ -109,6 +111,16 @@ public final class Step {
   /** Returns the writer of this run's change to the set. */
   public SetWriter changes(String set) {
     return writers.computeIfAbsent(set, files::writer);
+  }
+
+  /** Returns a new reader of the bodies that the set's saved rows point to. */
+  public BlobReader bodies(String set) {
+    return new BlobReader(reader, assignment.blobs().getOrDefault(set, List.of()));
+  }
+
+  /** As {@link #changes}, for a set of kept records. The caller must finish it. */
+  public RecordWriter recordChanges(String set) {
+    return new RecordWriter(set, changes(set), files, findings.blobs);
   }
 
   /** Puts the row in the partition that its bytes before {@code end} hash to. */

@@ -1,11 +1,15 @@
 package dev.deltaforge.engine.rollback;
 
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.state.BlobChanges;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.RecordWriter;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.read.Difference;
 import dev.deltaforge.store.sorted.Cursor;
@@ -38,22 +42,27 @@ record RestoreTask(
   /**
    * What was written for one set.
    *
-   * @param read the digest of the difference that it stands for
+   * @param read the content digest of the difference that it stands for
    */
-  record Written(String set, Digest read, List<Part> parts, List<Segment> segments)
+  record Written(
+      String set, Digest read, List<Part> parts, List<Segment> segments, BlobChanges blobs)
       implements Serializable {
     long bytes() {
       return Segment.bytesOf(segments)
+          + BlobFile.bytesOf(blobs.written())
           + parts.stream().mapToLong(part -> part.index().bytes() + part.bodies().bytes()).sum();
     }
 
     static Written sum(String set, List<Written> all) {
       List<Written> own = all.stream().filter(written -> written.set.equals(set)).toList();
+      BlobChanges blobs = new BlobChanges();
+      own.forEach(written -> blobs.add(written.blobs));
       return new Written(
           set,
           own.stream().map(Written::read).reduce(Digest.EMPTY, Digest::plus),
           own.stream().flatMap(written -> written.parts.stream()).toList(),
-          own.stream().flatMap(written -> written.segments.stream()).toList());
+          own.stream().flatMap(written -> written.segments.stream()).toList(),
+          blobs);
     }
   }
 
@@ -79,11 +88,15 @@ record RestoreTask(
       List<Written> written = new ArrayList<>();
       for (SetDifference difference : differences) {
         Difference rows = new Difference(reader, difference.from(), difference.to());
+        BlobReader bodies = new BlobReader(reader, difference.blobs());
         written.add(
             difference.input() == null
-                ? copy(difference.set(), rows, kept.writer(difference.set()), context)
+                ? copy(difference.set(), rows, bodies, kept, context)
                 : toParts(
-                    difference.set(), rows, new RestoredParts(parts, difference.key()), context));
+                    difference.set(),
+                    rows,
+                    new RestoredParts(parts, difference.key(), bodies),
+                    context));
       }
       kept.finish();
       parts.finish();
@@ -92,23 +105,37 @@ record RestoreTask(
     }
   }
 
-  private Written copy(String set, Difference difference, SetWriter writer, TaskContext context) {
+  /** A copied body gives its row another place in the order, so retractions are written apart. */
+  private Written copy(
+      String set, Difference difference, BlobReader bodies, TaskFiles files, TaskContext context) {
+    BlobChanges blobs = new BlobChanges();
+    SetWriter added = files.writer(set);
+    SetWriter retracted = files.writer(set);
+    RecordWriter additions = new RecordWriter(set, added, files, blobs);
+    RecordWriter retractions = new RecordWriter(set, retracted, files, blobs);
     forEachPartition(
         difference,
         context,
         rows -> {
           while (rows.next()) {
-            writer.add(rows);
+            if (rows.weight() > 0) {
+              additions.copy(rows, bodies);
+            } else {
+              retractions.retract(rows);
+            }
           }
         });
-    List<Segment> segments = writer.finish();
-    return new Written(set, Segment.digestOf(segments), List.of(), segments);
+    additions.finish();
+    List<Segment> segments = new ArrayList<>(added.finish());
+    segments.addAll(retracted.finish());
+    return new Written(
+        set, blobs.net().inline(Segment.digestOf(segments)), List.of(), segments, blobs);
   }
 
   private Written toParts(
       String set, Difference difference, RestoredParts parts, TaskContext context) {
     forEachPartition(difference, context, parts::add);
-    return new Written(set, parts.read(), parts.finish(), List.of());
+    return new Written(set, parts.read(), parts.finish(), List.of(), new BlobChanges());
   }
 
   private void forEachPartition(Difference rows, TaskContext context, Consumer<Cursor> visit) {

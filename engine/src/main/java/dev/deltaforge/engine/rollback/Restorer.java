@@ -36,8 +36,8 @@ import java.util.stream.Stream;
  * 7, upsert d" becomes "delete a, upsert b, upsert c, upsert d". Segments that both versions name
  * cancel and are not read.
  *
- * <p>A version may name no file that the one before it has dropped, so the old segments are copied
- * from and never adopted.
+ * <p>A version may name no file that the one before it has dropped, so the old segments and bodies
+ * are copied from and never adopted.
  */
 public record Restorer(Store store, Runner runner, JobCode job, Progress progress) {
   /** About how much larger records are than their compressed segments. */
@@ -46,7 +46,8 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
   /**
    * What a run is to start from.
    *
-   * @param expected the digests that kept sets must end with, where no later batch changes them
+   * @param expected the content digests that kept sets must end with, where no later batch changes
+   *     them
    * @param cost that of the stage which wrote the difference, if there was one
    */
   public record Start(
@@ -59,7 +60,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
      * exactly what the earlier version kept.
      */
     public Outcome finish(Outcome outcome) {
-      expected.forEach((set, digest) -> check(set, digest, outcome.state().digest(set)));
+      expected.forEach((set, digest) -> check(set, digest, outcome.state().contentDigest(set)));
       return cost.map(outcome::after).orElse(outcome);
     }
   }
@@ -80,7 +81,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
     // The head as it was published shares more segments with its past than a compacted one does.
     State from = store.state(head.number());
     State to = store.state(version);
-    List<SetDifference> differences = differences(from, to);
+    List<SetDifference> differences = differences(from, state, to);
     Restored restored = write(differences, version, destination);
     StateEdit edit = new StateEdit(state);
     List<Batch> batches = new ArrayList<>();
@@ -88,13 +89,14 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
     for (SetDifference difference : differences) {
       String set = difference.set();
       RestoreTask.Written all = RestoreTask.Written.sum(set, restored.written());
-      check(set, to.digest(set), from.digest(set).plus(all.read()));
+      check(set, to.contentDigest(set), from.contentDigest(set).plus(all.read()));
       edit.add(set, all.segments());
+      edit.apply(all.blobs());
       if (difference.input() != null) {
         batches.add(new Batch("", difference.input(), "", false, Instant.EPOCH, all.parts()));
       }
       if (rewind.later().stream().noneMatch(batch -> isOf(batch.input(), set))) {
-        expected.put(set, to.digest(set));
+        expected.put(set, to.contentDigest(set));
       }
     }
     batches.addAll(rewind.later());
@@ -106,19 +108,26 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
     return (set + "/").startsWith(Sets.records(input) + "/");
   }
 
-  private List<SetDifference> differences(State from, State to) {
+  /**
+   * The difference of an undeclared set is added to {@code compacted} as it is, so it must retract
+   * the pointers of that state, which may not be those that were published.
+   */
+  private List<SetDifference> differences(State from, State compacted, State to) {
     Map<String, Input<?>> declared = new HashMap<>();
     job.graph().inputs().forEach(input -> declared.put(Sets.records(input.name()), input));
     return Stream.concat(from.sets().keySet().stream(), to.sets().keySet().stream())
         .filter(Sets::isPrecious)
         .distinct()
         .sorted()
-        .map(set -> SetDifference.of(set, declared.get(set), from, to))
+        .map(
+            set ->
+                SetDifference.of(
+                    set, declared.get(set), declared.containsKey(set) ? from : compacted, to))
         .toList();
   }
 
   private Restored write(List<SetDifference> differences, long version, Destination destination) {
-    long bytes = differences.stream().mapToLong(SetDifference::bytes).sum();
+    long bytes = differences.stream().mapToLong(it -> it.bytes() + it.bodyBytes()).sum();
     if (bytes == 0) {
       return new Restored(List.of(), Optional.empty());
     }

@@ -63,7 +63,10 @@ final class Audit {
     }
   }
 
-  /** Holds the sets that keep rows as they come to what their operators received. */
+  /**
+   * Holds the sets that keep rows as they come to what their operators received. For kept input
+   * this also covers the blob files, since their counts are part of its content digest.
+   */
   private static void checkMirrors(Plan plan, Tally tally, State start, State next) {
     for (Plan.Station station : plan.stations()) {
       List<String> sets = station.operator().mirror();
@@ -99,7 +102,7 @@ final class Audit {
   }
 
   private static Digest sum(State state, List<String> sets) {
-    return sets.stream().map(state::digest).reduce(Digest.EMPTY, Digest::plus);
+    return sets.stream().map(state::contentDigest).reduce(Digest.EMPTY, Digest::plus);
   }
 
   private static DeltaForgeException refusal(String finding) {

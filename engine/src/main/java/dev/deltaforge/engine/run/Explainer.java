@@ -13,7 +13,6 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
-import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -106,8 +105,6 @@ public final class Explainer {
             .map(next -> plan.stations().get(next).operator().name())
             .toList(),
         operator.kind().costOfChange(),
-        ownsItsSets
-            ? operator.sets().stream().map(state::segments).mapToLong(Segment::bytesOf).sum()
-            : 0);
+        ownsItsSets ? operator.sets().stream().mapToLong(state::bytesOf).sum() : 0);
   }
 }

@@ -8,7 +8,6 @@ import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
-import dev.deltaforge.store.sorted.Segment;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -49,7 +48,7 @@ public final class Outcome {
 
   /** Returns the same sets, after those merges that can wait no longer for a quiet time. */
   public Outcome withOverdueMerges(Merger merger, Destination destination) {
-    long written = Segment.bytesOf(tally.written());
+    long written = tally.bytesWritten();
     State merged = merger.overdue(kept, state, Merger.budgetFor(written), destination);
     return new Outcome(State.EMPTY, merged, choice, tally, tasks, prelude);
   }
@@ -72,7 +71,6 @@ public final class Outcome {
   }
 
   public RunReport report(long version, long inputVersion, Duration wall) {
-    List<Segment> written = tally.written();
     List<RunReport.StageReport> stages =
         Stream.concat(Stream.ofNullable(prelude.stage()), tally.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
@@ -87,8 +85,8 @@ public final class Outcome {
         RunReport.seconds(Math.round(cpuS * 1e9)),
         tasks.plus(prelude.tasks()),
         tally.bytesRead() + prelude.bytesRead(),
-        Segment.bytesOf(written) + prelude.bytesWritten(),
-        written.stream().map(Segment::file).distinct().count(),
+        tally.bytesWritten() + prelude.bytesWritten(),
+        tally.filesWritten(),
         state.sets().values().stream().mapToLong(List::size).sum(),
         stages);
   }

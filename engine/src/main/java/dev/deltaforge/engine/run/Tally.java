@@ -11,7 +11,9 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.RunReport.StageReport;
 import dev.deltaforge.engine.report.RunReport.StepReport;
 import dev.deltaforge.engine.state.Addition;
+import dev.deltaforge.engine.state.BlobChanges;
 import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
@@ -45,6 +47,7 @@ final class Tally {
     private void add(TaskResult.OfStep step) {
       received = received.plus(step.received());
       bytesWritten += step.written().values().stream().mapToLong(Segment::bytesOf).sum();
+      bytesWritten += BlobFile.bytesOf(step.findings().blobs.written());
       findings.add(step.findings());
       rowsIn += step.rowsIn();
       cpuNanos += step.cpuNanos();
@@ -117,6 +120,7 @@ final class Tally {
   State applyTo(State start) {
     StateEdit edit = new StateEdit(start);
     additions.durable().forEach(added -> edit.add(added.set(), List.of(added.segment())));
+    edit.apply(blobChanges());
     SpreadKeys spread = SpreadKeys.of(start);
     for (Plan.Station station : plan.stations()) {
       spread.add(station.operator().name(), of(station.channel()).findings.spread);
@@ -124,8 +128,17 @@ final class Tally {
     return spread.savedIn(edit.finish());
   }
 
-  List<Segment> written() {
-    return additions.durable().stream().map(Addition::segment).toList();
+  /** Returns the size of the new segments and bodies. */
+  long bytesWritten() {
+    return Segment.bytesOf(written()) + BlobFile.bytesOf(blobChanges().written());
+  }
+
+  long filesWritten() {
+    return Stream.concat(
+            written().stream().map(Segment::file),
+            blobChanges().written().stream().map(BlobFile::file))
+        .distinct()
+        .count();
   }
 
   List<StageReport> stages() {
@@ -134,6 +147,16 @@ final class Tally {
 
   long bytesRead() {
     return bytesRead;
+  }
+
+  private List<Segment> written() {
+    return additions.durable().stream().map(Addition::segment).toList();
+  }
+
+  private BlobChanges blobChanges() {
+    BlobChanges all = new BlobChanges();
+    accounts.forEach(account -> all.add(account.findings.blobs));
+    return all;
   }
 
   private Stream<Account> accountsOf(int firstStage, int lastStage) {

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
@@ -15,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** Describes a stage's tasks: one for each lane that has work, which is told only of its share. */
 record Tasks(
@@ -38,7 +41,10 @@ record Tasks(
         || (stage == Plan.MAP && full)) {
       busy.set(0, lanes.count());
     }
-    Map<Integer, Map<String, List<Segment>>> saved = savedByLane(stage, busy);
+    Map<Integer, Map<String, List<Segment>>> saved =
+        byLane(stage, busy, base::segments, Segment::firstPartition, Segment::lastPartition);
+    Map<Integer, Map<String, List<BlobFile>>> blobs =
+        byLane(stage, busy, base::blobFiles, BlobFile::firstPartition, BlobFile::lastPartition);
     Map<String, long[]> spreadKeys = full ? Map.of() : SpreadKeys.of(base).hashes();
     return busy.stream()
         .mapToObj(
@@ -49,6 +55,7 @@ record Tasks(
                     lane,
                     full,
                     saved.getOrDefault(lane, Map.of()),
+                    blobs.getOrDefault(lane, Map.of()),
                     parts.getOrDefault(lane, Map.of()),
                     Set.copyOf(pending.replaced()),
                     spreadKeys,
@@ -63,17 +70,23 @@ record Tasks(
         plan, thresholds, lanes, pending, partsByLane, destination, base, salt, choice.isFull());
   }
 
-  private Map<Integer, Map<String, List<Segment>>> savedByLane(int stage, BitSet busy) {
-    Map<Integer, Map<String, List<Segment>>> byLane = new HashMap<>();
+  /** Deals the segments or blob files of the stage's sets to the busy lanes that they overlap. */
+  private <T> Map<Integer, Map<String, List<T>>> byLane(
+      int stage,
+      BitSet busy,
+      Function<String, List<T>> piecesOf,
+      ToIntFunction<T> firstPartition,
+      ToIntFunction<T> lastPartition) {
+    Map<Integer, Map<String, List<T>>> byLane = new HashMap<>();
     for (String set : setsReadIn(stage)) {
-      for (Segment segment : base.segments(set)) {
-        int last = lanes.of(segment.lastPartition());
-        for (int lane = lanes.of(segment.firstPartition()); lane <= last; lane++) {
+      for (T piece : piecesOf.apply(set)) {
+        int last = lanes.of(lastPartition.applyAsInt(piece));
+        for (int lane = lanes.of(firstPartition.applyAsInt(piece)); lane <= last; lane++) {
           if (busy.get(lane)) {
             byLane
                 .computeIfAbsent(lane, number -> new HashMap<>())
                 .computeIfAbsent(set, name -> new ArrayList<>())
-                .add(segment);
+                .add(piece);
           }
         }
       }

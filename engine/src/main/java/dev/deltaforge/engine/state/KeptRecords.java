@@ -5,12 +5,11 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.json.KeyScales;
 import dev.deltaforge.engine.ingest.part.Parts;
-import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 
 /**
- * Reads whole records from an input's kept set, for work outside a run's own stages: exports and
- * rollbacks. A kept row is its partition, key, fingerprint and other fields. For one thread.
+ * Turns kept records into rows that an export can write. A kept record is its partition, key,
+ * fingerprint and other fields. For one thread.
  */
 public final class KeptRecords {
   private final Shape key;
@@ -23,18 +22,13 @@ public final class KeptRecords {
     this.keyScales = new KeyScales(record, key);
   }
 
-  /** Appends a kept row's key, fingerprint and other fields, as a batch's part holds them. */
-  public static void writeBody(Cursor kept, RowWriter out) {
-    out.writeBytes(kept.row(), Partitions.PREFIX, kept.length());
-  }
-
-  /** Makes {@code out} the row's partition and all the record's fields, as a table's row is. */
-  public RowWriter asTableRow(Cursor kept, RowWriter out) {
-    key.skip(in.reset(kept.row(), Partitions.PREFIX));
-    fields.truncate(0).writeBytes(kept.row(), Partitions.PREFIX, in.position());
-    fields.writeBytes(kept.row(), in.position() + Parts.FINGERPRINT, kept.length());
+  /** Makes {@code out} a kept record's partition and all its fields, as a table's row is. */
+  public RowWriter asTableRow(RowWriter kept, RowWriter out) {
+    key.skip(in.reset(kept.bytes(), Partitions.PREFIX));
+    fields.truncate(0).writeBytes(kept.bytes(), Partitions.PREFIX, in.position());
+    fields.writeBytes(kept.bytes(), in.position() + Parts.FINGERPRINT, kept.length());
     keyScales.restore(fields);
-    out.truncate(0).writeBytes(kept.row(), 0, Partitions.PREFIX);
+    out.truncate(0).writeBytes(kept.bytes(), 0, Partitions.PREFIX);
     out.writeBytes(fields.bytes(), 0, fields.length());
     return out;
   }

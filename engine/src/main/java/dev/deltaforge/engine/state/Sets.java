@@ -8,7 +8,10 @@ public final class Sets {
 
   private Sets() {}
 
-  /** The current records of an input: partition, key, fingerprint, the other fields. */
+  /**
+   * The current records of an input: partition, key, fingerprint, and then the other fields or, if
+   * those are large, a {@link dev.deltaforge.store.blob.BlobPointer} to them.
+   */
   public static String records(String input) {
     return INPUT + input;
   }

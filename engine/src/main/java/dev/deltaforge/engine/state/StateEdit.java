@@ -13,12 +13,12 @@ import java.util.TreeMap;
 /** Makes one state from another, by adding and removing segments. */
 public final class StateEdit {
   private final Map<String, Set<Segment>> sets = new HashMap<>();
-  private final Map<String, List<BlobFile>> blobs;
   private final Map<String, byte[]> notes;
+  private Map<String, List<BlobFile>> blobs;
 
   public StateEdit(State state) {
     state.sets().forEach(this::add);
-    blobs = new TreeMap<>(state.blobs());
+    blobs = state.blobs();
     notes = state.notes();
   }
 
@@ -39,10 +39,15 @@ public final class StateEdit {
     segments.forEach(sets.get(set)::remove);
   }
 
+  /** Applies what was done to blob files by the tasks whose segments are added. */
+  public void apply(BlobChanges changes) {
+    blobs = changes.appliedTo(blobs);
+  }
+
   public State finish() {
     Map<String, List<Segment>> done = new TreeMap<>();
     sets.forEach((set, segments) -> done.put(set, List.copyOf(segments)));
     done.values().removeIf(List::isEmpty);
-    return new State(done, new TreeMap<>(blobs), notes);
+    return new State(done, blobs, notes);
   }
 }

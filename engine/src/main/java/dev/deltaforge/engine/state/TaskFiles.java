@@ -7,14 +7,17 @@ import dev.deltaforge.store.sorted.Layout;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
 /**
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
- * one for all else, so that damage to derived state never takes input with it.
+ * one for all else, so that damage to derived state never takes input with it. An attempt that
+ * writes many record bodies has further files for those.
  */
 public final class TaskFiles implements AutoCloseable {
   private final FileSystem files;
@@ -22,12 +25,14 @@ public final class TaskFiles implements AutoCloseable {
   private final String name;
   private final long segmentBytes;
   private final Map<Optional<String>, SegmentFile> byFolder = new HashMap<>();
+  private final List<SegmentFile> further = new ArrayList<>();
+  private int blobFiles;
 
   public TaskFiles(FileSystem files, Destination destination, int lane, long segmentBytes) {
     this.segmentBytes = segmentBytes;
     this.files = files;
     this.destination = destination;
-    this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "") + ".seg";
+    this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "");
   }
 
   /** Starts to write rows that will be added to {@code set}. */
@@ -44,6 +49,7 @@ public final class TaskFiles implements AutoCloseable {
   @Override
   public void close() {
     byFolder.values().forEach(SegmentFile::close);
+    further.forEach(SegmentFile::close);
   }
 
   /** Adds a segment that belongs to {@code set}, and returns the copy. */
@@ -51,13 +57,31 @@ public final class TaskFiles implements AutoCloseable {
     return fileOf(set).copy(segment, reader);
   }
 
-  private SegmentFile fileOf(String set) {
-    return byFolder.computeIfAbsent(
-        destination.folderOf(set),
-        folder ->
-            folder.isPresent()
-                ? new SegmentFile(files, folder.get() + "/" + name)
-                : new SegmentFile(new Discarded(), name));
+  SegmentFile fileOf(String set) {
+    return byFolder.computeIfAbsent(destination.folderOf(set), in -> create(in, name + ".seg"));
+  }
+
+  /** Starts a file for bodies alone, which the caller must give to {@link #finishEarly}. */
+  SegmentFile another(String set) {
+    SegmentFile file = create(destination.folderOf(set), name + "-" + ++blobFiles + ".blob");
+    further.add(file);
+    return file;
+  }
+
+  void finishEarly(SegmentFile file) {
+    file.finish();
+    file.close();
+    further.remove(file);
+  }
+
+  long segmentBytes() {
+    return segmentBytes;
+  }
+
+  private SegmentFile create(Optional<String> folder, String fileName) {
+    return folder.isPresent()
+        ? new SegmentFile(files, folder.get() + "/" + fileName)
+        : new SegmentFile(new Discarded(), fileName);
   }
 
   private static final class Discarded implements FileSystem, NewFile {

@@ -10,12 +10,18 @@ import java.io.Serializable;
  * the code that otherwise takes millions. They may differ from one run of a store to the next,
  * except for the {@link Layout}.
  */
-public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Compaction compaction)
+public record Thresholds(
+    Layout layout, Skew skew, TopK topK, Spills spills, Compaction compaction, Blobs blobs)
     implements Serializable {
 
   public static final Thresholds DEFAULT =
       new Thresholds(
-          Layout.DEFAULT, Skew.DEFAULT, TopK.DEFAULT, Spills.DEFAULT, Compaction.DEFAULT);
+          Layout.DEFAULT,
+          Skew.DEFAULT,
+          TopK.DEFAULT,
+          Spills.DEFAULT,
+          Compaction.DEFAULT,
+          Blobs.DEFAULT);
 
   /**
    * The sizes that saved state depends on, which must stay the same until the next full run.
@@ -106,5 +112,19 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       implements Serializable {
     public static final Compaction DEFAULT =
         new Compaction(16 << 20, 6, 20, 32 << 20, 32 << 20, 0.4, 0.1, 0.5);
+  }
+
+  /**
+   * When a record's body goes to a blob file, and when such files are rewritten.
+   *
+   * @param leastBytes a smaller body stays inline, where it is compressed with its neighbours
+   * @param fanIn fewer small files over a partition are not worth joining; at least 2
+   * @param idleLiveShare a file is emptied while no batch waits if less of it than this is live
+   * @param overdueLiveShare and below this share even though a batch has to wait
+   */
+  public record Blobs(int leastBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
+      implements Serializable {
+    public static final Blobs DEFAULT =
+        new Blobs(Integer.getInteger("df.least", 1 << 10), 32, 0.5, 0.33);
   }
 }

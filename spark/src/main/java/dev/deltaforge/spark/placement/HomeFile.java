@@ -1,8 +1,9 @@
 package dev.deltaforge.spark.placement;
 
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,22 +11,30 @@ import java.util.Map;
 /** A file of the state, up to its last byte in use, which its partitions' homes should hold. */
 public record HomeFile(String path, long length, int firstPartition, int lastPartition)
     implements Serializable {
-  /** A smaller segment costs a cold task only a few reads. */
+  /** A smaller segment or blob file costs a cold task only a few reads. */
   private static final long LEAST_BYTES = 256 << 10;
 
-  /** Returns the files of those segments that are worth fetching ahead. */
-  public static List<HomeFile> of(Collection<List<Segment>> sets) {
+  /** Returns the files of the state that are worth fetching ahead. */
+  public static List<HomeFile> of(State state) {
     Map<String, HomeFile> byPath = new HashMap<>();
-    sets.stream()
+    state.sets().values().stream()
         .flatMap(List::stream)
         .filter(segment -> segment.bytes() >= LEAST_BYTES)
         .forEach(segment -> byPath.merge(segment.file(), of(segment), HomeFile::span));
+    state.blobs().values().stream()
+        .flatMap(List::stream)
+        .filter(blobs -> blobs.bytes() >= LEAST_BYTES)
+        .forEach(blobs -> byPath.merge(blobs.file(), of(blobs), HomeFile::span));
     return List.copyOf(byPath.values());
   }
 
   private static HomeFile of(Segment segment) {
     long end = segment.rootOffset() + segment.rootSize();
     return new HomeFile(segment.file(), end, segment.firstPartition(), segment.lastPartition());
+  }
+
+  private static HomeFile of(BlobFile blobs) {
+    return new HomeFile(blobs.file(), blobs.end(), blobs.firstPartition(), blobs.lastPartition());
   }
 
   private HomeFile span(HomeFile other) {

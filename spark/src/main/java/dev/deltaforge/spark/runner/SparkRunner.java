@@ -61,7 +61,7 @@ final class SparkRunner implements Runner {
 
   @Override
   public void expect(State state) {
-    application.roster().stock().want(HomeFile.of(state.sets().values()));
+    application.roster().stock().want(HomeFile.of(state));
   }
 
   /** Only work may start an application, which would end that of whoever leads by now. */

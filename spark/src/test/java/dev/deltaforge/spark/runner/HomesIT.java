@@ -160,7 +160,7 @@ class HomesIT {
       ingest.submit(Submission.fresh(), List.of(batch));
     }
     new Engine(store, runner).run(job, Mode.AUTO);
-    return HomeFile.of(store.state(1).sets().values());
+    return HomeFile.of(store.state(1));
   }
 
   /** So that no task leaves home merely because this machine is slow. */

@@ -299,7 +299,7 @@ class StandaloneIT {
     cluster.emptyCaches();
 
     engine.prepare(job);
-    List<HomeFile> wanted = HomeFile.of(store.state(1).sets().values());
+    List<HomeFile> wanted = HomeFile.of(store.state(1));
     assertThat(wanted).isNotEmpty();
     while (wanted.stream().anyMatch(file -> cluster.copies(store, file) == 0)) {
       Thread.sleep(100);

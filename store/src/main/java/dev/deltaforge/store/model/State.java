@@ -47,6 +47,11 @@ public record State(
     return BlobFile.usageOf(blobFiles(set)).inline(digest(set));
   }
 
+  /** Returns the size of a set's segments and of the bodies that its rows point to. */
+  public long bytesOf(String set) {
+    return Segment.bytesOf(segments(set)) + BlobFile.usageOf(blobFiles(set)).bytes();
+  }
+
   /** Returns the size of its segments, without the blob files. */
   public long bytes() {
     return sets.values().stream().mapToLong(Segment::bytesOf).sum();

@@ -13,10 +13,12 @@ import java.util.function.Supplier;
  */
 final class AnyThresholds implements Supplier<Thresholds> {
   private final Random random;
+  private final Random forBlobs;
   private final Thresholds.Layout layout;
 
   AnyThresholds(long seed) {
     this.random = new Random(seed);
+    this.forBlobs = new Random(~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -50,7 +52,16 @@ final class AnyThresholds implements Supplier<Thresholds> {
             256L * upTo(1 << 10),
             0.05 + random.nextDouble(),
             random.nextDouble() / 2,
-            random.nextDouble()));
+            random.nextDouble()),
+        blobs());
+  }
+
+  private Thresholds.Blobs blobs() {
+    return new Thresholds.Blobs(
+        forBlobs.nextBoolean() ? 0 : forBlobs.nextInt(24),
+        2 + forBlobs.nextInt(4),
+        forBlobs.nextDouble(),
+        forBlobs.nextDouble());
   }
 
   /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */

@@ -25,7 +25,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.smallBlocks(),
             0,
             0),
-        Thresholds.Compaction.DEFAULT);
+        Thresholds.Compaction.DEFAULT,
+        Thresholds.Blobs.DEFAULT);
   }
 
   @Override

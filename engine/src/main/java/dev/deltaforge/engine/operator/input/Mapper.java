@@ -27,8 +27,8 @@ import java.util.List;
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
  * with -1. What a record mapped to is not saved, only a {@link Trace}, which the old record must
- * give again. If the new record gives it, nothing is sent and the old is not mapped at all. A full
- * run maps every record that is left, and takes nothing back.
+ * give again. If the new record gives it, nothing is sent and the old is not even read. A full run
+ * maps every record that is left, and takes nothing back.
  */
 public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T> output)
     implements Operator {
@@ -61,7 +61,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   public void run(Cursor delta, Step step) {
     Pass pass = new Pass(step);
     walk(new Group(delta, key), pass, step);
-    step.findings().results = pass.keptChange.digest();
+    step.findings().results = pass.kept.finish();
   }
 
   private void walk(Group changes, Pass pass, Step step) {
@@ -84,11 +84,9 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final Step step;
     private final MapOutput made;
     private final Sink<T> sink;
-    private final SetCursor records;
+    private final KeptInput kept;
     private final SetCursor fingerprints;
-    private final SetWriter recordChanges;
     private final SetWriter fingerprintChanges;
-    private final Digest.Sum keptChange = new Digest.Sum();
     private final RowWriter oldRecord = new RowWriter();
     private final RowWriter newRecord = new RowWriter();
     private final RowWriter savedPrint = new RowWriter();
@@ -104,9 +102,8 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment());
       step.divertTo(made);
       sink = output.open(step);
-      records = step.saved(Sets.records(input));
+      kept = new KeptInput(step, Sets.records(input));
       fingerprints = step.saved(Sets.fingerprints(input));
-      recordChanges = step.changes(Sets.records(input));
       fingerprintChanges = step.changes(Sets.fingerprints(input));
     }
 
@@ -114,13 +111,13 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       int keyEnd = change.key().length();
       boolean existed = change.in(fingerprints).next();
       copy(existed ? fingerprints : null, savedPrint);
-      replaceRecord(existed && change.in(records).next() ? records : null, change);
+      replaceRecord(existed ? kept.find(change) : null, change);
       if (existed) {
         made.hold();
       }
       Volume fresh = map(newRecord, keyEnd, 1, newPrint);
       if (existed && made.hash() == Trace.outputHash(savedPrint) && made.tryToDrop()) {
-        count(new Work(new Volume(oldRecord.length(), fresh.rows()), fresh, fresh.bytes(), 0));
+        count(new Work(new Volume(kept.replacedLength(), fresh.rows()), fresh, fresh.bytes(), 0));
       } else {
         Volume old = takeBack(keyEnd);
         count(new Work(old, fresh, old.bytes() + fresh.bytes(), made.release()));
@@ -132,14 +129,14 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       if (all.isPending()) {
         replaceRecord(all.kept(), change);
       } else {
-        copy(all.kept(), newRecord);
+        kept.readUnchanged(all.kept(), all.keyed().key().length(), newRecord);
       }
       count(Work.atMost(Volume.NONE, map(newRecord, all.keyed().key().length(), 1, newPrint)));
       fingerprintChanges.replace(savedPrint, newPrint);
     }
 
     private Volume takeBack(int keyEnd) {
-      Volume old = map(oldRecord, keyEnd, -1, oldPrint);
+      Volume old = map(kept.readReplaced(oldRecord), keyEnd, -1, oldPrint);
       if (!Arrays.equals(
           oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
         throw Failures.mapsDifferently();
@@ -147,18 +144,9 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       return old;
     }
 
-    private void replaceRecord(Cursor kept, Group change) {
-      copy(kept, oldRecord);
+    private void replaceRecord(Cursor stored, Group change) {
       copy(change.next() && change.length() > change.key().length() ? change : null, newRecord);
-      recordChanges.replace(oldRecord, newRecord);
-      note(oldRecord, -1);
-      note(newRecord, 1);
-    }
-
-    private void note(RowWriter record, int weight) {
-      if (record.length() > 0) {
-        keptChange.add(record.bytes(), record.length(), weight);
-      }
+      kept.replace(stored, newRecord, change.key().length());
     }
 
     /** Maps the record, if there is one, and leaves its row of the fingerprints in the print. */

@@ -1,0 +1,65 @@
+package dev.deltaforge.engine.merge;
+
+import dev.deltaforge.engine.state.Addition;
+import dev.deltaforge.engine.state.BlobChanges;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.RecordWriter;
+import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.engine.state.TaskFiles;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.blob.BlobPointer;
+import dev.deltaforge.store.blob.BlobReader;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One lane's share of emptying some blob files. It scans the rows that may point into them, copies
+ * each live body to a new file, and replaces its row with one that points there.
+ */
+record BlobTask(int lane, Destination destination, long segmentBytes, List<BlobJob> jobs)
+    implements Task<BlobTask.Result> {
+  private static final int ROWS_BETWEEN_CHECKS = 1 << 8;
+
+  record Result(List<Addition> segments, BlobChanges blobs) implements Serializable {}
+
+  @Override
+  public Result run(TaskContext context) {
+    Result result = new Result(new ArrayList<>(), new BlobChanges());
+    try (TaskFiles files = new TaskFiles(context.files(), destination, lane, segmentBytes)) {
+      for (BlobJob job : jobs) {
+        SetWriter rows = files.writer(job.set());
+        RecordWriter records = new RecordWriter(job.set(), rows, files, result.blobs());
+        moveBodies(job, records, context);
+        records.finish();
+        rows.finish().forEach(segment -> result.segments().add(new Addition(job.set(), segment)));
+      }
+      files.finish();
+    }
+    return result;
+  }
+
+  private static void moveBodies(BlobJob job, RecordWriter records, TaskContext context) {
+    try (SegmentReader reader = new SegmentReader(context.files())) {
+      SetCursor rows = reader.set(job.segments());
+      BlobReader bodies = new BlobReader(reader, job.files());
+      long count = 0;
+      for (int partition : job.partitions().stream().toArray()) {
+        for (rows.selectPartition(partition); rows.next(); ) {
+          if (count++ % ROWS_BETWEEN_CHECKS == 0) {
+            context.checkWanted();
+          }
+          if (BlobPointer.isIn(rows.row(), rows.length())
+              && job.empties(bodies.fileOf(BlobPointer.in(rows.row(), rows.length())))) {
+            records.move(rows, bodies);
+          }
+        }
+        // Files that later partitions need are opened again; the rest must not pile up.
+        reader.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package dev.deltaforge.engine.operator.input;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.RecordWriter;
+import dev.deltaforge.store.blob.BlobPointer;
+import dev.deltaforge.store.blob.BlobReader;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.SetCursor;
+
+/**
+ * One lane of an input's kept records, as the {@link Mapper} reads and changes them in the order of
+ * their keys. A record is replaced without reading its body, which is fetched only on demand.
+ */
+final class KeptInput {
+  private final SetCursor rows;
+  private final BlobReader bodies;
+  private final RecordWriter changes;
+  private final int leastBlobBytes;
+  private final RowWriter replaced = new RowWriter();
+  private Digest change = Digest.EMPTY;
+
+  KeptInput(Step step, String set) {
+    rows = step.saved(set);
+    bodies = step.bodies(set);
+    changes = step.recordChanges(set);
+    leastBlobBytes = step.thresholds().blobs().leastBytes();
+  }
+
+  /** Returns a cursor on the stored row of the group's key, or null. */
+  Cursor find(Group keyed) {
+    return keyed.in(rows).next() ? rows : null;
+  }
+
+  /** Retracts a stored row, which may be null, and keeps a record, which may be empty. */
+  void replace(Cursor stored, RowWriter record, int keyEnd) {
+    replaced.truncate(0);
+    if (stored != null) {
+      replaced.writeBytes(stored.row(), 0, stored.length());
+      change = change.plus(BlobPointer.recordDigest(stored.row(), stored.length(), -1));
+    }
+    if (record.length() > 0) {
+      change = change.plus(new Digest(1, Digest.hashOf(record.bytes(), record.length())));
+    }
+    if (isLarge(record, keyEnd)) {
+      changes.replaceWithBlob(replaced, record, keyEnd + Parts.FINGERPRINT);
+    } else {
+      changes.replaceInline(replaced, record);
+    }
+  }
+
+  /** Returns the length of the record that was last replaced, or 0. */
+  int replacedLength() {
+    return BlobPointer.recordLength(replaced.bytes(), replaced.length());
+  }
+
+  /** Makes {@code record} the one that was last replaced, or empty, and returns it. */
+  RowWriter readReplaced(RowWriter record) {
+    return bodies.read(replaced.bytes(), replaced.length(), record);
+  }
+
+  /**
+   * Reads a record that stays as it is. If its body is large and still inline, as release 0.1 kept
+   * it, this moves it to a blob file.
+   */
+  void readUnchanged(Cursor stored, int keyEnd, RowWriter record) {
+    bodies.read(stored.row(), stored.length(), record);
+    if (!BlobPointer.isIn(stored.row(), stored.length()) && isLarge(record, keyEnd)) {
+      replace(stored, record, keyEnd);
+    }
+  }
+
+  /** Returns the digest of the change to the records, wherever their bodies are. */
+  Digest finish() {
+    changes.finish();
+    return change;
+  }
+
+  /** A record that would pass for a pointer must not be stored inline, however small it is. */
+  private boolean isLarge(RowWriter record, int keyEnd) {
+    return record.length() - keyEnd - Parts.FINGERPRINT >= leastBlobBytes
+        || BlobPointer.isIn(record.bytes(), record.length());
+  }
+}
