@@ -1,6 +1,7 @@
 package dev.deltaforge.faults.load;
 
 import dev.deltaforge.faults.oracle.Json;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,6 +16,7 @@ final class Web {
   private static final int DOMAINS = 24;
   private static final int WORDS = 120;
   private static final int CONTENTS = 4;
+  private static final int TOKEN_BYTES = 600;
 
   /** The last two sort one way in UTF-8, and the other way in Java. */
   private static final List<String> STEMS = List.of("w", "W", "É", "ｗ", "𝒘");
@@ -78,6 +80,12 @@ final class Web {
     }
     for (int left = random.nextInt(7); left > 0; left--) {
       html.append("<a href='%s'>%s</a> ".formatted(url(anyPage(random)), word(random)));
+    }
+    if ((page + content) % 2 == 0) {
+      // Large enough for a blob file. The other half of the pages stay inline.
+      byte[] token = new byte[TOKEN_BYTES];
+      random.nextBytes(token);
+      html.append("<!--").append(HexFormat.of().formatHex(token)).append("-->");
     }
     return Json.write(Map.of("url", url(page), "html", html.toString())) + "\n";
   }

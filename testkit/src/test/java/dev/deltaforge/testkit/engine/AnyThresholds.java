@@ -56,7 +56,7 @@ final class AnyThresholds implements Supplier<Thresholds> {
         blobs());
   }
 
-  private Thresholds.Blobs blobs() {
+  Thresholds.Blobs blobs() {
     return new Thresholds.Blobs(
         forBlobs.nextBoolean() ? 0 : forBlobs.nextInt(24),
         2 + forBlobs.nextInt(4),

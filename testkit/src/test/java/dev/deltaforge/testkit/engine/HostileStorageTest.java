@@ -6,6 +6,7 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.hostile.Crash;
@@ -22,6 +23,8 @@ class HostileStorageTest {
   private HostileStorage storage;
   private Store store;
   private boolean rollsBack;
+  private boolean usesBlobs;
+  private boolean blobFilesSeen;
 
   static LongStream seeds() {
     return Drivers.seeds(16);
@@ -44,6 +47,15 @@ class HostileStorageTest {
   void soDoesOneThatRollsBack(long seed) {
     rollsBack = true;
     strike(seed, seed % 2 == 0);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void soDoesOneThatKeepsEveryBodyInBlobFilesAndCompactsThem(long seed) {
+    usesBlobs = true;
+    rollsBack = seed % 4 < 2;
+    strike(seed, seed % 2 == 0);
+    assertThat(blobFilesSeen).isTrue();
   }
 
   private void strike(long seed, boolean quiet) {
@@ -71,6 +83,10 @@ class HostileStorageTest {
 
         assertThat(report.mode()).isIn(Mode.INCREMENTAL, Mode.NONE);
         driver.checkAgainstRerun();
+        if (usesBlobs) {
+          blobFilesSeen |= !store.state(report.version()).blobs().isEmpty();
+          assertThat(driver.engine().verify(driver.job(), report.version()).ok()).isTrue();
+        }
       }
       assertThat(struck).isPositive();
     }
@@ -102,6 +118,8 @@ class HostileStorageTest {
   }
 
   private Runner runner(Random random) {
-    return new AnyLanes(new ThreadRunner(storage, 1), random.nextLong());
+    Runner runner = new AnyLanes(new ThreadRunner(storage, 1), random.nextLong());
+    Thresholds eager = WithThresholds.of(new Thresholds.Blobs(0, 2, 0.9, 0.7));
+    return usesBlobs ? new WithThresholds(runner, () -> eager) : runner;
   }
 }

@@ -3,11 +3,13 @@ package dev.deltaforge.testkit.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,8 +27,19 @@ class RandomRollbacksTest {
   @ParameterizedTest(name = "-Dseed={0}")
   @MethodSource("seeds")
   void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
+    check(seed, folder, same -> same);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void soItDoesWhileBodiesMoveBetweenBlobFiles(long seed, @TempDir Path folder) {
+    AnyThresholds any = new AnyThresholds(seed);
+    check(seed, folder, runner -> new WithThresholds(runner, () -> WithThresholds.of(any.blobs())));
+  }
+
+  private static void check(long seed, Path folder, UnaryOperator<Runner> wrap) {
     Random random = new Random(~seed);
-    try (JobDriver driver = Drivers.anyShape(new RandomJob(seed), folder, random, same -> same);
+    try (JobDriver driver = Drivers.anyShape(new RandomJob(seed), folder, random, wrap);
         Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
       for (int head = 0; head < 12; head++) {
         for (int acts = 1 + random.nextInt(3); acts > 0; acts--) {

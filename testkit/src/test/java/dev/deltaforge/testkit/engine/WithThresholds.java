@@ -29,6 +29,13 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         Thresholds.Blobs.DEFAULT);
   }
 
+  /** Returns these thresholds, and the usual others. */
+  static Thresholds of(Thresholds.Blobs blobs) {
+    Thresholds usual = Thresholds.DEFAULT;
+    return new Thresholds(
+        usual.layout(), usual.skew(), usual.topK(), usual.spills(), usual.compaction(), blobs);
+  }
+
   @Override
   public Thresholds thresholds() {
     return source.get();

@@ -1,0 +1,180 @@
+package dev.deltaforge.store.blob;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlobFileTest {
+  private static final int HEAD = 6;
+
+  private final Random random = new Random(1);
+  private final List<byte[]> records = new ArrayList<>();
+  private final List<byte[]> rows = new ArrayList<>();
+  @TempDir Path folder;
+  private BlobFile written;
+  private int reads;
+  private boolean badReplica;
+
+  @Test
+  void bodiesOfAnySizeComeBackAsTheyWereAlsoFromACopy() {
+    write(60, n -> n < 20 ? n : 1 << n % 21);
+    assertReadsBack(1);
+
+    try (SegmentReader reader = new SegmentReader(files());
+        SegmentFile file = new SegmentFile(files(), "copy")) {
+      BlobReader from = new BlobReader(reader, List.of(written));
+      BlobWriter copy = new BlobWriter(file);
+      RowWriter row = new RowWriter();
+      rows.replaceAll(
+          old -> {
+            copy.copy(old, old.length, from, row);
+            return row.toArray();
+          });
+      file.finish();
+      assertThat(copy.written().live().recordsHash()).isEqualTo(written.live().recordsHash());
+      written = copy.written();
+    }
+    assertReadsBack(1);
+  }
+
+  @Test
+  void aScanMakesFewLargeReadsEvenIfMostBodiesAreDead() {
+    write(6000, n -> 2000);
+
+    assertReadsBack(3);
+
+    assertThat(reads).isLessThan(60);
+  }
+
+  @Test
+  void sparseLookupsReadOnlyTheirBodies() {
+    write(6000, n -> 2000);
+
+    assertThat(assertReadsBack(50)).isLessThan(written.bytes() / 45);
+  }
+
+  @Test
+  void everyFlippedBitOfABodyIsFound() throws IOException {
+    write(1, n -> 100);
+    byte[] sound = Files.readAllBytes(folder.resolve("blobs"));
+    for (long at = written.end() - written.bytes(); at < written.end(); at++) {
+      byte[] flipped = sound.clone();
+      flipped[(int) at] ^= (byte) (1 << random.nextInt(8));
+      Files.write(folder.resolve("blobs"), flipped);
+
+      assertThatThrownBy(() -> assertReadsBack(1))
+          .isInstanceOf(DamagedFileException.class)
+          .hasMessageContaining("blobs");
+    }
+  }
+
+  @Test
+  void aBodyDoesNotPassForThatOfAnotherKey() {
+    write(1, n -> 100);
+    rows.get(0)[HEAD - 1]++;
+
+    assertThatThrownBy(() -> assertReadsBack(1)).hasMessageContaining("fails its checksum");
+  }
+
+  @Test
+  void aBadReplicaIsDroppedAndTheBodyReadAgain() {
+    write(10, n -> 100);
+    badReplica = true;
+
+    assertReadsBack(1);
+
+    assertThat(badReplica).isFalse();
+  }
+
+  /** Every other body is random bytes, which do not compress. */
+  private void write(int count, IntUnaryOperator size) {
+    try (SegmentFile file = new SegmentFile(files(), "blobs")) {
+      BlobWriter writer = new BlobWriter(file);
+      RowWriter record = new RowWriter();
+      RowWriter row = new RowWriter();
+      for (int n = 0; n < count; n++) {
+        record.truncate(0).writeFixed(n, HEAD);
+        for (int left = size.applyAsInt(n); left > 0; left--) {
+          record.writeByte(random.nextInt(n % 2 == 0 ? 16 : 256));
+        }
+        writer.add(record, HEAD, row);
+        records.add(record.toArray());
+        rows.add(row.toArray());
+      }
+      file.finish();
+      written = writer.written();
+    }
+  }
+
+  /** Reads one record in {@code stride}, and returns how many bytes that took. */
+  private long assertReadsBack(int stride) {
+    try (SegmentReader reader = new SegmentReader(files())) {
+      BlobReader bodies = new BlobReader(reader, List.of(written));
+      for (int n = 0; n < rows.size(); n += stride) {
+        byte[] row = rows.get(n);
+        assertThat(bodies.read(row, row.length, new RowWriter()).toArray())
+            .isEqualTo(records.get(n));
+      }
+      return reader.bytesRead();
+    }
+  }
+
+  private FileSystem files() {
+    FileSystem disk = new LocalStorage(folder);
+    return new FileSystem() {
+      @Override
+      public NewFile create(String path) {
+        return disk.create(path);
+      }
+
+      @Override
+      public OpenFile open(String path) {
+        return new Watched(disk.open(path));
+      }
+    };
+  }
+
+  private final class Watched implements OpenFile {
+    private final OpenFile file;
+
+    Watched(OpenFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public void read(long position, byte[] into, int offset, int length) {
+      reads++;
+      file.read(position, into, offset, length);
+      into[offset] ^= (byte) (badReplica ? 1 : 0);
+    }
+
+    @Override
+    public boolean distrust() {
+      boolean hadOne = badReplica;
+      badReplica = false;
+      return hadOne;
+    }
+
+    @Override
+    public void close() {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,337 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.export.Exporter;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.blob.BlobUsage;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.Pages.Page;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Large records, whose bodies are in blob files. */
+class BlobsTest {
+  private static final String SET = Sets.records("pages");
+  private static final int PAGES = 200;
+
+  @TempDir Path folder;
+  private Store store;
+  private JobDriver driver;
+  private Thresholds.Blobs sizes = Thresholds.Blobs.DEFAULT;
+  private volatile UnaryOperator<Object> tampering = part -> part;
+
+  @BeforeEach
+  void start() {
+    store = Drivers.newStore(folder, 8);
+    driver = new JobDriver(new Pages(new AtomicLong()), store, runner());
+  }
+
+  @AfterEach
+  void stop() {
+    driver.close();
+  }
+
+  @Test
+  void aChangeOfNoConsequenceWritesItsBodyOnceAndDoesNotReadTheOldOne() throws IOException {
+    RunReport build = publish(0, PAGES, 1, 0);
+    overwriteBodies();
+
+    RunReport restyled = publish(0, PAGES, 2, 0);
+
+    assertThat(restyled.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(restyled.bytesWritten()).isLessThan(build.bytesWritten() * 11 / 10);
+    assertThat(BlobFile.bytesOf(blobs())).isEqualTo(BlobFile.usageOf(blobs()).bytes());
+    assertExact();
+  }
+
+  @Test
+  void aDamagedBodyStopsARunThatNeedsItAndIsFoundByVerify() throws IOException {
+    publish(0, PAGES, 1, 0);
+    overwriteBodies();
+    String file = blobs().get(0).file();
+
+    assertThatThrownBy(() -> driver.engine().verify(driver.job(), 1)).hasMessageContaining(file);
+    assertThatThrownBy(() -> publish(0, 1, 1, 1))
+        .hasMessageContaining(file)
+        .hasMessageContaining("fails its checksum");
+    assertThat(store.head().number()).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "in the quiet: {0}")
+  @ValueSource(booleans = {true, false})
+  void aMostlyDeadFileIsEmptiedAndStaysOnlyForTheVersionsThatPointIntoIt(boolean quiet) {
+    publish(0, PAGES, 1, 0);
+    Path first = folder.resolve("store").resolve(blobs().get(0).file());
+    publish(0, PAGES * 9 / 10, 2, 1);
+
+    if (quiet) {
+      driver.engine().prepare(driver.job());
+    }
+    publish(0, 1, 3, 1);
+
+    assertThat(BlobFile.bytesOf(blobs())).isLessThan(BlobFile.usageOf(blobs()).bytes() * 102 / 100);
+    store.clean(3);
+    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
+    driver.engine().prepare(driver.job());
+    publish(0, 1, 4, 1);
+    store.clean(1);
+    assertThat(first).doesNotExist();
+    assertExact();
+  }
+
+  @Test
+  void theSmallFilesOfManyRunsAreJoinedAndTheLargeOneIsLeftAlone() {
+    sizes = new Thresholds.Blobs(1 << 10, 4, 0.5, 0.3);
+    publish(0, PAGES, 1, 0);
+    long large = blobs().get(0).id();
+
+    for (int run = 0; run < 12; run++) {
+      publish(PAGES + 8 * run, PAGES + 8 * run + 8, 1, 0);
+      driver.engine().prepare(driver.job());
+    }
+
+    assertThat(blobs()).hasSizeLessThan(8).anyMatch(file -> file.id() == large);
+    assertExact();
+  }
+
+  @Test
+  void aRollbackBringsBackBodiesThatTheHeadHasLetGoAndSkipsThoseThatOnlyMoved() {
+    publish(0, PAGES, 1, 0);
+    publish(0, 150, 2, 1);
+    driver.engine().prepare(driver.job());
+    publish(0, 1, 3, 1);
+
+    driver.rollBack(1);
+    RunReport report = driver.run();
+    store.clean(1);
+
+    assertThat(report.changedRecords()).isEqualTo(150);
+    assertExact();
+  }
+
+  @Test
+  void aRollbackRestoresTheBodiesOfAnInputThatTheJobHasDropped() {
+    publish(0, PAGES, 1, 0);
+    State first = state();
+    publish(0, 150, 2, 1);
+    try (JobDriver other = otherJob()) {
+      other.run(Mode.FULL);
+      other.engine().prepare(other.job());
+      store.rollBack("undo", 1, true);
+      other.run();
+      store.clean(1);
+
+      assertThat(state().contentDigest(SET)).isEqualTo(first.contentDigest(SET));
+      assertThat(other.engine().verify(other.job(), 4).ok()).isTrue();
+    }
+  }
+
+  @Test
+  void aFullRunMovesInlineBodiesOutAndARollbackCanCrossThat() {
+    sizes = new Thresholds.Blobs(Integer.MAX_VALUE, 32, 0.5, 0.3);
+    publish(0, PAGES, 1, 0);
+    State inline = state();
+    sizes = Thresholds.Blobs.DEFAULT;
+
+    driver.run(Mode.FULL);
+
+    assertThat(inline.blobs()).isEmpty();
+    assertThat(BlobFile.usageOf(blobs()).bodies()).isEqualTo(PAGES);
+    assertThat(state().contentDigest(SET)).isEqualTo(inline.digest(SET));
+    publish(0, 10, 2, 1);
+    driver.rollBack(1);
+    assertThat(driver.run().changedRecords()).isEqualTo(10);
+    driver.engine().prepare(driver.job());
+    publish(0, 1, 2, 1);
+    assertThat(Segment.bytesOf(state().segments(SET)))
+        .isLessThan(Segment.bytesOf(inline.segments(SET)) / 10);
+    assertExact();
+  }
+
+  @Test
+  void aBackupAndAnExportHaveTheBodies() throws IOException {
+    publish(0, PAGES, 1, 0);
+    Path out = folder.resolve("export");
+    store.copyTo(new LocalStorage(folder.resolve("backup")));
+
+    try (Store backup = Store.open(new LocalStorage(folder.resolve("backup")));
+        Runner threads = new ThreadRunner(backup.storage(), 2)) {
+      new Exporter(backup, threads, driver.job()).exportInputs(1, List.of("pages"), out.toString());
+    }
+
+    StringBuilder lines = new StringBuilder();
+    try (Stream<Path> files = Files.list(out.resolve("pages"))) {
+      for (Path file : files.toList()) {
+        lines.append(Files.readString(file));
+      }
+    }
+    assertThat(LongStream.range(0, PAGES)).allMatch(id -> lines.indexOf(markup(id, 1)) > 0);
+  }
+
+  @Test
+  void theAuditRefusesARunThatLosesOrMiscountsBlobFiles() {
+    publish(0, PAGES, 1, 0);
+    submit(0, 10, 2, 1);
+    List<UnaryOperator<Object>> faults =
+        List.of(
+            part -> part instanceof BlobUsage usage ? usage.plus(usage) : part,
+            Tampering.dropping((id, usage) -> usage instanceof BlobUsage),
+            Tampering.dropping(
+                (set, files) ->
+                    files instanceof List<?> list
+                        && list.stream().anyMatch(BlobFile.class::isInstance)));
+
+    for (UnaryOperator<Object> fault : faults) {
+      tampering = fault;
+      assertThatThrownBy(driver::run)
+          .isInstanceOfSatisfying(
+              DeltaForgeException.class,
+              e -> assertThat(e.code()).isEqualTo(ErrorCode.AUDIT_FAILED));
+    }
+
+    tampering = part -> part;
+    assertThat(driver.run().version()).isEqualTo(2);
+    assertExact();
+  }
+
+  @Test
+  void aCompactionThatLosesItsPointersIsRefused() {
+    publish(0, PAGES, 1, 0);
+    publish(0, 150, 2, 1);
+    tampering = Tampering.dropping((id, usage) -> usage instanceof BlobUsage);
+
+    assertThatThrownBy(() -> driver.engine().prepare(driver.job()))
+        .hasMessageContaining("no file was let go");
+
+    tampering = part -> part;
+    publish(0, 1, 3, 1);
+    store.clean(1);
+    assertExact();
+  }
+
+  /** Here the last field is a double, whose bytes an author can choose freely. */
+  @Test
+  void aSmallRecordThatEndsLikeAPointerIsNotTakenForOne() {
+    record Crafted(long id, String filler, double last) {}
+    Job job =
+        pipeline ->
+            pipeline.output("copy", pipeline.input(Input.of("rows", Crafted.class, "id")), "id");
+    double mark = Double.longBitsToDouble(0xF8B1_0BC3_97E4_D5FAL ^ Long.MIN_VALUE);
+    try (JobDriver other = JobDriver.of(job)) {
+      other.submit("rows", List.of(Change.upsert(new Crafted(1, "x".repeat(60), mark))));
+      other.run();
+
+      other.run(Mode.FULL);
+
+      other.checkAgainstRerun();
+    }
+  }
+
+  /** That release reads only format 1, and its clean-up would take blob files for garbage. */
+  @Test
+  void aVersionIsWrittenInAFormatAtWhichTheFirstReleaseStops() throws IOException {
+    publish(0, 1, 1, 0);
+
+    try (Stream<Path> entries = Files.walk(folder.resolve("store/logs/versions"))) {
+      for (Path entry : entries.filter(Files::isRegularFile).toList()) {
+        assertThat(ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(4)).isEqualTo(2);
+      }
+    }
+  }
+
+  private RunReport publish(int from, int to, int style, int firstLink) {
+    submit(from, to, style, firstLink);
+    return driver.run();
+  }
+
+  private void submit(int from, int to, int style, int firstLink) {
+    driver.submit(
+        "pages",
+        LongStream.range(from, to)
+            .mapToObj(id -> Change.upsert(new Page(id, id + firstLink, 3, markup(id, style))))
+            .toList());
+  }
+
+  private static String markup(long id, int style) {
+    byte[] bytes = new byte[2000];
+    new Random(id * 100 + style).nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+
+  private JobDriver otherJob() {
+    record Row(long id) {}
+    Job job =
+        pipeline ->
+            pipeline.output("copy", pipeline.input(Input.of("rows", Row.class, "id")), "id");
+    Store again = Store.open(new LocalStorage(folder.resolve("store")));
+    return new JobDriver(job, again, new ThreadRunner(again.storage(), 1));
+  }
+
+  /** The bodies come first in their file, and the segment of pointers after them. */
+  private void overwriteBodies() throws IOException {
+    for (BlobFile blobs : blobs()) {
+      Path file = folder.resolve("store").resolve(blobs.file());
+      byte[] bytes = Files.readAllBytes(file);
+      Arrays.fill(bytes, (int) (blobs.end() - blobs.bytes()), (int) blobs.end(), (byte) 1);
+      Files.write(file, bytes);
+    }
+  }
+
+  private void assertExact() {
+    driver.checkAgainstRerun();
+    assertThat(driver.engine().verify(driver.job(), store.head().number()).ok()).isTrue();
+  }
+
+  private State state() {
+    return store.state(store.head().number());
+  }
+
+  private List<BlobFile> blobs() {
+    return state().blobFiles(SET);
+  }
+
+  private Runner runner() {
+    Runner threads = new MeddlingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
+    return new WithThresholds(threads, () -> WithThresholds.of(sizes));
+  }
+
+  private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+    return Tampering.copy(task.run(context), tampering);
+  }
+}
