@@ -11,6 +11,7 @@ import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobReader;
+import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
@@ -31,6 +32,7 @@ public final class Step {
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
   private final RowReader in = new RowReader();
+  private final TaskWatch watch = TaskWatch.current();
   private Outlet outlet;
   private long source;
 
@@ -90,6 +92,7 @@ public final class Step {
 
   /** Runs {@code work} for the group's current key, which is a source of its own. */
   public void withKey(Group group, Runnable work) {
+    watch.check();
     nextSource();
     group.withKey(operator, work);
   }

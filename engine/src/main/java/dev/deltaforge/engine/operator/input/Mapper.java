@@ -61,6 +61,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   public void run(Cursor delta, Step step) {
     Pass pass = new Pass(step);
     walk(new Group(delta, key), pass, step);
+    pass.failed.finish();
     step.findings().results = pass.kept.finish();
   }
 
@@ -83,7 +84,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   private final class Pass {
     private final Step step;
     private final MapOutput made;
-    private final Sink<T> sink;
+    private final FailedRecords failed = new FailedRecords(input, name(), key);
     private final KeptInput kept;
     private final SetCursor fingerprints;
     private final SetWriter fingerprintChanges;
@@ -95,6 +96,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
     private final KeyScales keyScales = new KeyScales(codec.shape(), key);
+    private Sink<T> sink;
 
     Pass(Step step) {
       this.step = step;
@@ -137,8 +139,9 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
     private Volume takeBack(int keyEnd) {
       Volume old = map(kept.readReplaced(oldRecord), keyEnd, -1, oldPrint);
-      if (!Arrays.equals(
-          oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
+      if (failed.isEmpty()
+          && !Arrays.equals(
+              oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
         throw Failures.mapsDifferently();
       }
       return old;
@@ -160,7 +163,19 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
       fields.writeBytes(record.bytes(), rest, record.length());
       keyScales.restore(fields);
-      sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+      failed.enter(record, keyEnd, weight < 0);
+      try {
+        sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+        failed.leave();
+      } catch (Throwable e) {
+        if (!failed.blame(e)) {
+          throw e;
+        }
+        // The task has failed. It sends nothing more, and goes on only to find other such records.
+        made.discardAll();
+        sink = output.open(step);
+        return Volume.NONE;
+      }
       Volume volume = new Volume(record.length(), made.rows());
       print.writeBytes(record.bytes(), 0, rest);
       Trace.write(print, made.hash(), volume);
