@@ -102,7 +102,7 @@ public record Shard(
           if (isInput) {
             bodies.read(rows.row(), rows.length(), record);
             written.add(record.bytes(), record.length(), rows.weight());
-            fields = records.asTableRow(record, row).bytes();
+            fields = records.asTableRow(record.bytes(), record.length(), row).bytes();
           } else {
             written.add(rows.row(), rows.length(), rows.weight());
           }

@@ -8,8 +8,8 @@ import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.store.sorted.Partitions;
 
 /**
- * Turns kept records into rows that an export can write. A kept record is its partition, key,
- * fingerprint and other fields. For one thread.
+ * Turns kept records, with their bodies inline, into rows like those of a table. A kept record is
+ * its partition, key, fingerprint and other fields. For one thread.
  */
 public final class KeptRecords {
   private final Shape key;
@@ -22,13 +22,13 @@ public final class KeptRecords {
     this.keyScales = new KeyScales(record, key);
   }
 
-  /** Makes {@code out} a kept record's partition and all its fields, as a table's row is. */
-  public RowWriter asTableRow(RowWriter kept, RowWriter out) {
-    key.skip(in.reset(kept.bytes(), Partitions.PREFIX));
-    fields.truncate(0).writeBytes(kept.bytes(), Partitions.PREFIX, in.position());
-    fields.writeBytes(kept.bytes(), in.position() + Parts.FINGERPRINT, kept.length());
+  /** Makes {@code out} the partition and all the fields of the record that ends at {@code end}. */
+  public RowWriter asTableRow(byte[] record, int end, RowWriter out) {
+    key.skip(in.reset(record, Partitions.PREFIX));
+    fields.truncate(0).writeBytes(record, Partitions.PREFIX, in.position());
+    fields.writeBytes(record, in.position() + Parts.FINGERPRINT, end);
     keyScales.restore(fields);
-    out.truncate(0).writeBytes(kept.bytes(), 0, Partitions.PREFIX);
+    out.truncate(0).writeBytes(record, 0, Partitions.PREFIX);
     out.writeBytes(fields.bytes(), 0, fields.length());
     return out;
   }
