@@ -6,6 +6,7 @@ import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.rollback.Restorer;
 import dev.deltaforge.engine.run.Choice;
+import dev.deltaforge.engine.run.Dictionaries;
 import dev.deltaforge.engine.run.Outcome;
 import dev.deltaforge.engine.run.Pending;
 import dev.deltaforge.engine.run.Run;
@@ -88,8 +89,11 @@ final class NextVersion implements AutoCloseable {
       Restorer.Start start =
           new Restorer(store, run.runner(), run.job(), run.progress())
               .start(base, state(), pending, destination());
-      Outcome outcome =
-          run.compute(start.state(), Pending.of(start.batches()), choice, destination());
+      Pending lines = Pending.of(start.batches());
+      Destination destination =
+          new Dictionaries(store.storage(), run.runner().thresholds().blobs())
+              .addTo(destination(), run.job().graph().inputs(), start.state(), lines, choice);
+      Outcome outcome = run.compute(start.state(), lines, choice, destination);
       return start.finish(outcome).withOverdueMerges(run.merger(), destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();

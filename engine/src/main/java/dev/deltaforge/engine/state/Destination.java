@@ -1,11 +1,27 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.blob.BlobDictionary;
 import java.io.Serializable;
+import java.util.Map;
 import java.util.Optional;
 
-/** The folders for a run's new files. A dry run, which only takes digests, has none. */
-public record Destination(String inputFolder, String stateFolder) implements Serializable {
+/**
+ * The folders for a run's new files. A dry run, which only takes digests, has none.
+ *
+ * @param dictionaries by set, what new bodies are to be compressed with
+ */
+public record Destination(
+    String inputFolder, String stateFolder, Map<String, BlobDictionary> dictionaries)
+    implements Serializable {
   public static final Destination NOWHERE = new Destination("", "");
+
+  public Destination(String inputFolder, String stateFolder) {
+    this(inputFolder, stateFolder, Map.of());
+  }
+
+  public Destination using(Map<String, BlobDictionary> others) {
+    return new Destination(inputFolder, stateFolder, Map.copyOf(others));
+  }
 
   Optional<String> folderOf(String set) {
     return Optional.of(Sets.isPrecious(set) ? inputFolder : stateFolder)

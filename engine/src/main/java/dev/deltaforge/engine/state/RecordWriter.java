@@ -55,10 +55,14 @@ public final class RecordWriter {
     replaceInline(oldRow, newRow);
   }
 
-  /** Adds a stored row of another version, with a copy of its body. */
+  /**
+   * Adds a stored row of another version. That may have had another dictionary, so its body is
+   * packed again.
+   */
   public void copy(Cursor stored, BlobReader from) {
     if (BlobPointer.isIn(stored.row(), stored.length())) {
-      blobsFor(stored.row()).copy(stored.row(), stored.length(), from, newRow);
+      from.read(stored.row(), stored.length(), oldRow);
+      blobsFor(stored.row()).add(oldRow, BlobPointer.headEnd(stored.length()), newRow);
       rows.add(newRow.bytes(), newRow.length(), stored.weight());
     } else {
       rows.add(stored);
@@ -85,11 +89,11 @@ public final class RecordWriter {
 
   private BlobWriter blobsFor(byte[] row) {
     if (blobs == null) {
-      blobs = new BlobWriter(files.fileOf(set));
+      blobs = new BlobWriter(files.fileOf(set), files.codecOf(set));
     } else if (Partitions.of(row) != partition && blobs.written().bytes() >= files.segmentBytes()) {
       finish();
       ownFile = files.another(set);
-      blobs = new BlobWriter(ownFile);
+      blobs = new BlobWriter(ownFile, files.codecOf(set));
     }
     partition = Partitions.of(row);
     return blobs;

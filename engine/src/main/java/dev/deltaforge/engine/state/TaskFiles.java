@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.blob.BlobDictionary;
+import dev.deltaforge.store.blob.DictionaryCodec;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
@@ -72,6 +74,12 @@ public final class TaskFiles implements AutoCloseable {
     file.finish();
     file.close();
     further.remove(file);
+  }
+
+  /** Returns the codec for the set's dictionary, or null if it has none. */
+  DictionaryCodec codecOf(String set) {
+    BlobDictionary dictionary = destination.dictionaries().get(set);
+    return dictionary == null ? null : dictionary.load(files);
   }
 
   long segmentBytes() {

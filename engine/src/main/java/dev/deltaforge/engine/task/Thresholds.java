@@ -118,13 +118,15 @@ public record Thresholds(
    * When a record's body goes to a blob file, and when such files are rewritten.
    *
    * @param leastBytes a smaller body stays inline, where it is compressed with its neighbours
+   * @param sampleBytes a dictionary is trained on so much, once an input brings that at one time
    * @param fanIn fewer small files over a partition are not worth joining; at least 2
    * @param idleLiveShare a file is emptied while no batch waits if less of it than this is live
    * @param overdueLiveShare and below this share even though a batch has to wait
    */
-  public record Blobs(int leastBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
+  public record Blobs(
+      int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
       implements Serializable {
     public static final Blobs DEFAULT =
-        new Blobs(Integer.getInteger("df.least", 1 << 10), 32, 0.5, 0.33);
+        new Blobs(Integer.getInteger("df.least", 1 << 10), 1 << 20, 32, 0.5, 0.33);
   }
 }

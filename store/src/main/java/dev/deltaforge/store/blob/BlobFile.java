@@ -2,6 +2,7 @@ package dev.deltaforge.store.blob;
 
 import java.io.Serializable;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * Names the bodies that one file holds for one set, in the order of their keys. The file may hold
@@ -12,6 +13,7 @@ import java.util.Collection;
  * @param end the offset after its last body
  * @param bytes how much of the file its bodies take, live or dead
  * @param live the bodies that the version's rows point to
+ * @param dictionary what some of its bodies were compressed with, or null
  */
 public record BlobFile(
     long id,
@@ -20,7 +22,8 @@ public record BlobFile(
     int lastPartition,
     long end,
     long bytes,
-    BlobUsage live)
+    BlobUsage live,
+    BlobDictionary dictionary)
     implements Serializable {
   public static long bytesOf(Collection<BlobFile> files) {
     return files.stream().mapToLong(BlobFile::bytes).sum();
@@ -30,6 +33,11 @@ public record BlobFile(
     return files.stream().map(BlobFile::live).reduce(BlobUsage.NONE, BlobUsage::plus);
   }
 
+  /** Returns the paths that reading it needs. */
+  public List<String> paths() {
+    return dictionary == null ? List.of(file) : List.of(file, dictionary.file());
+  }
+
   /** Returns whether it may hold bodies of a partition from {@code first} to {@code last}. */
   public boolean overlaps(int first, int last) {
     return firstPartition <= last && first <= lastPartition;
@@ -37,6 +45,7 @@ public record BlobFile(
 
   /** Returns the same file, after the rows that {@code released} sums up were retracted. */
   public BlobFile without(BlobUsage released) {
-    return new BlobFile(id, file, firstPartition, lastPartition, end, bytes, live.minus(released));
+    return new BlobFile(
+        id, file, firstPartition, lastPartition, end, bytes, live.minus(released), dictionary);
   }
 }

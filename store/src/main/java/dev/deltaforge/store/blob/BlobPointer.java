@@ -23,7 +23,7 @@ import java.util.zip.CRC32C;
  * @param recordHash the {@link Digest#hashOf hash} of the row with its body inline
  */
 public record BlobPointer(long recordHash, long offset, int storedSize, int rawSize, long fileId) {
-  static final int BYTES = 40;
+  private static final int BYTES = 40;
   static final int CHECKSUM = Integer.BYTES;
 
   /** Drawn at random, and not valid as UTF-8. */
@@ -49,6 +49,11 @@ public record BlobPointer(long recordHash, long offset, int storedSize, int rawS
   public static Digest recordDigest(byte[] row, int length, long weight) {
     long hash = isIn(row, length) ? in(row, length).recordHash : Digest.hashOf(row, length);
     return new Digest(weight, weight * hash);
+  }
+
+  /** Returns where the head of a row with a pointer ends. */
+  public static int headEnd(int length) {
+    return length - BYTES;
   }
 
   static int checksum(byte[] row, int headEnd, byte[] body, int offset, int size) {

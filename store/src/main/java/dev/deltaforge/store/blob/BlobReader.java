@@ -21,6 +21,7 @@ public final class BlobReader {
   private final SegmentReader reader;
   private final Map<Long, BlobFile> byId = new HashMap<>();
   private final Map<Long, ReadAhead> windows = new HashMap<>();
+  private final Map<BlobDictionary, DictionaryCodec> codecs = new HashMap<>();
   private byte[] raw = {};
   private int partition;
 
@@ -41,9 +42,16 @@ public final class BlobReader {
     if (raw.length < pointer.rawSize()) {
       raw = new byte[pointer.rawSize() + pointer.rawSize() / 8];
     }
-    Compression used = size == pointer.rawSize() ? Compression.NONE : Compression.ZSTD;
-    used.decompress(stored.array(), stored.position(), size, raw, pointer.rawSize());
-    record.truncate(0).writeBytes(row, 0, length - BlobPointer.BYTES);
+    byte[] packed = stored.array();
+    int at = stored.position();
+    if (size == pointer.rawSize()) {
+      Compression.NONE.decompress(packed, at, size, raw, size);
+    } else if (DictionaryCodec.isNeededBy(packed, at)) {
+      codecs.get(fileOf(pointer).dictionary()).decompress(packed, at, size, raw, pointer.rawSize());
+    } else {
+      Compression.ZSTD.decompress(packed, at, size, raw, pointer.rawSize());
+    }
+    record.truncate(0).writeBytes(row, 0, BlobPointer.headEnd(length));
     record.writeBytes(raw, 0, pointer.rawSize());
     if (Digest.hashOf(record.bytes(), record.length()) != pointer.recordHash()) {
       throw damaged(pointer, "is not the one that was written for its record");
@@ -74,7 +82,7 @@ public final class BlobReader {
       ByteBuffer body = window.read(pointer.offset(), pointer.storedSize());
       int at = body.position();
       if (body.getInt(at + size)
-          == BlobPointer.checksum(row, length - BlobPointer.BYTES, body.array(), at, size)) {
+          == BlobPointer.checksum(row, BlobPointer.headEnd(length), body.array(), at, size)) {
         return body;
       }
       if (retried || !window.distrust()) {
@@ -88,7 +96,15 @@ public final class BlobReader {
       partition = wanted;
       windows.values().removeIf(window -> !window.blobs().overlaps(wanted, wanted));
     }
-    return windows.computeIfAbsent(pointer.fileId(), id -> new ReadAhead(reader, fileOf(pointer)));
+    return windows.computeIfAbsent(pointer.fileId(), id -> open(fileOf(pointer)));
+  }
+
+  /** Even a copy checks the dictionary, without which its bodies could never be read again. */
+  private ReadAhead open(BlobFile file) {
+    if (file.dictionary() != null) {
+      codecs.computeIfAbsent(file.dictionary(), dictionary -> dictionary.load(reader.files()));
+    }
+    return new ReadAhead(reader, file);
   }
 
   private DamagedFileException damaged(BlobPointer pointer, String problem) {

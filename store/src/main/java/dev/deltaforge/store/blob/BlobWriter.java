@@ -11,14 +11,18 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Appends bodies to a file, in the order of their keys. For one thread. */
 public final class BlobWriter {
   private final SegmentFile file;
+  private final DictionaryCodec codec;
   private final long id = ThreadLocalRandom.current().nextLong();
   private byte[] stored = {};
   private BlobUsage usage = BlobUsage.NONE;
   private int firstPartition = Partitions.MAX;
   private int lastPartition;
   private long end;
+  private BlobDictionary used;
 
-  public BlobWriter(SegmentFile file) {
+  /** {@code codec} is for the dictionary of the set, or null if it has none. */
+  public BlobWriter(SegmentFile file, DictionaryCodec codec) {
+    this.codec = codec;
     this.file = file;
   }
 
@@ -29,7 +33,13 @@ public final class BlobWriter {
     if (stored.length < room) {
       stored = new byte[room + room / 8];
     }
-    int size = Compression.ZSTD.compress(record.bytes(), headEnd, rawSize, stored);
+    int size;
+    if (codec != null && rawSize <= BlobDictionary.LARGEST_BODY) {
+      use(codec.dictionary());
+      size = codec.compress(record.bytes(), headEnd, rawSize, stored);
+    } else {
+      size = Compression.ZSTD.compress(record.bytes(), headEnd, rawSize, stored);
+    }
     if (size >= rawSize) {
       size = Compression.NONE.compress(record.bytes(), headEnd, rawSize, stored);
     }
@@ -43,13 +53,26 @@ public final class BlobWriter {
   /** Copies the body of {@code old} without unpacking it, and makes {@code row} point to that. */
   public void copy(byte[] old, int length, BlobReader from, RowWriter row) {
     BlobPointer pointer = BlobPointer.in(old, length);
-    row.truncate(0).writeBytes(old, 0, length - BlobPointer.BYTES);
+    BlobDictionary theirs = from.fileOf(pointer).dictionary();
+    if (theirs != null) {
+      use(theirs);
+    }
+    row.truncate(0).writeBytes(old, 0, BlobPointer.headEnd(length));
     append(from.stored(old, length), pointer.recordHash(), pointer.rawSize(), row);
   }
 
   /** Returns what it has written so far. It may be named once the file is finished. */
   public BlobFile written() {
-    return new BlobFile(id, file.path(), firstPartition, lastPartition, end, usage.bytes(), usage);
+    return new BlobFile(
+        id, file.path(), firstPartition, lastPartition, end, usage.bytes(), usage, used);
+  }
+
+  private void use(BlobDictionary dictionary) {
+    if (used != null && !used.equals(dictionary)) {
+      throw new IllegalStateException(
+          "%s cannot use both %s and %s.".formatted(file.path(), used.file(), dictionary.file()));
+    }
+    used = dictionary;
   }
 
   private void append(ByteBuffer body, long recordHash, int rawSize, RowWriter row) {

@@ -2,6 +2,7 @@ package dev.deltaforge.store.ledger;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.store.blob.BlobDictionary;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobUsage;
 import dev.deltaforge.store.model.State;
@@ -25,7 +26,8 @@ import java.util.Map;
  * note    = name, size, bytes
  * blobs   = name of the set, count of blob files, blob files
  * blob    = its file as for a segment, id (8), first and last partition, end, bytes, live bodies,
- *           live bytes, hash of the pointers (8), hash of the records (8)
+ *           live bytes, hash of the pointers (8), hash of the records (8), size of its
+ *           dictionary and, unless that is 0, the dictionary's file and checksum (4)
  * </pre>
  *
  * <p>A state that release 0.1 saved ends after its notes.
@@ -128,6 +130,11 @@ final class StateCodec {
     out.writeLong(blob.live().bytes());
     out.writeFixed(blob.live().pointersHash(), Long.BYTES);
     out.writeFixed(blob.live().recordsHash(), Long.BYTES);
+    out.writeLong(blob.dictionary() == null ? 0 : blob.dictionary().size());
+    if (blob.dictionary() != null) {
+      writePath(blob.dictionary().file(), files, out);
+      out.writeFixed(blob.dictionary().checksum(), Integer.BYTES);
+    }
   }
 
   private static BlobFile readBlobFile(RowReader in, List<String> files) {
@@ -140,7 +147,15 @@ final class StateCodec {
         in.readLong(),
         in.readLong(),
         new BlobUsage(
-            in.readLong(), in.readLong(), in.readFixed(Long.BYTES), in.readFixed(Long.BYTES)));
+            in.readLong(), in.readLong(), in.readFixed(Long.BYTES), in.readFixed(Long.BYTES)),
+        readDictionary(in, files));
+  }
+
+  private static BlobDictionary readDictionary(RowReader in, List<String> files) {
+    int size = (int) in.readLong();
+    return size == 0
+        ? null
+        : new BlobDictionary(readPath(in, files), size, (int) in.readFixed(Integer.BYTES));
   }
 
   private static void write(Segment segment, Map<String, Integer> files, RowWriter out) {

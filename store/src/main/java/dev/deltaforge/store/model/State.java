@@ -31,7 +31,7 @@ public record State(
   public Set<String> files() {
     Set<String> files = new HashSet<>();
     sets.values().forEach(segments -> segments.forEach(segment -> files.add(segment.file())));
-    blobs.values().forEach(ofSet -> ofSet.forEach(blob -> files.add(blob.file())));
+    blobs.values().forEach(ofSet -> ofSet.forEach(blob -> files.addAll(blob.paths())));
     return files;
   }
 

@@ -40,7 +40,7 @@ class BlobFileTest {
     try (SegmentReader reader = new SegmentReader(files());
         SegmentFile file = new SegmentFile(files(), "copy")) {
       BlobReader from = new BlobReader(reader, List.of(written));
-      BlobWriter copy = new BlobWriter(file);
+      BlobWriter copy = new BlobWriter(file, null);
       RowWriter row = new RowWriter();
       rows.replaceAll(
           old -> {
@@ -106,7 +106,7 @@ class BlobFileTest {
   /** Every other body is random bytes, which do not compress. */
   private void write(int count, IntUnaryOperator size) {
     try (SegmentFile file = new SegmentFile(files(), "blobs")) {
-      BlobWriter writer = new BlobWriter(file);
+      BlobWriter writer = new BlobWriter(file, null);
       RowWriter record = new RowWriter();
       RowWriter row = new RowWriter();
       for (int n = 0; n < count; n++) {

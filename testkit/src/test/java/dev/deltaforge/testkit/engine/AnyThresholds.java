@@ -59,6 +59,7 @@ final class AnyThresholds implements Supplier<Thresholds> {
   Thresholds.Blobs blobs() {
     return new Thresholds.Blobs(
         forBlobs.nextBoolean() ? 0 : forBlobs.nextInt(24),
+        16 << forBlobs.nextInt(8),
         2 + forBlobs.nextInt(4),
         forBlobs.nextDouble(),
         forBlobs.nextDouble());

@@ -1,12 +1,15 @@
 package dev.deltaforge.testkit.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.Job;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
+import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.Sets;
@@ -33,6 +36,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -54,6 +58,7 @@ class BlobsTest {
   private Store store;
   private JobDriver driver;
   private Thresholds.Blobs sizes = Thresholds.Blobs.DEFAULT;
+  private String boilerplate = "";
   private volatile UnaryOperator<Object> tampering = part -> part;
 
   @BeforeEach
@@ -117,7 +122,7 @@ class BlobsTest {
 
   @Test
   void theSmallFilesOfManyRunsAreJoinedAndTheLargeOneIsLeftAlone() {
-    sizes = new Thresholds.Blobs(1 << 10, 4, 0.5, 0.3);
+    sizes = new Thresholds.Blobs(1 << 10, 1 << 20, 4, 0.5, 0.3);
     publish(0, PAGES, 1, 0);
     long large = blobs().get(0).id();
 
@@ -164,7 +169,7 @@ class BlobsTest {
 
   @Test
   void aFullRunMovesInlineBodiesOutAndARollbackCanCrossThat() {
-    sizes = new Thresholds.Blobs(Integer.MAX_VALUE, 32, 0.5, 0.3);
+    sizes = new Thresholds.Blobs(Integer.MAX_VALUE, 1 << 20, 32, 0.5, 0.3);
     publish(0, PAGES, 1, 0);
     State inline = state();
     sizes = Thresholds.Blobs.DEFAULT;
@@ -181,6 +186,49 @@ class BlobsTest {
     publish(0, 1, 2, 1);
     assertThat(Segment.bytesOf(state().segments(SET)))
         .isLessThan(Segment.bytesOf(inline.segments(SET)) / 10);
+    assertExact();
+  }
+
+  @ParameterizedTest(name = "trained on inline records: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDictionaryShrinksSimilarBodiesAndOutlivesTheFilesThatFirstUsedIt(boolean inline)
+      throws IOException {
+    boilerplate = markup(-1, 0).substring(0, 1000);
+    sizes = new Thresholds.Blobs(inline ? Integer.MAX_VALUE : 1 << 10, 200 << 10, 32, 0.5, 0.3);
+    publish(0, PAGES, 1, 0);
+    sizes = new Thresholds.Blobs(1 << 10, 200 << 10, 32, 0.5, 0.3);
+    driver.run(Mode.FULL);
+    Path dictionary = folder.resolve("store").resolve(blobs().get(0).dictionary().file());
+
+    publish(0, 150, 2, 1);
+    driver.engine().prepare(driver.job());
+    publish(0, 1, 3, 1);
+    store.clean(1);
+
+    assertThat(BlobFile.bytesOf(blobs())).isLessThan(PAGES * 250);
+    assertExact();
+    Files.write(dictionary, new byte[(int) Files.size(dictionary)]);
+    assertThatThrownBy(this::assertExact).hasMessageContaining(dictionary.getFileName().toString());
+  }
+
+  @Test
+  void aRecordKeepsItsBodyInQuarantineAfterItsBlobFileIsGone() {
+    publish(0, 1, 1, 0);
+    State first = state();
+    Quarantines quarantines = new Quarantines(store, driver.job());
+    quarantines.quarantine(QuarantineRequest.of("pages", List.of("0")));
+    driver.run();
+    driver.engine().prepare(driver.job());
+    driver.run(Mode.FULL);
+    store.clean(1);
+    assertThat(blobs()).isEmpty();
+    assertThat(new String(quarantines.record(Optional.empty(), List.of("0")), UTF_8))
+        .contains(markup(0, 1));
+
+    quarantines.release(QuarantineRequest.of("pages", List.of("0")));
+    driver.run();
+
+    assertThat(state().contentDigest(SET)).isEqualTo(first.contentDigest(SET));
     assertExact();
   }
 
@@ -288,10 +336,10 @@ class BlobsTest {
             .toList());
   }
 
-  private static String markup(long id, int style) {
-    byte[] bytes = new byte[2000];
+  private String markup(long id, int style) {
+    byte[] bytes = new byte[boilerplate.isEmpty() ? 2000 : 100];
     new Random(id * 100 + style).nextBytes(bytes);
-    return HexFormat.of().formatHex(bytes);
+    return boilerplate + HexFormat.of().formatHex(bytes);
   }
 
   private JobDriver otherJob() {

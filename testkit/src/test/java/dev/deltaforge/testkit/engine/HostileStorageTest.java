@@ -119,7 +119,7 @@ class HostileStorageTest {
 
   private Runner runner(Random random) {
     Runner runner = new AnyLanes(new ThreadRunner(storage, 1), random.nextLong());
-    Thresholds eager = WithThresholds.of(new Thresholds.Blobs(0, 2, 0.9, 0.7));
+    Thresholds eager = WithThresholds.of(new Thresholds.Blobs(0, 256, 2, 0.9, 0.7));
     return usesBlobs ? new WithThresholds(runner, () -> eager) : runner;
   }
 }

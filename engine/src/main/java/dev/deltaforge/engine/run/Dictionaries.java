@@ -1,0 +1,140 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.ingest.part.Bodies;
+import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.blob.BlobDictionary;
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.blob.BlobPointer;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the dictionary that each input's new bodies are to be compressed with: the one that its
+ * blob files use, or else a new one, if the run has enough records of a size that gains from it.
+ */
+public record Dictionaries(FileSystem files, Thresholds.Blobs thresholds) {
+  private static final int SAMPLED_PARTS = 8;
+
+  /** Returns the destination with dictionaries. A new one is written to its folder for input. */
+  public Destination addTo(
+      Destination destination, List<Input<?>> inputs, State state, Pending pending, Choice choice) {
+    Map<String, BlobDictionary> found = new HashMap<>();
+    for (Input<?> input : inputs) {
+      String set = Sets.records(input.name());
+      List<Part> parts = pending.parts().getOrDefault(input.name(), List.of());
+      // A full run also moves large bodies that are still inline.
+      List<Segment> inline = choice.isFull() ? state.segments(set) : List.of();
+      String path = destination.inputFolder() + "/" + UUID.randomUUID() + ".dict";
+      state.blobFiles(set).stream()
+          .map(BlobFile::dictionary)
+          .filter(Objects::nonNull)
+          .findAny()
+          .or(() -> train(new Samples(input), parts, inline, path))
+          .ifPresent(dictionary -> found.put(set, dictionary));
+    }
+    return destination.using(found);
+  }
+
+  private Optional<BlobDictionary> train(
+      Samples samples, List<Part> parts, List<Segment> inline, String path) {
+    long bytes = parts.stream().mapToLong(Part::rawBytes).sum();
+    long mean = bytes / Math.max(1, parts.stream().mapToLong(Part::lines).sum());
+    try (SegmentReader reader = new SegmentReader(files)) {
+      if (bytes >= thresholds.sampleBytes() && gains(mean)) {
+        int count = Math.min(SAMPLED_PARTS, parts.size());
+        for (int n = 0; n < count; n++) {
+          long upTo = thresholds.sampleBytes() * (n + 1L) / count;
+          samples.addFrom(parts.get(n * parts.size() / count), reader, upTo);
+        }
+      } else {
+        inline.stream()
+            .max(Comparator.comparingLong(Segment::bytes))
+            .ifPresent(largest -> samples.addFrom(reader.cursor(largest)));
+      }
+    } catch (DamagedFileException e) {
+      // The run reports it, if it needs that file at all.
+      LoggerFactory.getLogger(Dictionaries.class).info("Trained no dictionary: {}", e.getMessage());
+      return Optional.empty();
+    }
+    return samples.takenBytes <= thresholds.sampleBytes() / 4
+        ? Optional.empty()
+        : BlobDictionary.train(samples.bodies, files, path);
+  }
+
+  private boolean gains(long bodyBytes) {
+    return thresholds.leastBytes() <= bodyBytes && bodyBytes <= BlobDictionary.LARGEST_BODY;
+  }
+
+  /** The bodies that would use a dictionary, among the first records of an input. */
+  private final class Samples {
+    private final Input<?> input;
+    private final List<byte[]> bodies = new ArrayList<>();
+    private final RowReader in = new RowReader();
+    private long seenBytes;
+    private long takenBytes;
+
+    Samples(Input<?> input) {
+      this.input = input;
+    }
+
+    void addFrom(Part part, SegmentReader reader, long upToBytes) {
+      RowWriter record = new RowWriter();
+      try (Bodies lines = new Bodies(reader, part, input)) {
+        for (Cursor line = reader.cursor(part.index()); seenBytes < upToBytes && line.next(); ) {
+          boolean isUpsert = keyEnd(line.row(), Parts.HEADER) < line.length();
+          if (isUpsert) {
+            lines.read(ByteBuffer.wrap(line.row()).getInt(Partitions.PREFIX), record.truncate(0));
+            add(record.bytes(), 0, record.length());
+          }
+        }
+      }
+    }
+
+    void addFrom(Cursor kept) {
+      while (seenBytes < thresholds.sampleBytes() && kept.next()) {
+        if (BlobPointer.isIn(kept.row(), kept.length())) {
+          seenBytes += kept.length();
+        } else {
+          add(kept.row(), Partitions.PREFIX, kept.length());
+        }
+      }
+    }
+
+    private void add(byte[] record, int keyStart, int end) {
+      int start = keyEnd(record, keyStart) + Parts.FINGERPRINT;
+      seenBytes += end - keyStart;
+      if (gains(end - start)) {
+        bodies.add(Arrays.copyOfRange(record, start, end));
+        takenBytes += end - start;
+      }
+    }
+
+    private int keyEnd(byte[] row, int keyStart) {
+      input.keyShape().skip(in.reset(row, keyStart));
+      return in.position();
+    }
+  }
+}

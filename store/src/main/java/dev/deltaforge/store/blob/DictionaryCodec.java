@@ -1,0 +1,59 @@
+package dev.deltaforge.store.blob;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdDictCompress;
+import com.github.luben.zstd.ZstdDictDecompress;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Packs and unpacks bodies with a {@link BlobDictionary}. For one thread. */
+public final class DictionaryCodec {
+  // Contexts hold native memory and are dear to make, so idle ones wait here.
+  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
+  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+
+  /** In a zstd frame, the low two bits of this byte give the size of its dictionary's id. */
+  private static final int FRAME_DESCRIPTOR = 4;
+
+  private final BlobDictionary dictionary;
+  private final byte[] bytes;
+  private ZstdDictCompress forPacking;
+  private ZstdDictDecompress forUnpacking;
+
+  DictionaryCodec(BlobDictionary dictionary, byte[] bytes) {
+    this.dictionary = dictionary;
+    this.bytes = bytes;
+  }
+
+  /** Returns whether the frame at {@code offset} was packed with a dictionary. */
+  static boolean isNeededBy(byte[] frame, int offset) {
+    return (frame[offset + FRAME_DESCRIPTOR] & 3) != 0;
+  }
+
+  BlobDictionary dictionary() {
+    return dictionary;
+  }
+
+  int compress(byte[] raw, int offset, int size, byte[] into) {
+    if (forPacking == null) {
+      forPacking = new ZstdDictCompress(bytes, 1);
+    }
+    ZstdCompressCtx idle = COMPRESSORS.poll();
+    ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx();
+    int packed =
+        context.loadDict(forPacking).compressByteArray(into, 0, into.length, raw, offset, size);
+    COMPRESSORS.add(context);
+    return packed;
+  }
+
+  void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
+    if (forUnpacking == null) {
+      forUnpacking = new ZstdDictDecompress(bytes);
+    }
+    ZstdDecompressCtx idle = DECOMPRESSORS.poll();
+    ZstdDecompressCtx context = idle != null ? idle : new ZstdDecompressCtx();
+    context.loadDict(forUnpacking).decompressByteArray(into, 0, rawSize, packed, offset, size);
+    DECOMPRESSORS.add(context);
+  }
+}
