@@ -127,6 +127,6 @@ public record Thresholds(
       int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
       implements Serializable {
     public static final Blobs DEFAULT =
-        new Blobs(Integer.getInteger("df.least", 1 << 10), 1 << 20, 32, 0.5, 0.33);
+        new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33);
   }
 }

@@ -12,11 +12,12 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * Names a file that holds a zstd dictionary. A page of 2 KB that is compressed alone takes half as
- * much again as it would among its neighbours, and a dictionary makes up for that.
+ * Names a file that holds a zstd dictionary. A page of 2 KB that is compressed alone takes about 40%
+ * more room than among its neighbours, and a dictionary makes up for that.
  *
  * <p>All blob files of a set share one, so that bodies can be copied between them as they are. A
- * version names it for as long as it names a blob file that uses it.
+ * version names it for as long as it names a blob file that uses it. Since a few damaged bytes
+ * would otherwise cost every small body of the set, the file holds the dictionary twice.
  */
 public record BlobDictionary(String file, int size, int checksum) implements Serializable {
   /** A larger body has enough context of its own, and is compressed without the dictionary. */
@@ -24,6 +25,7 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
 
   private static final int SAMPLE_BYTES_PER_BYTE = 32;
   private static final int LEAST_BYTES = 256;
+  private static final int COPIES = 2;
 
   /** Trains one and writes it durably, unless the samples are too few for zstd. */
   public static Optional<BlobDictionary> train(List<byte[]> bodies, FileSystem files, String path) {
@@ -38,20 +40,24 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
       return Optional.empty();
     }
     try (NewFile out = files.create(path)) {
-      out.write(bytes, 0, bytes.length);
+      for (int copy = 0; copy < COPIES; copy++) {
+        out.write(bytes, 0, bytes.length);
+      }
       out.finish();
     }
     return Optional.of(new BlobDictionary(path, bytes.length, checksumOf(bytes)));
   }
 
-  /** Reads and checks it. */
+  /** Reads the first copy that passes its checksum. */
   public DictionaryCodec load(FileSystem files) {
     byte[] bytes = new byte[size];
     try (OpenFile in = files.open(file)) {
       for (boolean retried = false; ; retried = true) {
-        in.read(0, bytes, 0, size);
-        if (checksumOf(bytes) == checksum) {
-          return new DictionaryCodec(this, bytes);
+        for (int copy = 0; copy < COPIES; copy++) {
+          in.read((long) copy * size, bytes, 0, size);
+          if (checksumOf(bytes) == checksum) {
+            return new DictionaryCodec(this, bytes);
+          }
         }
         if (retried || !in.distrust()) {
           throw new DamagedFileException(file, "the dictionary in it fails its checksum");

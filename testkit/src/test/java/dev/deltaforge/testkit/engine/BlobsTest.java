@@ -57,6 +57,7 @@ class BlobsTest {
   @TempDir Path folder;
   private Store store;
   private JobDriver driver;
+  private final AtomicLong mapped = new AtomicLong();
   private Thresholds.Blobs sizes = Thresholds.Blobs.DEFAULT;
   private String boilerplate = "";
   private volatile UnaryOperator<Object> tampering = part -> part;
@@ -64,7 +65,7 @@ class BlobsTest {
   @BeforeEach
   void start() {
     store = Drivers.newStore(folder, 8);
-    driver = new JobDriver(new Pages(new AtomicLong()), store, runner());
+    driver = new JobDriver(new Pages(mapped), store, runner());
   }
 
   @AfterEach
@@ -73,12 +74,15 @@ class BlobsTest {
   }
 
   @Test
-  void aChangeOfNoConsequenceWritesItsBodyOnceAndDoesNotReadTheOldOne() throws IOException {
+  void aChangeOfNoConsequenceIsMappedAndWrittenOnceAndDoesNotReadTheOldBody() throws IOException {
     RunReport build = publish(0, PAGES, 1, 0);
     overwriteBodies();
+    mapped.set(0);
+    submit(0, PAGES, 2, 0);
 
-    RunReport restyled = publish(0, PAGES, 2, 0);
+    RunReport restyled = driver.run(Mode.INCREMENTAL);
 
+    assertThat(mapped).hasValue(PAGES);
     assertThat(restyled.mode()).isEqualTo(Mode.INCREMENTAL);
     assertThat(restyled.bytesWritten()).isLessThan(build.bytesWritten() * 11 / 10);
     assertThat(BlobFile.bytesOf(blobs())).isEqualTo(BlobFile.usageOf(blobs()).bytes());
@@ -207,7 +211,12 @@ class BlobsTest {
 
     assertThat(BlobFile.bytesOf(blobs())).isLessThan(PAGES * 250);
     assertExact();
-    Files.write(dictionary, new byte[(int) Files.size(dictionary)]);
+    byte[] bytes = Files.readAllBytes(dictionary);
+    bytes[0] ^= 1;
+    Files.write(dictionary, bytes);
+    assertExact();
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(dictionary, bytes);
     assertThatThrownBy(this::assertExact).hasMessageContaining(dictionary.getFileName().toString());
   }
 
