@@ -126,7 +126,6 @@ public record Thresholds(
   public record Blobs(
       int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
       implements Serializable {
-    public static final Blobs DEFAULT =
-        new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33);
+    public static final Blobs DEFAULT = new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33);
   }
 }

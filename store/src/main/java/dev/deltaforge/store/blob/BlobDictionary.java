@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /**
- * Names a file that holds a zstd dictionary. A page of 2 KB that is compressed alone takes about 40%
- * more room than among its neighbours, and a dictionary makes up for that.
+ * Names a file that holds a zstd dictionary. A page of 2 KB that is compressed alone takes about
+ * 40% more room than among its neighbours, and a dictionary makes up for that.
  *
  * <p>All blob files of a set share one, so that bodies can be copied between them as they are. A
  * version names it for as long as it names a blob file that uses it. Since a few damaged bytes
