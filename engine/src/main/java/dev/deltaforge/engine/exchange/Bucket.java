@@ -30,12 +30,16 @@ final class Bucket {
     return arena;
   }
 
+  int size() {
+    return used;
+  }
+
   int rows() {
     return rows;
   }
 
   /** Appends a row, and returns its offset, which is positive. */
-  int add(byte[] row, int length, long weight) {
+  int add(byte[] bytes, int from, int length, long weight) {
     int offset = used + HEADER;
     // The sorter reads whole words, and so a little past the last row.
     int needed = Math.addExact(offset, length + Long.BYTES);
@@ -44,25 +48,32 @@ final class Bucket {
     }
     LONGS.set(arena, used, weight);
     INTS.set(arena, offset - Integer.BYTES, length);
-    System.arraycopy(row, 0, arena, offset, length);
+    System.arraycopy(bytes, from, arena, offset, length);
     used = offset + length;
     rows++;
     return offset;
   }
 
   /** Adds the weight to the row at {@code offset} if that is the same row, and says whether. */
-  boolean addToTwin(int offset, byte[] row, int length, long weight) {
+  boolean addToTwin(int offset, byte[] bytes, int from, int length, long weight) {
     if (offset == 0
-        || !Arrays.equals(arena, offset, offset + lengthAt(arena, offset), row, 0, length)) {
+        || !Arrays.equals(arena, offset, offset + lengthAt(arena, offset), bytes, from, from + length)) {
       return false;
     }
     LONGS.set(arena, offset - HEADER, Weights.plus(weightAt(arena, offset), weight));
     return true;
   }
 
+  /** Gives up an array that is mostly unused, so that a passing skew does not keep its memory. */
+  void trim() {
+    if (used < arena.length / 4) {
+      arena = Arrays.copyOf(arena, 2 * used);
+    }
+  }
+
   /**
-   * Lists the offsets of the rows that have a weight, returns their number, and forgets them. An
-   * array that was mostly unused is given up, so that a passing skew does not keep its memory.
+   * Lists the offsets of the rows that have a weight, returns their number, and forgets them. They
+   * stay in the arena until the next row is added.
    */
   int drainInto(int[] offsets) {
     int count = 0;
@@ -70,9 +81,6 @@ final class Bucket {
       if (weightAt(arena, offset) != 0) {
         offsets[count++] = offset;
       }
-    }
-    if (used < arena.length / 4) {
-      arena = new byte[2 * used];
     }
     used = 0;
     rows = 0;

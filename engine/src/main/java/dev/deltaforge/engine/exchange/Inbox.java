@@ -5,6 +5,7 @@ import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Merge;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +25,9 @@ public final class Inbox {
   private static final int SCRAP_BYTES = 64 << 10;
 
   private final Map<Integer, Deque<Stretch>> stretches = new HashMap<>();
+  private final Map<Integer, Deque<Stretch>> bagStretches = new HashMap<>();
   private final long budget;
+  private final long tableBytes;
   private final Spool spool;
   private final Thresholds.Spills spills;
   private final int lane;
@@ -40,6 +43,7 @@ public final class Inbox {
       List<Block> blocks, int lane, long memoryBytes, Spool spool, Thresholds.Spills spills) {
     this.spills = spills;
     this.budget = memoryBytes / 3;
+    this.tableBytes = Math.min(spills.bags().tableBytes(), memoryBytes / 32);
     this.spool = spool;
     this.lane = lane;
     blocks.forEach(this::add);
@@ -47,27 +51,40 @@ public final class Inbox {
 
   /** Returns whether a channel has rows. */
   public boolean has(int channel) {
-    return stretches.containsKey(channel);
+    return stretches.containsKey(channel) || bagStretches.containsKey(channel);
   }
 
-  /**
-   * Returns a channel's rows, once. Stretches too many to read at once are first merged into fewer.
-   */
+  /** Returns a channel's rows, once, including those that came in bags. */
   public Received open(int channel) {
-    Deque<Stretch> waiting = stretches.getOrDefault(channel, new ArrayDeque<>());
+    Deque<Stretch> rows = stretches.getOrDefault(channel, new ArrayDeque<>());
+    Deque<Stretch> bags = bagStretches.get(channel);
+    if (bags == null) {
+      return new Received(sum(narrow(rows, budget)));
+    }
+    Cursor unpacked = unpack(sum(narrow(bags, budget / 2)));
+    return new Received(Merge.of(List.of(unpacked, sum(narrow(rows, budget / 2)))));
+  }
+
+  /** Returns the rows of sorted bags, sorted and summed. */
+  Cursor unpack(Cursor bags) {
+    return new UnpackedBags(bags, tableBytes, spool, spills.blockBytes());
+  }
+
+  /** Merges stretches into fewer, until all can be read at once within so much memory. */
+  private List<Stretch> narrow(Deque<Stretch> waiting, long memoryBytes) {
     Deque<Stretch> scraps = new ArrayDeque<>(waiting.stream().filter(Stretch::isScrap).toList());
     if (scraps.size() > spills.smallBlocks()) {
       waiting.removeIf(Stretch::isScrap);
       while (!scraps.isEmpty()) {
-        waiting.add(spooled(take(scraps, SCRAPS_AT_ONCE)));
+        waiting.add(spooled(take(scraps, SCRAPS_AT_ONCE, memoryBytes)));
       }
     }
-    List<Stretch> taken = take(waiting, Integer.MAX_VALUE);
+    List<Stretch> taken = take(waiting, Integer.MAX_VALUE, memoryBytes);
     while (!waiting.isEmpty()) {
       waiting.add(spooled(taken));
-      taken = take(waiting, Integer.MAX_VALUE);
+      taken = take(waiting, Integer.MAX_VALUE, memoryBytes);
     }
-    return new Received(sum(taken));
+    return taken;
   }
 
   int lane() {
@@ -80,10 +97,10 @@ public final class Inbox {
   }
 
   /** Takes up to so many stretches: as many as can be read at once, but two if there are two. */
-  private List<Stretch> take(Deque<Stretch> from, int most) {
+  private static List<Stretch> take(Deque<Stretch> from, int most, long memoryBytes) {
     List<Stretch> taken = new ArrayList<>();
     long memory = 0;
-    while (!from.isEmpty() && taken.size() < most && (memory < budget || taken.size() < 2)) {
+    while (!from.isEmpty() && taken.size() < most && (memory < memoryBytes || taken.size() < 2)) {
       memory += from.element().memoryToRead();
       taken.add(from.remove());
     }
@@ -107,7 +124,7 @@ public final class Inbox {
           "Lane %d was given a block for lane %d. Nothing was published."
               .formatted(lane, header.lane()));
     }
-    stretches
+    (header.holdsBags() ? bagStretches : stretches)
         .computeIfAbsent(header.channel(), channel -> new ArrayDeque<>())
         .add(
             new Stretch(

@@ -32,9 +32,12 @@ public final class Outbox {
   private final Inbox inbox;
   private final long budget;
   private final int blockBytes;
+  private final int bagsPerPrefix;
   private final SortBuffer[] buffers;
+  private final SortBuffer[] bagBuffers;
   private final RowSorter sorter = new RowSorter();
   private final BlockWriter block = new BlockWriter();
+  private final BlockWriter bagBlock = BlockWriter.ofBags();
   private final Map<Integer, Sent> sent = new HashMap<>();
   private long held;
 
@@ -56,18 +59,19 @@ public final class Outbox {
         Math.min(
             Math.max(usual, usual / LANES_OF_USUAL_BUFFER * lanes.count()),
             context.memoryBytes() / 4);
+    this.bagsPerPrefix = spills.bags().bagsPerPrefix();
     this.buffers = new SortBuffer[channels.size()];
+    this.bagBuffers = new SortBuffer[channels.size()];
   }
 
   /** Adds a row that is routed to its partition. */
   public void add(int channel, byte[] row, int length, long weight) {
-    if (buffers[channel] == null) {
-      buffers[channel] = new SortBuffer(lanes.partitions());
-    }
-    held += buffers[channel].add(row, length, weight);
-    if (held > budget) {
-      flush();
-    }
+    add(buffers, channel, row, length, weight);
+  }
+
+  /** Adds a finished {@link Bag} that is routed to the partition of all its rows. */
+  public void addBag(int channel, byte[] bag, int length, long weight) {
+    add(bagBuffers, channel, bag, length, weight);
   }
 
   /** Sends what is left, and returns what went into each channel. */
@@ -78,22 +82,28 @@ public final class Outbox {
 
   /** Sends what it holds for one channel. */
   public void flush(int channel) {
-    SortBuffer buffer = buffers[channel];
-    if (buffer == null) {
-      return;
+    SortBuffer rows = buffers[channel];
+    if (rows != null) {
+      send(channel, rows.drain(sorter), stays(channel, rows));
     }
-    Channel to = channels.get(channel);
-    Way way = to.wayFrom(stage);
-    boolean stays =
-        way != Way.EXCHANGE && buffer.isWithin(lanes.first(inbox.lane()), lanes.last(inbox.lane()));
-    if (way == Way.SAME_LANE && !stays) {
-      throw new DeltaForgeException(
-          ErrorCode.NON_DETERMINISTIC,
-          """
-          A key of the job's changed as it was read back and written again. Nothing was published, \
-          and the batches stay pending. A record's constructor must leave its own values as they are.""");
+    SortBuffer bags = bagBuffers[channel];
+    if (bags != null) {
+      boolean stays = stays(channel, bags);
+      Shipment packed = shipment(channel, bagBlock, stays);
+      Cursor surplus = new SurplusBags(bags.drain(sorter), bagsPerPrefix, packed::addBag);
+      send(channel, inbox.unpack(surplus), stays);
+      sent.merge(channel, packed.finish(), Sent::plus);
     }
-    send(channel, to.combine(buffer.drain(sorter)), stays);
+  }
+
+  private void add(SortBuffer[] byChannel, int channel, byte[] row, int length, long weight) {
+    if (byChannel[channel] == null) {
+      byChannel[channel] = new SortBuffer(lanes.partitions());
+    }
+    held += byChannel[channel].add(row, length, weight);
+    if (held > budget) {
+      flush();
+    }
   }
 
   private void flush() {
@@ -103,26 +113,42 @@ public final class Outbox {
     held = 0;
   }
 
-  private void send(int channel, Cursor rows, boolean stays) {
-    Digest.Sum digest = new Digest.Sum();
-    BitSet reached = new BitSet();
-    long grossWeight = 0;
-    for (boolean more = rows.next(); more; ) {
-      int lane = lanes.of(Partitions.of(rows.row()));
-      int last = lanes.last(lane);
-      do {
-        block.add(rows);
-        digest.add(rows.row(), rows.length(), rows.weight());
-        grossWeight = Weights.plus(grossWeight, Math.abs(rows.weight()));
-        more = rows.next();
-      } while (more && Partitions.of(rows.row()) <= last && !block.hasReached(blockBytes));
-      if (stays) {
-        inbox.keep(block.finish(channel, lane));
-      } else {
-        context.send(channels.get(channel).stage(), lane, block.finish(channel, lane));
-        reached.set(lane);
-      }
+  /** Returns whether this task runs the channel's step on the buffer's rows itself. */
+  private boolean stays(int channel, SortBuffer buffer) {
+    Way way = channels.get(channel).wayFrom(stage);
+    boolean stays =
+        way != Way.EXCHANGE && buffer.isWithin(lanes.first(inbox.lane()), lanes.last(inbox.lane()));
+    if (way == Way.SAME_LANE && !stays) {
+      throw new DeltaForgeException(
+          ErrorCode.NON_DETERMINISTIC,
+          """
+          A key of the job's changed as it was read back and written again. Nothing was published, \
+          and the batches stay pending. A record's constructor must leave its own values as they are.""");
     }
-    sent.merge(channel, new Sent(digest.digest(), grossWeight, reached), Sent::plus);
+    return stays;
+  }
+
+  private void send(int channel, Cursor rows, boolean stays) {
+    Shipment shipment = shipment(channel, block, stays);
+    for (Cursor combined = channels.get(channel).combine(rows); combined.next(); ) {
+      shipment.addRow(combined);
+    }
+    sent.merge(channel, shipment.finish(), Sent::plus);
+  }
+
+  private Shipment shipment(int channel, BlockWriter writer, boolean stays) {
+    return new Shipment(
+        channel,
+        lanes,
+        writer,
+        blockBytes,
+        (lane, bytes) -> {
+          if (stays) {
+            inbox.keep(bytes);
+          } else {
+            context.send(channels.get(channel).stage(), lane, bytes);
+          }
+          return !stays;
+        });
   }
 }

@@ -46,13 +46,13 @@ final class SortBuffer {
     // An offset means something only in its own bucket, so the bucket is part of what must match.
     long tag = hash >>> Integer.SIZE + BUCKET_BITS << BUCKET_BITS | number;
     long known = recent[(int) hash & recent.length - 1];
-    if (known >>> Integer.SIZE == tag && bucket.addToTwin((int) known, row, length, weight)) {
+    if (known >>> Integer.SIZE == tag && bucket.addToTwin((int) known, row, 0, length, weight)) {
       return 0;
     }
     if (++rows == recent.length && rows < MOST_RECENT) {
       recent = new long[MOST_RECENT];
     }
-    recent[(int) hash & recent.length - 1] = tag << Integer.SIZE | bucket.add(row, length, weight);
+    recent[(int) hash & recent.length - 1] = tag << Integer.SIZE | bucket.add(row, 0, length, weight);
     return Bucket.HEADER + length;
   }
 
@@ -103,6 +103,7 @@ final class SortBuffer {
       for (next = 0, count = 0; count == 0 && nextBucket < buckets.length; nextBucket++) {
         Bucket bucket = buckets[nextBucket];
         if (bucket != null) {
+          bucket.trim();
           arena = bucket.arena();
           offsets = sorter.offsetsFor(bucket.rows());
           count = bucket.drainInto(offsets);

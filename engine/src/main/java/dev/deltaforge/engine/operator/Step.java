@@ -14,6 +14,8 @@ import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +26,13 @@ public final class Step {
   private final Assignment assignment;
   private final SegmentReader reader;
   private final TaskFiles files;
+  private final Outbox outbox;
   private final Spool spool;
   private final long memoryBytes;
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
   private final RowReader in = new RowReader();
+  private BagRouter[] bagRouters = {};
   private Outlet outlet;
   private long source;
 
@@ -44,9 +48,14 @@ public final class Step {
     this.assignment = assignment;
     this.reader = reader;
     this.files = files;
+    this.outbox = outbox;
     this.outlet =
         (channel, via, row, weight) -> {
-          outbox.add(via, row.bytes(), row.length(), weight);
+          if (via == Outlet.UNROUTED) {
+            bagRouters[channel].add(row, weight);
+          } else {
+            outbox.add(via, row.bytes(), row.length(), weight);
+          }
           findings.rowsOut++;
         };
     this.spool = spool;
@@ -132,6 +141,14 @@ public final class Step {
     outlet.send(channel, via, row, weight);
   }
 
+  /** Prepares to send {@link Outlet#UNROUTED} rows to {@code home}, as {@link BagRouter} says. */
+  public void routeInBags(int home, int gather, Shape firstField, Shape key) {
+    bagRouters = Arrays.copyOf(bagRouters, Math.max(bagRouters.length, home + 1));
+    if (bagRouters[home] == null) {
+      bagRouters[home] = new BagRouter(this, outbox, firstField, key, home, gather);
+    }
+  }
+
   /** Returns where what is sent now goes. */
   public Outlet outlet() {
     return outlet;
@@ -142,8 +159,9 @@ public final class Step {
     outlet = other;
   }
 
-  /** Ends the writers, and returns their segments by set. */
+  /** Sends the last bags, ends the writers, and returns their segments by set. */
   public Map<String, List<Segment>> finish() {
+    Arrays.stream(bagRouters).filter(Objects::nonNull).forEach(BagRouter::flush);
     Map<String, List<Segment>> written = new HashMap<>();
     writers.forEach((set, writer) -> written.put(set, writer.finish()));
     written.forEach((set, segments) -> findings.written.put(set, Segment.digestOf(segments)));

@@ -75,10 +75,23 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       int blockBytes,
       int smallBlocks,
       int handoverBytes,
-      long smallRunBytes)
+      long smallRunBytes,
+      Bags bags)
       implements Serializable {
     public static final Spills DEFAULT =
-        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20);
+        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20, Bags.DEFAULT);
+  }
+
+  /**
+   * How the rows of one record that share a first field travel together.
+   *
+   * @param bagBytes a bag that has reached this size takes no more rows
+   * @param bagsPerPrefix how many bags with one first field leave a sort buffer as they are. The
+   *     sender sums the rows of any more, because these are likely to repeat
+   * @param tableBytes the size at which the hash table that sums such rows is sorted and spilled
+   */
+  public record Bags(int bagBytes, int bagsPerPrefix, long tableBytes) implements Serializable {
+    public static final Bags DEFAULT = new Bags(16 << 10, Integer.getInteger("bpp", 64), 16 << 20);
   }
 
   /**

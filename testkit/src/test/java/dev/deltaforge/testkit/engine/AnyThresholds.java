@@ -15,8 +15,12 @@ final class AnyThresholds implements Supplier<Thresholds> {
   private final Random random;
   private final Thresholds.Layout layout;
 
+  /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
+  private final Random forBags;
+
   AnyThresholds(long seed) {
     this.random = new Random(seed);
+    this.forBags = new Random(~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -41,7 +45,8 @@ final class AnyThresholds implements Supplier<Thresholds> {
             16 * upTo(1 << 10),
             upTo(64),
             64 * upTo(1 << 12),
-            256L * upTo(1 << 12)),
+            256L * upTo(1 << 12),
+ anyBags()),
         new Thresholds.Compaction(
             64L * upTo(1 << 12),
             1 + upTo(5),
@@ -53,8 +58,17 @@ final class AnyThresholds implements Supplier<Thresholds> {
             random.nextDouble()));
   }
 
-  /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
+  private Thresholds.Bags anyBags() {
+    return new Thresholds.Bags(
+        8 * upTo(forBags, 128), upTo(forBags, 8) - 1, 8L * upTo(forBags, 1 << 8));
+  }
+
   private int upTo(int most) {
+    return upTo(random, most);
+  }
+
+  /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
+  private static int upTo(Random random, int most) {
     return (int) StrictMath.pow(most + 1, random.nextDouble());
   }
 }

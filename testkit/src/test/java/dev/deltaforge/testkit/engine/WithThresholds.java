@@ -24,7 +24,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.blockBytes(),
             usual.smallBlocks(),
             0,
-            0),
+            0,
+ usual.bags()),
         Thresholds.Compaction.DEFAULT);
   }
 
