@@ -9,6 +9,8 @@ import dev.deltaforge.engine.export.Export;
 import dev.deltaforge.engine.export.Format;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
@@ -29,8 +31,17 @@ import java.util.Optional;
 public interface Target extends AutoCloseable {
   /** Opens a store's location, or servers' URLs joined by commas. */
   static Target open(String name, Optional<String> sparkUrl) {
+    return open(name, sparkUrl, Optional.empty());
+  }
+
+  /** As {@link #open(String, Optional)}, with the CPU time that one input record may take. */
+  static Target open(String name, Optional<String> sparkUrl, Optional<Duration> recordBudget) {
     if (!name.startsWith("http://") && !name.startsWith("https://")) {
-      return new StoreTarget(name, sparkUrl);
+      return new StoreTarget(name, sparkUrl, recordBudget);
+    }
+    if (recordBudget.isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "Servers use their own budget. Give --record-budget to serve.");
     }
     if (sparkUrl.isPresent()) {
       throw new DeltaForgeException(
@@ -42,6 +53,16 @@ public interface Target extends AutoCloseable {
 
   /** Accepts the files and folders at these paths or URLs as one batch. */
   Submitted submit(Submission submission, List<String> locations);
+
+  Submitted quarantine(QuarantineRequest request);
+
+  /** Releases the records that the request names, or all of its input's if it names none. */
+  Submitted release(QuarantineRequest request);
+
+  QuarantineList quarantined(Optional<String> input, int limit);
+
+  /** Returns one quarantined record, as JSON. */
+  byte[] quarantinedRecord(Optional<String> input, List<String> key);
 
   RunReport run(Mode mode, Progress progress);
 
@@ -71,6 +92,9 @@ public interface Target extends AutoCloseable {
   RolledBack rollBack(String id, long toVersion, boolean confirmed);
 
   Verification verify(long version);
+
+  /** Stops the runs and verifications under way. Returns "run" or "verify" for each. */
+  List<String> cancel();
 
   Explanation explain();
 

@@ -1,10 +1,14 @@
 package dev.deltaforge.cli.command.cluster;
 
+import dev.deltaforge.cli.command.PoisonOptions;
+import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cluster.description.Description;
 import dev.deltaforge.server.schedule.Schedule;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that go into a cluster's description. */
@@ -27,6 +31,8 @@ final class DescriptionOptions {
       description = "When to run, as for serve. Default: 30m.")
   String every;
 
+  @Mixin PoisonOptions poison;
+
   @Option(names = "--cores", paramLabel = "N", description = "Of each worker. Default: 1.")
   Integer cores;
 
@@ -48,6 +54,8 @@ final class DescriptionOptions {
       description = "JVM options for a role, or for 'executor'.")
   Map<String, String> jvm;
 
+  @Mixin RecordBudgetOption recordBudget;
+
   Description description() {
     List<String> jarPaths =
         jars == null ? null : jars.stream().map(jar -> jar.toAbsolutePath().toString()).toList();
@@ -59,11 +67,22 @@ final class DescriptionOptions {
         jarPaths,
         partitions,
         schedule,
+        poison.givenAction(),
+        poison.givenLimit(),
         serveOptions,
         cores,
         null,
         null,
-        settings,
+        settings(),
         jvm);
+  }
+
+  /** The budget is kept as the setting of Spark's that it is. */
+  private Map<String, String> settings() {
+    Map<String, String> all = new TreeMap<>(settings == null ? Map.of() : settings);
+    recordBudget
+        .budget()
+        .ifPresent(time -> all.put("spark.deltaforge.recordBudget", time.toMillis() + "ms"));
+    return all;
   }
 }
