@@ -20,6 +20,10 @@ final class SortBuffer {
 
   private final Bucket[] buckets;
   private final int shift;
+  private static final int TRIAL = 4096;
+  private int unchecked;
+  private int lookups;
+  private int twins;
   private int rows;
   private int lowestPartition = Partitions.MAX;
   private int highestPartition;
@@ -34,7 +38,6 @@ final class SortBuffer {
 
   /** Adds a row, and returns how much more memory the buffer needs for it. */
   int add(byte[] row, int length, long weight) {
-    long hash = HASH.hashBytesToLong(row, 0, length);
     int partition = Partitions.of(row);
     lowestPartition = Math.min(lowestPartition, partition);
     highestPartition = Math.max(highestPartition, partition);
@@ -43,10 +46,22 @@ final class SortBuffer {
       buckets[number] = new Bucket();
     }
     Bucket bucket = buckets[number];
+    if (unchecked > 0) {
+      unchecked--;
+      bucket.add(row, 0, length, weight);
+      return Bucket.HEADER + length;
+    }
+    if (++lookups == TRIAL) {
+      unchecked = twins < TRIAL / 32 ? 15 * TRIAL : 0;
+      lookups = 0;
+      twins = 0;
+    }
+    long hash = HASH.hashBytesToLong(row, 0, length);
     // An offset means something only in its own bucket, so the bucket is part of what must match.
     long tag = hash >>> Integer.SIZE + BUCKET_BITS << BUCKET_BITS | number;
     long known = recent[(int) hash & recent.length - 1];
     if (known >>> Integer.SIZE == tag && bucket.addToTwin((int) known, row, 0, length, weight)) {
+      twins++;
       return 0;
     }
     if (++rows == recent.length && rows < MOST_RECENT) {
