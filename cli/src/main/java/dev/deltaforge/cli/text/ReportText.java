@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.text;
 
+import java.util.stream.Collectors;
 import static dev.deltaforge.cli.terminal.Words.count;
 
 import dev.deltaforge.cli.terminal.TextTable;
@@ -42,11 +43,12 @@ public final class ReportText {
       String saved = step.savedBytes() == 0 ? "" : Words.bytes(step.savedBytes());
       steps.add(step.stage(), step.name(), step.kind(), step.costOfChange(), saved);
     }
-    return "The job at version %s, on %s:\n%s\n%s\n%s\n%s"
+    return "The job at version %s, on %s:\n%s\n%s%s\n%s\n%s"
         .formatted(
             job.version(),
             count(job.partitions(), "partition"),
             steps,
+            bags(job),
             hotKeys(job),
             job.learned().summary(),
             next(job.next()));
@@ -58,6 +60,14 @@ public final class ReportText {
     export.tables().forEach(table -> tables.add(table.name(), table.rows()));
     return "Exported version %s to %s/<%s>/*.%s\n%s"
         .formatted(export.version(), export.out(), noun, export.format(), tables);
+  }
+
+  private static String bags(Explanation job) {
+    return job.steps().stream()
+        .filter(Explanation.Step::takesBags)
+        .map(Explanation.Step::name)
+        .map("Rows for '%s' that share their first field are shuffled together, in bags.\n"::formatted)
+        .collect(Collectors.joining());
   }
 
   private static String hotKeys(Explanation job) {

@@ -14,7 +14,12 @@ public record Explanation(
     Learned learned,
     Next next) {
 
-  /** An operator, and the names of those that it sends to. */
+  /**
+   * An operator, and the names of those that it sends to.
+   *
+   * @param takesBags whether the rows of one record that share the key's first field reach it
+   *     packed together
+   */
   @JsonNaming(SnakeCaseStrategy.class)
   public record Step(
       String name,
@@ -22,7 +27,8 @@ public record Explanation(
       int stage,
       List<String> sendsTo,
       String costOfChange,
-      long savedBytes) {}
+      long savedBytes,
+      boolean takesBags) {}
 
   /** A key with so many rows that it matters, and what is or could be done about it. */
   @JsonNaming(SnakeCaseStrategy.class)

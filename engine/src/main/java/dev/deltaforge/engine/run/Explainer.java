@@ -5,6 +5,7 @@ import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.join.Relay;
+import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
@@ -111,6 +112,7 @@ public final class Explainer {
         operator.kind().costOfChange(),
         ownsItsSets
             ? operator.sets().stream().map(state::segments).mapToLong(Segment::bytesOf).sum()
-            : 0);
+            : 0,
+        operator instanceof Totals<?> totals && totals.takesBags());
   }
 }

@@ -1,5 +1,31 @@
 package dev.deltaforge.testkit.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
@@ -58,6 +84,26 @@ class BagsTest {
     }
   }
 
+  /** Each item makes one bag, and no other rows are shuffled. */
+  record OnlyBags() implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      Rows<Word> words =
+          pipeline
+              .input(Input.of("left", Item.class, "id"))
+              .flatMap(
+                  Word.class,
+                  (item, out) ->
+                      LongStream.range(0, item.amount())
+                          .forEach(i -> out.accept(new Word(item.tag(), "w" + (item.id() + i)))));
+      pipeline.output(
+          "counts",
+          words.groupBy(Word.class, word -> word).totals("counts", WordCount.class),
+          "tag",
+          "text");
+    }
+  }
+
   /**
    * An item's words repeat, overlap with those of its other versions, and may be empty or too long
    * for a bag. Some have another tag, which starts like the item's.
@@ -79,5 +125,72 @@ class BagsTest {
   @MethodSource("seeds")
   void everyVersionEqualsAPlainRerun(long seed, @TempDir Path folder) {
     RandomPipelinesTest.checkTenVersions(new ManyWords(), seed, folder, Random::nextBoolean);
+  }
+
+  @Test
+  void explainNamesTheStepsThatTakeBags(@TempDir Path folder) {
+    try (JobDriver driver = onEightLanes(new TotalsTest.AllKinds(), folder, 32 << 20, same -> same)) {
+      assertThat(driver.engine().explain(driver.job()).steps())
+          .filteredOn(Explanation.Step::takesBags)
+          .map(Explanation.Step::name)
+          .containsExactlyInAnyOrder("counts", "sums");
+    }
+  }
+
+  @Test
+  void theBagsOfAHotFirstFieldAreSpread(@TempDir Path folder) {
+    try (JobDriver driver = onEightLanes(new OnlyBags(), folder, 64 << 10, same -> same)) {
+      driver.submit("left", items(5000, id -> "hot"));
+
+      RunReport build = driver.run(Mode.FULL);
+
+      assertThat(build.stages())
+          .filteredOn(stage -> stage.name().contains("counts (hot keys)"))
+          .singleElement()
+          .matches(stage -> stage.tasks() == 8);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @ParameterizedTest(name = "{0} copies")
+  @ValueSource(ints = {0, 2})
+  void theAuditRefusesABlockOfBagsThatIsLostOrDoubled(int copies, @TempDir Path folder) {
+    AtomicBoolean armed = new AtomicBoolean(true);
+    MeddlingRunner.Meddler miscount =
+        new MeddlingRunner.Meddler() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+            List<Block> inbox = new ArrayList<>(context.inbox());
+            if (stage > Plan.MAP && !inbox.isEmpty() && armed.getAndSet(false)) {
+              inbox.addAll(Collections.nCopies(copies, inbox.remove(0)));
+            }
+            return task.run(new MeddlingRunner.Context(context, inbox, true));
+          }
+        };
+    try (JobDriver driver =
+        onEightLanes(new OnlyBags(), folder, 32 << 20, runner -> new MeddlingRunner(runner, miscount))) {
+      driver.submit("left", items(200, id -> "tag " + id % 20));
+
+      assertThatThrownBy(() -> driver.run(Mode.FULL))
+          .isInstanceOfSatisfying(
+              DeltaForgeException.class,
+              e -> assertThat(e.code()).isEqualTo(ErrorCode.AUDIT_FAILED));
+
+      driver.run(Mode.FULL);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  private static List<Change> items(int count, IntFunction<String> tag) {
+    return IntStream.range(0, count)
+        .mapToObj(id -> Change.upsert(new Item(id, tag.apply(id), 30)))
+        .toList();
+  }
+
+  private static JobDriver onEightLanes(
+      Job job, Path folder, long memoryBytes, UnaryOperator<Runner> wrap) {
+    Store store = Drivers.newStore(folder, 64);
+    Runner threads = new ThreadRunner(store.storage(), 4, memoryBytes);
+    return new JobDriver(job, store, wrap.apply(new LanesBySize(threads, bytes -> 8)));
   }
 }

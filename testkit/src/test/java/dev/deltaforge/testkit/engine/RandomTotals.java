@@ -13,10 +13,13 @@ import java.util.function.Function;
 
 /**
  * A {@link RandomJob}, and over some of its steps totals with ordered reducers behind them. That is
- * the shape which the planner gives shortlists, if the totals are published.
+ * the shape which the planner gives shortlists, if the totals are published. One more of its totals
+ * is sent its rows in bags.
  */
 record RandomTotals(long seed) implements Job {
   record Cell(long row, long column) {}
+
+  record CellCount(long row, long column, long count) {}
 
   record Total(long row, long column, long count, long amount) {}
 
@@ -41,6 +44,29 @@ record RandomTotals(long seed) implements Job {
             groups.reduce("ranked", anyOrder(random)).map(Item.class, RandomJob::itemOf);
         pipeline.output("ranked" + i + "_" + j, ranked, "id");
       }
+    }
+    fanOut(pipeline, steps.get(random.nextInt(steps.size())), random);
+  }
+
+  /** Publishes totals to which each item gives several rows of one first field, and so a bag. */
+  private static void fanOut(Pipeline pipeline, Rows<Item> items, Random random) {
+    int rows = 1 + random.nextInt(12);
+    int columns = 2 << random.nextInt(6);
+    int run = 2 + random.nextInt(6);
+    Groups<Cell, Cell> cells =
+        items
+            .flatMap(
+                Cell.class,
+                (item, out) -> {
+                  for (int i = 0; i < Math.floorMod(item.amount(), 13); i++) {
+                    out.accept(new Cell((item.id() + i / run) % rows, (item.id() + i * i) % columns));
+                  }
+                })
+            .groupBy(Cell.class, cell -> cell);
+    if (random.nextBoolean()) {
+      pipeline.output("bagged", cells.totals("bagged", CellCount.class), "row", "column");
+    } else {
+      pipeline.output("bagged", cells.totals("bagged", Total.class, Cell::column), "row", "column");
     }
   }
 
