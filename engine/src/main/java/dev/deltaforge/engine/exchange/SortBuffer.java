@@ -13,14 +13,14 @@ import java.util.Arrays;
  * new output cancel before either is sorted.
  */
 final class SortBuffer {
-  private static final int BUCKET_BITS = 8;
+  private static final int BUCKET_BITS = Integer.getInteger("bits", 8);
   private static final int FEWEST_RECENT = 1 << 10;
   private static final int MOST_RECENT = 1 << 13;
   private static final Hasher64 HASH = Hashing.komihash5_0();
 
   private final Bucket[] buckets;
   private final int shift;
-  private static final int TRIAL = 4096;
+  private static final int TRIAL = Integer.getInteger("trial", 4096);
   private int unchecked;
   private int lookups;
   private int twins;
