@@ -33,6 +33,7 @@ public final class Outbox {
   private final Inbox inbox;
   private final long budget;
   private final int blockBytes;
+  private final int combinerTrialRows;
   private final int bagsPerPrefix;
   private final SortBuffer[] buffers;
   private final SortBuffer[] bagBuffers;
@@ -60,6 +61,7 @@ public final class Outbox {
         Math.min(
             Math.max(usual, usual / LANES_OF_USUAL_BUFFER * lanes.count()),
             context.memoryBytes() / 4);
+    this.combinerTrialRows = spills.combinerTrialRows();
     this.bagsPerPrefix = spills.bags().bagsPerPrefix();
     this.buffers = new SortBuffer[channels.size()];
     this.bagBuffers = new SortBuffer[channels.size()];
@@ -99,7 +101,7 @@ public final class Outbox {
 
   private void add(SortBuffer[] byChannel, int channel, byte[] row, int length, long weight) {
     if (byChannel[channel] == null) {
-      byChannel[channel] = new SortBuffer(lanes.partitions());
+      byChannel[channel] = new SortBuffer(lanes.partitions(), combinerTrialRows);
     }
     held += byChannel[channel].add(row, length, weight);
     if (held > budget) {

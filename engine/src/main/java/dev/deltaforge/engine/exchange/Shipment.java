@@ -39,10 +39,7 @@ final class Shipment {
     count(rows.row(), rows.length(), rows.weight());
   }
 
-  /**
-   * Adds a bag, which counts as the rows in it. So the audit also covers unpacking, and the digest
-   * does not depend on the order in which a job's map made the rows.
-   */
+  /** Adds a bag, which counts as the rows in it, so that the audit also covers unpacking. */
   void addBag(Cursor bags) {
     write(bags);
     Bag.forEachRow(

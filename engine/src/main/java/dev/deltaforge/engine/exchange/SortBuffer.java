@@ -9,21 +9,18 @@ import java.util.Arrays;
 /**
  * Collects one channel's rows, to give them back sorted and summed. They are kept in buckets of
  * neighbouring partitions, so that each is sorted within the processor's cache. A row that was
- * added a moment ago is found by its hash and only changes weight, which is how a record's old and
- * new output cancel before either is sorted.
+ * added a moment ago is found by its hash and only changes weight, as long as a
+ * {@link CombinerTrial} finds that worthwhile.
  */
 final class SortBuffer {
-  private static final int BUCKET_BITS = Integer.getInteger("bits", 8);
+  private static final int BUCKET_BITS = 8;
   private static final int FEWEST_RECENT = 1 << 10;
   private static final int MOST_RECENT = 1 << 13;
   private static final Hasher64 HASH = Hashing.komihash5_0();
 
   private final Bucket[] buckets;
   private final int shift;
-  private static final int TRIAL = Integer.getInteger("trial", 4096);
-  private int unchecked;
-  private int lookups;
-  private int twins;
+  private final CombinerTrial trial;
   private int rows;
   private int lowestPartition = Partitions.MAX;
   private int highestPartition;
@@ -31,7 +28,8 @@ final class SortBuffer {
   /** Each slot is the high half of a row's hash, and the row's offset in its bucket; or zero. */
   private long[] recent = new long[FEWEST_RECENT];
 
-  SortBuffer(int partitions) {
+  SortBuffer(int partitions, int trialRows) {
+    trial = new CombinerTrial(trialRows);
     shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(partitions - 1) - BUCKET_BITS);
     buckets = new Bucket[(partitions - 1 >> shift) + 1];
   }
@@ -46,22 +44,16 @@ final class SortBuffer {
       buckets[number] = new Bucket();
     }
     Bucket bucket = buckets[number];
-    if (unchecked > 0) {
-      unchecked--;
+    if (!trial.looksUpNext()) {
       bucket.add(row, 0, length, weight);
       return Bucket.HEADER + length;
-    }
-    if (++lookups == TRIAL) {
-      unchecked = twins < TRIAL / 32 ? 15 * TRIAL : 0;
-      lookups = 0;
-      twins = 0;
     }
     long hash = HASH.hashBytesToLong(row, 0, length);
     // An offset means something only in its own bucket, so the bucket is part of what must match.
     long tag = hash >>> Integer.SIZE + BUCKET_BITS << BUCKET_BITS | number;
     long known = recent[(int) hash & recent.length - 1];
     if (known >>> Integer.SIZE == tag && bucket.addToTwin((int) known, row, 0, length, weight)) {
-      twins++;
+      trial.countHit();
       return 0;
     }
     if (++rows == recent.length && rows < MOST_RECENT) {

@@ -8,7 +8,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Sums the weights of equal suffixes of {@link Bag}s in a hash table, and gives them back sorted. */
 final class SuffixTable {
-  private static final int FEWEST_SLOTS = 1 << 10;
+  private static final int FEWEST_SLOTS = 1 << 4;
+  private static final int MOST_FIRST_SLOTS = 1 << 10;
 
   /** The seed is secret so that no input can be written to collide. It cannot affect the result. */
   private final Hasher64 hasher = Hashing.komihash5_0(ThreadLocalRandom.current().nextLong());
@@ -20,9 +21,9 @@ final class SuffixTable {
    * Open addressing, at most half full. A slot is the high half of a suffix's hash and its offset in
    * the bucket, or zero. Only the first {@link #slotCount} are in use, so small prefixes stay cheap.
    */
-  private long[] slots = new long[FEWEST_SLOTS];
+  private long[] slots = new long[MOST_FIRST_SLOTS];
 
-  private int slotCount = FEWEST_SLOTS;
+  private int slotCount;
 
   /** Returns how many bytes the suffixes and their weights take. */
   int size() {
@@ -31,6 +32,9 @@ final class SuffixTable {
 
   /** Adds the weight to each suffix in that range of a bag. */
   void addAll(byte[] bag, int from, int to, long weight) {
+    if (slotCount == 0) {
+      slotCount = Math.max(FEWEST_SLOTS, Math.min(MOST_FIRST_SLOTS, 2 * Integer.highestOneBit(to - from)));
+    }
     for (int at = from, end; at < to; at = end) {
       end = Bag.endOfSuffix(bag, at);
       add(bag, at + 1, end - at - 1, weight);
@@ -40,7 +44,7 @@ final class SuffixTable {
   /** Empties the table into a cursor, which must be read to its end before the next addition. */
   Cursor drain() {
     Arrays.fill(slots, 0, slotCount, 0);
-    slotCount = FEWEST_SLOTS;
+    slotCount = 0;
     int[] offsets = sorter.offsetsFor(suffixes.rows());
     int count = suffixes.drainInto(offsets);
     byte[] arena = suffixes.arena();

@@ -67,6 +67,7 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
    * @param handoverBytes the largest file that is handed to the last stage instead of the store
    * @param smallRunBytes files are handed over only in a run that maps at most this much for each
    *     lane, because handing over keeps all else that a stage sent on disk until the run ends
+   * @param combinerTrialRows after this many rows, a sort buffer decides whether enough of them repeat to go on looking for each
    */
   public record Spills(
       int heldRows,
@@ -76,10 +77,11 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       int smallBlocks,
       int handoverBytes,
       long smallRunBytes,
+      int combinerTrialRows,
       Bags bags)
       implements Serializable {
     public static final Spills DEFAULT =
-        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20, Bags.DEFAULT);
+        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20, 1 << 12, Bags.DEFAULT);
   }
 
   /**
@@ -91,7 +93,7 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
    * @param tableBytes the size at which the hash table that sums such rows is sorted and spilled
    */
   public record Bags(int bagBytes, int bagsPerPrefix, long tableBytes) implements Serializable {
-    public static final Bags DEFAULT = new Bags(16 << 10, Integer.getInteger("bpp", 64), 16 << 20);
+    public static final Bags DEFAULT = new Bags(16 << 10, 64, 16 << 20);
   }
 
   /**

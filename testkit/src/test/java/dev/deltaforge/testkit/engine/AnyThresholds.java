@@ -16,11 +16,11 @@ final class AnyThresholds implements Supplier<Thresholds> {
   private final Thresholds.Layout layout;
 
   /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
-  private final Random forBags;
+  private final Random forExchange;
 
   AnyThresholds(long seed) {
     this.random = new Random(seed);
-    this.forBags = new Random(~seed);
+    this.forExchange = new Random(~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -46,7 +46,7 @@ final class AnyThresholds implements Supplier<Thresholds> {
             upTo(64),
             64 * upTo(1 << 12),
             256L * upTo(1 << 12),
- anyBags()),
+upTo(forExchange, 64), anyBags()),
         new Thresholds.Compaction(
             64L * upTo(1 << 12),
             1 + upTo(5),
@@ -60,7 +60,7 @@ final class AnyThresholds implements Supplier<Thresholds> {
 
   private Thresholds.Bags anyBags() {
     return new Thresholds.Bags(
-        8 * upTo(forBags, 128), upTo(forBags, 8) - 1, 8L * upTo(forBags, 1 << 8));
+        8 * upTo(forExchange, 128), upTo(forExchange, 8) - 1, 8L * upTo(forExchange, 1 << 8));
   }
 
   private int upTo(int most) {

@@ -25,7 +25,7 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.smallBlocks(),
             0,
             0,
- usual.bags()),
+usual.combinerTrialRows(), usual.bags()),
         Thresholds.Compaction.DEFAULT);
   }
 
