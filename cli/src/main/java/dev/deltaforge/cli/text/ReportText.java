@@ -1,6 +1,5 @@
 package dev.deltaforge.cli.text;
 
-import java.util.stream.Collectors;
 import static dev.deltaforge.cli.terminal.Words.count;
 
 import dev.deltaforge.cli.terminal.TextTable;
@@ -9,6 +8,7 @@ import dev.deltaforge.engine.export.Export;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Verification;
+import java.util.stream.Collectors;
 
 /** The text for the results of {@code verify}, {@code explain} and {@code export}. */
 public final class ReportText {
@@ -66,7 +66,9 @@ public final class ReportText {
     return job.steps().stream()
         .filter(Explanation.Step::takesBags)
         .map(Explanation.Step::name)
-        .map("Rows for '%s' that share their first field are shuffled together, in bags.\n"::formatted)
+        .map(
+            "Rows for '%s' that share their first field are shuffled together, in bags.\n"
+                ::formatted)
         .collect(Collectors.joining());
   }
 

@@ -65,7 +65,8 @@ public final class Bag {
   }
 
   /** Writes each row of a finished bag to {@code row} in turn, and passes it to the consumer. */
-  public static void forEachRow(byte[] bag, int length, RowWriter row, Consumer<RowWriter> consumer) {
+  public static void forEachRow(
+      byte[] bag, int length, RowWriter row, Consumer<RowWriter> consumer) {
     int prefixLength = prefixLength(bag, length);
     row.truncate(0).writeBytes(bag, 0, prefixLength);
     for (int at = prefixLength, end; at < endOfSuffixes(length); at = end) {

@@ -9,7 +9,8 @@ import java.nio.ByteBuffer;
 
 /**
  * Packs sorted rows into blocks. A block is its channel (2 bytes), its lane (2), the length of its
- * longest row (4, negated if the rows are {@link Bag}s), and then rows as in a segment, of which the first is whole.
+ * longest row (4, negated if the rows are {@link Bag}s), and then rows as in a segment, of which
+ * the first is whole.
  */
 final class BlockWriter {
   static final int HEADER = 8;
@@ -65,7 +66,10 @@ final class BlockWriter {
   /** Returns the block, and starts another. */
   byte[] finish(int channel, int lane) {
     byte[] block = out.toArray();
-    ByteBuffer.wrap(block).putShort((short) channel).putShort((short) lane).putInt(holdsBags ? -longestRow : longestRow);
+    ByteBuffer.wrap(block)
+        .putShort((short) channel)
+        .putShort((short) lane)
+        .putInt(holdsBags ? -longestRow : longestRow);
     out.truncate(0);
     longestRow = 0;
     return block;

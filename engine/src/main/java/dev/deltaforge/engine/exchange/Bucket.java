@@ -57,7 +57,8 @@ final class Bucket {
   /** Adds the weight to the row at {@code offset} if that is the same row, and says whether. */
   boolean addToTwin(int offset, byte[] bytes, int from, int length, long weight) {
     if (offset == 0
-        || !Arrays.equals(arena, offset, offset + lengthAt(arena, offset), bytes, from, from + length)) {
+        || !Arrays.equals(
+            arena, offset, offset + lengthAt(arena, offset), bytes, from, from + length)) {
       return false;
     }
     LONGS.set(arena, offset - HEADER, Weights.plus(weightAt(arena, offset), weight));

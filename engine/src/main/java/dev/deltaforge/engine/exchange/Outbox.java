@@ -7,9 +7,6 @@ import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.sorted.Cursor;
-import dev.deltaforge.store.sorted.Digest;
-import dev.deltaforge.store.sorted.Partitions;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +30,7 @@ public final class Outbox {
   private final Inbox inbox;
   private final long budget;
   private final int blockBytes;
-  private final int combinerTrialRows;
+  private final int trialRows;
   private final int bagsPerPrefix;
   private final SortBuffer[] buffers;
   private final SortBuffer[] bagBuffers;
@@ -61,7 +58,7 @@ public final class Outbox {
         Math.min(
             Math.max(usual, usual / LANES_OF_USUAL_BUFFER * lanes.count()),
             context.memoryBytes() / 4);
-    this.combinerTrialRows = spills.combinerTrialRows();
+    this.trialRows = spills.trialRows();
     this.bagsPerPrefix = spills.bags().bagsPerPrefix();
     this.buffers = new SortBuffer[channels.size()];
     this.bagBuffers = new SortBuffer[channels.size()];
@@ -101,7 +98,7 @@ public final class Outbox {
 
   private void add(SortBuffer[] byChannel, int channel, byte[] row, int length, long weight) {
     if (byChannel[channel] == null) {
-      byChannel[channel] = new SortBuffer(lanes.partitions(), combinerTrialRows);
+      byChannel[channel] = new SortBuffer(lanes.partitions(), trialRows);
     }
     held += byChannel[channel].add(row, length, weight);
     if (held > budget) {

@@ -43,7 +43,10 @@ final class Shipment {
   void addBag(Cursor bags) {
     write(bags);
     Bag.forEachRow(
-        bags.row(), bags.length(), unpacked, row -> count(row.bytes(), row.length(), bags.weight()));
+        bags.row(),
+        bags.length(),
+        unpacked,
+        row -> count(row.bytes(), row.length(), bags.weight()));
   }
 
   Sent finish() {

@@ -6,7 +6,9 @@ import dev.deltaforge.store.sorted.Cursor;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Sums the weights of equal suffixes of {@link Bag}s in a hash table, and gives them back sorted. */
+/**
+ * Sums the weights of equal suffixes of {@link Bag}s in a hash table, and gives them back sorted.
+ */
 final class SuffixTable {
   private static final int FEWEST_SLOTS = 1 << 4;
   private static final int MOST_FIRST_SLOTS = 1 << 10;
@@ -18,8 +20,9 @@ final class SuffixTable {
   private final RowSorter sorter = new RowSorter();
 
   /**
-   * Open addressing, at most half full. A slot is the high half of a suffix's hash and its offset in
-   * the bucket, or zero. Only the first {@link #slotCount} are in use, so small prefixes stay cheap.
+   * Open addressing, at most half full. A slot is the high half of a suffix's hash and its offset
+   * in the bucket, or zero. Only the first {@link #slotCount} are in use, so small prefixes stay
+   * cheap.
    */
   private long[] slots = new long[MOST_FIRST_SLOTS];
 
@@ -33,7 +36,8 @@ final class SuffixTable {
   /** Adds the weight to each suffix in that range of a bag. */
   void addAll(byte[] bag, int from, int to, long weight) {
     if (slotCount == 0) {
-      slotCount = Math.max(FEWEST_SLOTS, Math.min(MOST_FIRST_SLOTS, 2 * Integer.highestOneBit(to - from)));
+      slotCount =
+          Math.max(FEWEST_SLOTS, Math.min(MOST_FIRST_SLOTS, 2 * Integer.highestOneBit(to - from)));
     }
     for (int at = from, end; at < to; at = end) {
       end = Bag.endOfSuffix(bag, at);

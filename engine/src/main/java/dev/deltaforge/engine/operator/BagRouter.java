@@ -4,15 +4,20 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.exchange.Bag;
 import dev.deltaforge.engine.exchange.Outbox;
+import dev.deltaforge.engine.exchange.Trial;
+import dev.deltaforge.engine.task.Thresholds;
 
 /**
  * Routes rows to published totals, which live by their key's first field. Consecutive rows of one
- * source that share this field and their weight go as one {@link Bag}.
+ * source that share this field and their weight go as one {@link Bag}. While most bags turn out too
+ * small to be of use, rows go one by one.
  *
  * <p>If the field is hot, its rows go one by one to {@code gather}, routed by their whole key.
  * Nothing is saved on either way, so a retraction need not go the way that its addition went.
  */
 final class BagRouter {
+  private static final double LEAST_SHARE_IN_USEFUL_BAGS = 0.5;
+
   private final Step step;
   private final Outbox outbox;
   private final Shape firstField;
@@ -20,6 +25,8 @@ final class BagRouter {
   private final int home;
   private final int gather;
   private final int bagBytes;
+  private final int usefulRows;
+  private final Trial trial;
   private final HotKeys hot;
   private final Bag bag = new Bag();
   private final RowWriter unpacked = new RowWriter();
@@ -35,12 +42,17 @@ final class BagRouter {
     this.key = key;
     this.home = home;
     this.gather = gather;
-    this.bagBytes = step.thresholds().spills().bags().bagBytes();
+    Thresholds.Spills spills = step.thresholds().spills();
+    this.bagBytes = spills.bags().bagBytes();
+    this.usefulRows = spills.bags().usefulRows();
+    this.trial = new Trial(spills.trialRows(), LEAST_SHARE_IN_USEFUL_BAGS);
     this.hot = new HotKeys(step, 0);
   }
 
   void add(RowWriter row, long rowWeight) {
-    if (rowWeight == weight
+    boolean packs = trial.admitsRow();
+    if (packs
+        && rowWeight == weight
         && source == step.source()
         && bag.size() < bagBytes
         && bag.tryToAdd(row)) {
@@ -48,7 +60,7 @@ final class BagRouter {
     }
     flush();
     int prefixEnd = step.endOf(firstField, row);
-    if (Bag.canHold(row, prefixEnd)) {
+    if (packs && Bag.canHold(row, prefixEnd)) {
       bag.start(row, prefixEnd);
       weight = rowWeight;
       source = step.source();
@@ -65,9 +77,11 @@ final class BagRouter {
     RowWriter packed = bag.finish();
     boolean isHot = hot.routeBag(packed, bag.prefixLength(), bag.rows(), source);
     if (isHot || bag.rows() == 1) {
-      Bag.forEachRow(packed.bytes(), packed.length(), unpacked, row -> sendAlone(row, isHot, weight));
+      Bag.forEachRow(
+          packed.bytes(), packed.length(), unpacked, row -> sendAlone(row, isHot, weight));
     } else {
       outbox.addBag(home, packed.bytes(), packed.length(), weight);
+      trial.countHelped(bag.rows() < usefulRows ? 0 : bag.rows());
     }
     weight = 0;
   }

@@ -86,8 +86,7 @@ public final class HotKeys {
       leads[cell] = -leads[cell];
       sources[cell] = 0;
     }
-    if (sources[cell] < fewestSources
-        && (sources[cell] == 0 || lastSources[cell] != source)) {
+    if (sources[cell] < fewestSources && (sources[cell] == 0 || lastSources[cell] != source)) {
       sources[cell]++;
       lastSources[cell] = source;
     }

@@ -16,10 +16,10 @@ import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** One operator's work in one task: what it may read, write and send, and what it found. */
 public final class Step {

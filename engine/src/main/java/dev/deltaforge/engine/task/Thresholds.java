@@ -67,7 +67,8 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
    * @param handoverBytes the largest file that is handed to the last stage instead of the store
    * @param smallRunBytes files are handed over only in a run that maps at most this much for each
    *     lane, because handing over keeps all else that a stage sent on disk until the run ends
-   * @param combinerTrialRows after this many rows, a sort buffer decides whether enough of them repeat to go on looking for each
+   * @param trialRows after this many rows, a sender decides whether it pays to go on combining
+   *     equal rows as they come, or packing them into bags
    */
   public record Spills(
       int heldRows,
@@ -77,23 +78,26 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       int smallBlocks,
       int handoverBytes,
       long smallRunBytes,
-      int combinerTrialRows,
+      int trialRows,
       Bags bags)
       implements Serializable {
     public static final Spills DEFAULT =
-        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20, 1 << 12, Bags.DEFAULT);
+        new Spills(
+            1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20, 1 << 12, Bags.DEFAULT);
   }
 
   /**
    * How the rows of one record that share a first field travel together.
    *
    * @param bagBytes a bag that has reached this size takes no more rows
+   * @param usefulRows packing pauses unless at least half of the rows are in bags of this many
    * @param bagsPerPrefix how many bags with one first field leave a sort buffer as they are. The
    *     sender sums the rows of any more, because these are likely to repeat
    * @param tableBytes the size at which the hash table that sums such rows is sorted and spilled
    */
-  public record Bags(int bagBytes, int bagsPerPrefix, long tableBytes) implements Serializable {
-    public static final Bags DEFAULT = new Bags(16 << 10, 64, 16 << 20);
+  public record Bags(int bagBytes, int usefulRows, int bagsPerPrefix, long tableBytes)
+      implements Serializable {
+    public static final Bags DEFAULT = new Bags(16 << 10, 8, 64, 16 << 20);
   }
 
   /**

@@ -46,7 +46,8 @@ final class AnyThresholds implements Supplier<Thresholds> {
             upTo(64),
             64 * upTo(1 << 12),
             256L * upTo(1 << 12),
-upTo(forExchange, 64), anyBags()),
+            upTo(forExchange, 64),
+            anyBags()),
         new Thresholds.Compaction(
             64L * upTo(1 << 12),
             1 + upTo(5),
@@ -60,7 +61,10 @@ upTo(forExchange, 64), anyBags()),
 
   private Thresholds.Bags anyBags() {
     return new Thresholds.Bags(
-        8 * upTo(forExchange, 128), upTo(forExchange, 8) - 1, 8L * upTo(forExchange, 1 << 8));
+        8 * upTo(forExchange, 128),
+        upTo(forExchange, 3),
+        upTo(forExchange, 8) - 1,
+        8L * upTo(forExchange, 1 << 8));
   }
 
   private int upTo(int most) {

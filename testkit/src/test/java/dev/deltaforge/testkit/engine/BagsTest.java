@@ -2,6 +2,13 @@ package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
@@ -16,30 +23,24 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.RandomJob.Item;
 import java.io.Serializable;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.deltaforge.api.Job;
-import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.Rows;
-import dev.deltaforge.api.codec.Descending;
-import dev.deltaforge.api.input.Input;
-import dev.deltaforge.api.reduce.Reducers;
-import dev.deltaforge.testkit.engine.RandomJob.Item;
-import java.nio.file.Path;
-import java.util.Random;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Totals whose records each make many rows with one first field, which then travel in bags. */
 class BagsTest {
@@ -129,7 +130,8 @@ class BagsTest {
 
   @Test
   void explainNamesTheStepsThatTakeBags(@TempDir Path folder) {
-    try (JobDriver driver = onEightLanes(new TotalsTest.AllKinds(), folder, 32 << 20, same -> same)) {
+    try (JobDriver driver =
+        onEightLanes(new TotalsTest.AllKinds(), folder, 32 << 20, same -> same)) {
       assertThat(driver.engine().explain(driver.job()).steps())
           .filteredOn(Explanation.Step::takesBags)
           .map(Explanation.Step::name)
@@ -168,7 +170,8 @@ class BagsTest {
           }
         };
     try (JobDriver driver =
-        onEightLanes(new OnlyBags(), folder, 32 << 20, runner -> new MeddlingRunner(runner, miscount))) {
+        onEightLanes(
+            new OnlyBags(), folder, 32 << 20, runner -> new MeddlingRunner(runner, miscount))) {
       driver.submit("left", items(200, id -> "tag " + id % 20));
 
       assertThatThrownBy(() -> driver.run(Mode.FULL))

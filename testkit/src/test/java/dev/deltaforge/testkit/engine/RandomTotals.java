@@ -59,7 +59,8 @@ record RandomTotals(long seed) implements Job {
                 Cell.class,
                 (item, out) -> {
                   for (int i = 0; i < Math.floorMod(item.amount(), 13); i++) {
-                    out.accept(new Cell((item.id() + i / run) % rows, (item.id() + i * i) % columns));
+                    out.accept(
+                        new Cell((item.id() + i / run) % rows, (item.id() + i * i) % columns));
                   }
                 })
             .groupBy(Cell.class, cell -> cell);

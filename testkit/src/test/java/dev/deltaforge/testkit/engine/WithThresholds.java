@@ -25,7 +25,8 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.smallBlocks(),
             0,
             0,
-usual.combinerTrialRows(), usual.bags()),
+            usual.trialRows(),
+            usual.bags()),
         Thresholds.Compaction.DEFAULT);
   }
 
