@@ -74,6 +74,8 @@ final class BagRouter {
     if (weight == 0) {
       return;
     }
+    // A hot bag counts too. Else a short run of them would pause packing for the keys that follow.
+    trial.countHelped(bag.rows() < usefulRows ? 0 : bag.rows());
     RowWriter packed = bag.finish();
     boolean isHot = hot.routeBag(packed, bag.prefixLength(), bag.rows(), source);
     if (isHot || bag.rows() == 1) {
@@ -81,7 +83,6 @@ final class BagRouter {
           packed.bytes(), packed.length(), unpacked, row -> sendAlone(row, isHot, weight));
     } else {
       outbox.addBag(home, packed.bytes(), packed.length(), weight);
-      trial.countHelped(bag.rows() < usefulRows ? 0 : bag.rows());
     }
     weight = 0;
   }
