@@ -5,6 +5,7 @@ import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.join.Relay;
+import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
@@ -108,6 +109,7 @@ public final class Explainer {
             .map(Operator::name)
             .toList(),
         operator.kind().costOfChange(),
-        ownsItsSets ? operator.sets().stream().mapToLong(state::bytesOf).sum() : 0);
+        ownsItsSets ? operator.sets().stream().mapToLong(state::bytesOf).sum() : 0,
+        operator instanceof Totals<?> totals && totals.takesBags());
   }
 }

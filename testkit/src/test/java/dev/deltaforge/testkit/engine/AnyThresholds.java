@@ -16,9 +16,13 @@ final class AnyThresholds implements Supplier<Thresholds> {
   private final Random forBlobs;
   private final Thresholds.Layout layout;
 
+  /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
+  private final Random forExchange;
+
   AnyThresholds(long seed) {
     this.random = new Random(seed);
     this.forBlobs = new Random(~seed);
+    this.forExchange = new Random(31 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -43,7 +47,9 @@ final class AnyThresholds implements Supplier<Thresholds> {
             16 * upTo(1 << 10),
             upTo(64),
             64 * upTo(1 << 12),
-            256L * upTo(1 << 12)),
+            256L * upTo(1 << 12),
+            upTo(forExchange, 64),
+            anyBags()),
         new Thresholds.Compaction(
             64L * upTo(1 << 12),
             1 + upTo(5),
@@ -65,8 +71,20 @@ final class AnyThresholds implements Supplier<Thresholds> {
         forBlobs.nextDouble());
   }
 
-  /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
+  private Thresholds.Bags anyBags() {
+    return new Thresholds.Bags(
+        8 * upTo(forExchange, 128),
+        upTo(forExchange, 3),
+        upTo(forExchange, 8) - 1,
+        8L * upTo(forExchange, 1 << 8));
+  }
+
   private int upTo(int most) {
+    return upTo(random, most);
+  }
+
+  /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
+  private static int upTo(Random random, int most) {
     return (int) StrictMath.pow(most + 1, random.nextDouble());
   }
 }

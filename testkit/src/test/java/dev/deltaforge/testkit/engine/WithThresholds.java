@@ -24,7 +24,9 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.blockBytes(),
             usual.smallBlocks(),
             0,
-            0),
+            0,
+            usual.trialRows(),
+            usual.bags()),
         Thresholds.Compaction.DEFAULT,
         Thresholds.Blobs.DEFAULT);
   }
