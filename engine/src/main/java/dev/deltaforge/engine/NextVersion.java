@@ -115,7 +115,8 @@ final class NextVersion implements AutoCloseable {
             job.identity(),
             outcome.tables(job.graph()),
             JSON.valueToTree(report)),
-        outcome.state());
+        outcome.state(),
+        outcome.written());
     return report;
   }
 

@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Mirror;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.Checkpoints;
 import dev.deltaforge.store.ledger.FoldedIds;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Upkeep;
@@ -72,6 +73,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
       Version head = copyLogsAndBatches(mirror, halt);
       FILES_OF_VERSIONS.forEach(it -> mirror.update(it, it));
       store.kept().require(pin.version());
+      requireSameCheckpoints();
       publish(head);
       Register<Upkeep> copied = Ledger.open(target).upkeep();
       List.of(pin, halt).forEach(held -> held.endIn(copied));
@@ -100,6 +102,19 @@ record Backup(Store store, Ledger ledger, Storage target) {
         throw e;
       }
       return Optional.empty();
+    }
+  }
+
+  /** Fails if the pin lapsed, and clean-up freed files that the copied logs still prescribe. */
+  private void requireSameCheckpoints() {
+    Checkpoints copied = Ledger.upkeepOfCopy(target, ASIDE).checkpointsOrAll();
+    if (!copied.equals(ledger.upkeep().get().checkpointsOrAll())) {
+      throw new DeltaForgeException(
+          ErrorCode.EXPIRED,
+          """
+          The backup's pin lapsed and clean-up went on, so %s holds no backup. Empty it, see that \
+          the machines' clocks agree, and try again."""
+              .formatted(target.location()));
     }
   }
 
@@ -160,7 +175,7 @@ record Backup(Store store, Ledger ledger, Storage target) {
   private Pin pinOldest() {
     while (true) {
       try {
-        return store.kept().pin(store.kept().oldest(), RenewingPin.LEASE);
+        return store.kept().pin(store.kept().oldest(), RenewingPin.LEASE, Pin.Reach.ALL_VERSIONS);
       } catch (DeltaForgeException e) {
         if (e.code() != ErrorCode.EXPIRED) {
           throw e;

@@ -16,8 +16,8 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * One clean-up, in four steps: commit which versions have expired, delete the files that nothing
- * needs any more, record that progress, and shorten the logs.
+ * One clean-up, in four steps: commit which versions have expired and which are checkpoints, delete
+ * the files that nothing needs any more, record that progress, and shorten the logs.
  */
 final class Cleaner {
   /** An upload that is not accepted within this time is taken for abandoned. */
@@ -46,12 +46,29 @@ final class Cleaner {
     Version head = ledger.versions().head();
     long wanted = head.number() - keepVersions + 1;
     Upkeep fenced =
-        ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now, head.inputVersion()));
+        ledger
+            .upkeep()
+            .update(
+                upkeep ->
+                    upkeep
+                        .expiringBefore(wanted, now, head.inputVersion())
+                        .sparingCheckpoints(head.number(), this::hasDelta));
     if (!fenced.haltsCleanUp()) {
-      sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
+      // Another cleaner may have known a later head. Its record counts as done only if the drafts
+      // up to that one are swept too.
+      long newest =
+          Math.max(
+              head.number(), Math.max(fenced.oldestKept(), fenced.checkpointsOrAll().allFrom()));
+      sweep(
+          fenced.done(),
+          new Progress(fenced.oldestKept(), newest, head.inputVersion(), fenced.checkpoints()));
     }
     long expired = Math.max(0, fenced.oldestKept() - keptBefore);
     return new CleanUp(fenced.oldestKept(), expired, deleted);
+  }
+
+  private boolean hasDelta(long version) {
+    return ledger.versions().delta(version).isPresent();
   }
 
   /**
@@ -70,7 +87,9 @@ final class Cleaner {
   }
 
   private void sweep(Progress done, Progress goal) {
-    delete(new DraftSweep(storage, ledger.versions(), done, goal).garbage());
+    DraftSweep drafts = new DraftSweep(storage, ledger.versions(), done, goal);
+    delete(drafts.garbage());
+    drafts.syncFolders();
     delete(new UploadSweep(storage, ledger.batches(), done, goal).garbage(now.minus(PATIENCE)));
     Upkeep swept = ledger.upkeep().update(upkeep -> upkeep.having(goal));
     ledger.versions().dropBefore(swept.done().oldestKept());

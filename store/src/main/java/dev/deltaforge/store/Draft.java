@@ -4,10 +4,15 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.TableDelta;
 import dev.deltaforge.store.ledger.VersionLog;
 import dev.deltaforge.store.log.Log;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Segment;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -62,11 +67,24 @@ public final class Draft implements AutoCloseable {
    * draft, and files that the base names. After {@code UNAVAILABLE} the outcome is unknown: close
    * the draft, and start again from the head.
    */
-  public synchronized void commit(Version version, State state) {
-    check(version, state);
+  public void commit(Version version, State state) {
+    commit(version, state, List.of());
+  }
+
+  /**
+   * As {@link #commit(Version, State)}, and lets clean-up free the files that compaction replaced.
+   *
+   * @param written the segments that the run added, apart from those that compaction wrote
+   */
+  public synchronized void commit(Version version, State state, Collection<Segment> written) {
+    State before = check(version, state);
+    Set<Segment> own = new HashSet<>(written);
+    // Clean-up looks for a delta's files in this folder alone.
+    own.removeIf(segment -> !Folders.parentOf(segment.file()).equals(stateFolder));
+    State recorded = TableDelta.recordedIn(state, version.number(), before, own::contains);
     offered = true;
     workspace.mayBeNamed(true);
-    Log.Outcome outcome = versions.append(version, state);
+    Log.Outcome outcome = versions.append(version, recorded);
     workspace.mayBeNamed(outcome != Log.Outcome.LOST);
     if (outcome != Log.Outcome.WON) {
       throw lostRace();
@@ -79,8 +97,11 @@ public final class Draft implements AutoCloseable {
     workspace.tidy();
   }
 
-  /** Refuses a commit that would break what clean-up assumes of every version. */
-  private void check(Version version, State state) {
+  /**
+   * Refuses a commit that would break what clean-up assumes of every version. Returns the base's
+   * state.
+   */
+  private State check(Version version, State state) {
     if (offered) {
       throw new IllegalStateException("A draft is committed only once.");
     }
@@ -90,13 +111,15 @@ public final class Draft implements AutoCloseable {
               .formatted(
                   version.number(), version.inputVersion(), base.number(), base.inputVersion()));
     }
-    Set<String> inherited = versions.state(base.number()).orElseThrow(this::lostRace).files();
+    State before = versions.state(base.number()).orElseThrow(this::lostRace);
+    Set<String> inherited = before.files();
     for (String file : state.files()) {
       String folder = Folders.parentOf(file);
       if (!inherited.contains(file) && !folder.equals(inputFolder) && !folder.equals(stateFolder)) {
         throw new IllegalArgumentException(file + " belongs to neither the draft nor its base.");
       }
     }
+    return before;
   }
 
   private DeltaForgeException lostRace() {

@@ -5,8 +5,12 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +51,61 @@ public final class KeptVersions {
     }
   }
 
+  /**
+   * Returns the version whose derived files a kept version is now read from, or throws {@code
+   * EXPIRED}. Only a version that is its own base has its operators' state. Confirmed.
+   */
+  public long baseOf(long version) {
+    Upkeep upkeep = ledger.upkeep().get();
+    upkeep.checkKept(version);
+    return upkeep.checkpointsOrAll().baseOf(version);
+  }
+
+  /**
+   * Returns the segments that now add up to a kept version's table. Clean-up may delete them at any
+   * time unless the version is pinned, and then this returns others or throws {@code EXPIRED}.
+   */
+  public SignedSegments table(long version, String name) {
+    requirePublished(version);
+    String set = Table.setOf(name);
+    long base = baseOf(version);
+    List<Segment> since = new ArrayList<>();
+    for (long later = version + 1; later <= base; later++) {
+      since.addAll(entryFor(version, later, ledger.versions()::delta).segments(set));
+    }
+    List<Segment> ofBase = entryFor(version, base, ledger.versions()::state).segments(set);
+    return SignedSegments.of(ofBase).minus(SignedSegments.of(since));
+  }
+
+  /**
+   * Runs a read that asks for a version's {@linkplain #table tables} and cannot resume. If clean-up
+   * replaces their files meanwhile, the version is pinned and the read starts again. So this writes
+   * only to a store that another process is writing to.
+   */
+  public <T> T readingTables(long version, Supplier<T> read) {
+    Optional<T> result = unlessMoved(version, read);
+    if (result.isEmpty()) {
+      try (RenewingPin unused = new RenewingPin(new Pin(ledger.upkeep(), clock, version))) {
+        while (result.isEmpty()) {
+          result = unlessMoved(version, read);
+        }
+      }
+    }
+    return result.get();
+  }
+
+  private <T> Optional<T> unlessMoved(long version, Supplier<T> read) {
+    long base = baseOf(version);
+    try {
+      return Optional.of(read.get());
+    } catch (DamagedFileException e) {
+      if (baseOf(version) == base) {
+        throw e;
+      }
+      return Optional.empty();
+    }
+  }
+
   /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
   public <T> T holding(long version, Supplier<T> read) {
     requirePublished(version);
@@ -60,8 +119,12 @@ public final class KeptVersions {
    * the store.
    */
   public Pin pin(long version, Duration lease) {
+    return pin(version, lease, Pin.Reach.VERSION);
+  }
+
+  Pin pin(long version, Duration lease, Pin.Reach reach) {
     requirePublished(version);
-    Pin pin = new Pin(ledger.upkeep(), clock, version);
+    Pin pin = new Pin(ledger.upkeep(), clock, version, reach);
     pin.renew(lease);
     return pin;
   }
@@ -117,8 +180,13 @@ public final class KeptVersions {
     if (ledger.versions().isSuperseded(number)) {
       ledger.upkeep().peek().checkKept(number);
     }
+    return entryFor(number, number, lookup);
+  }
+
+  /** Reads from the entry {@code number}, which is there for as long as {@code version} is kept. */
+  private <T> T entryFor(long version, long number, LongFunction<Optional<T>> lookup) {
     return reading(
-        number,
+        version,
         () ->
             lookup
                 .apply(number)

@@ -21,14 +21,24 @@ public final class Pin implements AutoCloseable {
   private final Clock clock;
   private final long version;
   private final String name;
-  private final boolean halts;
+  private final Reach reach;
 
-  Pin(Register<Upkeep> upkeep, Clock clock, long version) {
-    this(upkeep, clock, version, false);
+  /** What stays besides the kept versions. */
+  enum Reach {
+    /** The files that the pinned version is read from. */
+    VERSION,
+    /** The files that any kept version is read from. */
+    ALL_VERSIONS,
+    /** Every file of the store. */
+    STORE
   }
 
-  private Pin(Register<Upkeep> upkeep, Clock clock, long version, boolean halts) {
-    this.halts = halts;
+  Pin(Register<Upkeep> upkeep, Clock clock, long version) {
+    this(upkeep, clock, version, Reach.VERSION);
+  }
+
+  Pin(Register<Upkeep> upkeep, Clock clock, long version, Reach reach) {
+    this.reach = reach;
     this.upkeep = upkeep;
     this.clock = clock;
     this.version = version;
@@ -41,7 +51,7 @@ public final class Pin implements AutoCloseable {
 
   /** Returns another pin, which keeps every file of the store once it is {@link #renew}ed. */
   Pin halting() {
-    return new Pin(upkeep, clock, version, true);
+    return new Pin(upkeep, clock, version, Reach.STORE);
   }
 
   /** Returns whether every clean-up since the last renewal has honoured this pin. */
@@ -56,7 +66,12 @@ public final class Pin implements AutoCloseable {
 
   /** Makes the lease last from now on, or throws {@code EXPIRED}. */
   public void renew(Duration lease) {
-    Upkeep.Lease renewed = new Upkeep.Lease(version, clock.instant().plus(lease), halts);
+    Upkeep.Lease renewed =
+        new Upkeep.Lease(
+            version,
+            clock.instant().plus(lease),
+            reach == Reach.STORE,
+            reach == Reach.ALL_VERSIONS);
     upkeep.update(before -> before.withPin(name, renewed)).checkKept(version);
   }
 

@@ -162,7 +162,11 @@ public final class Store implements AutoCloseable {
     return kept.version(number);
   }
 
-  /** Returns a version's state, or throws {@code NOT_FOUND} or {@code EXPIRED}. Cached. */
+  /**
+   * Returns a version's state as it was published, or throws {@code NOT_FOUND} or {@code EXPIRED}.
+   * Cached. Once there is a later version, only its kept input is sure to be in these files: ask
+   * {@link KeptVersions#table} for a table.
+   */
   public State state(long number) {
     return kept.state(number);
   }

@@ -28,7 +28,15 @@ class EveryStepTest {
     ACCEPT,
     COMMIT,
     CLEAN,
-    READ
+    READ,
+    /** A clean-up that expires some versions, and frees what compaction replaced in the others. */
+    CLEAN_TABLES,
+    /** A read of a version that stays kept, while others clean up. */
+    READ_TABLE;
+
+    boolean hasTable() {
+      return this == CLEAN_TABLES || this == READ_TABLE;
+    }
   }
 
   enum Fault {
@@ -46,6 +54,7 @@ class EveryStepTest {
   private Disk disk;
   private List<String> told;
   private long versionSeen;
+  private int othersKeep;
 
   /** The sizes are such that the next entry is the last of its epoch, or the first of another. */
   static Stream<Arguments> cases() {
@@ -56,7 +65,10 @@ class EveryStepTest {
       cases.add(Arguments.of(Operation.COMMIT, fault, 30));
       cases.add(Arguments.of(Operation.COMMIT, fault, 31));
       cases.add(Arguments.of(Operation.CLEAN, fault, 34));
+      cases.add(Arguments.of(Operation.CLEAN_TABLES, fault, 11));
     }
+    cases.add(Arguments.of(Operation.READ_TABLE, Fault.NAP, 11));
+    cases.add(Arguments.of(Operation.READ_TABLE, Fault.LONG_SLEEP, 11));
     cases.add(Arguments.of(Operation.READ, Fault.LONG_SLEEP, 34));
     return cases.stream();
   }
@@ -66,8 +78,17 @@ class EveryStepTest {
   void promisesHold(Operation operation, Fault fault, int versions) {
     Disk prepared = new Disk(0);
     Store first = Store.create(prepared.connect(), 1);
-    List<String> ids = new ArrayList<>(advance(first, "old", versions - 4));
-    first.clean(2);
+    List<String> ids = new ArrayList<>();
+    if (operation.hasTable()) {
+      submit(first, "old0");
+      Fixtures.runWithTable(first);
+      ids.add("old0");
+      ids.addAll(advance(first, "next", versions - 5));
+    } else {
+      ids.addAll(advance(first, "old", versions - 4));
+    }
+    othersKeep = operation.hasTable() ? 48 : 1;
+    first.clean(operation.hasTable() ? 5 : 2);
     ids.addAll(advance(first, "new", 4));
     submit(first, "pending");
     ids.add("pending");
@@ -106,7 +127,7 @@ class EveryStepTest {
 
   private void overtake(Store other, int versions) {
     told.addAll(advance(other, "meanwhile", versions));
-    other.clean(1);
+    other.clean(othersKeep);
     versionSeen = other.head().number();
   }
 
@@ -124,6 +145,8 @@ class EveryStepTest {
         }
         case CLEAN -> victim.clean(2);
         case READ -> assertThat(wordsOf(victim, 33)).isEqualTo(told.subList(0, 33));
+        case CLEAN_TABLES -> victim.clean(7);
+        case READ_TABLE -> assertThat(wordsOf(victim, 9)).isEqualTo(told.subList(0, 9));
       }
     } catch (Crash crash) {
       assertThat(fault).isIn(Fault.CRASH, Fault.POWER_LOSS, Fault.POWER_LOSS_AFTER_A_LOOK);
@@ -139,7 +162,7 @@ class EveryStepTest {
     return switch (operation) {
       case ACCEPT -> fault == Fault.LONG_SLEEP ? List.of(ErrorCode.UNAVAILABLE) : List.of();
       case COMMIT -> List.of(ErrorCode.LOST_RACE, ErrorCode.EXPIRED);
-      case CLEAN -> List.of();
+      case CLEAN, CLEAN_TABLES, READ_TABLE -> List.of();
       case READ -> List.of(ErrorCode.EXPIRED);
     };
   }
@@ -165,6 +188,10 @@ class EveryStepTest {
     told.add("mine");
 
     long last = run(store).number();
+    if (othersKeep > 1) {
+      store.clean(othersKeep);
+      assertNoGarbage(store, disk);
+    }
     store.clean(1);
 
     assertThat(wordsOf(store, last).stream().sorted()).isEqualTo(told.stream().sorted().toList());

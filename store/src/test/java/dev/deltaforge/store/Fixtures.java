@@ -24,6 +24,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 /**
  * The smallest writers and engine that use a store in earnest. A batch is one word, its id. A
  * version keeps the words of all its batches in order, and their count as derived state. A rollback
- * is a word too, but its run must be able to read the version that it names.
+ * is a word too, but its run must be able to read the version that it names. A store whose first
+ * version came from {@link #runWithTable} also publishes a {@link WordTable}.
  */
 public final class Fixtures {
   static final String INPUT = "pages";
@@ -58,20 +60,43 @@ public final class Fixtures {
 
   /** Publishes all pending batches, and leaves a failed attempt's file in its folder. */
   public static Version run(Store store) {
+    return run(store, false);
+  }
+
+  /** As {@link #run}, and this version and all later ones have a table. */
+  public static Version runWithTable(Store store) {
+    return run(store, true);
+  }
+
+  private static Version run(Store store, boolean startsTable) {
     Version base = store.head();
     long accepted = store.accepted();
     try (Draft draft = store.draft(base)) {
       List<Batch> batches;
       State state;
+      List<Segment> written = List.of();
       try {
         batches = store.batches(base.inputVersion(), accepted);
         state = compute(store, draft, batches);
+        State before = store.state(base.number());
+        if (startsTable || hasTable(before)) {
+          WordTable table =
+              WordTable.write(
+                  store,
+                  draft,
+                  read(store, before.segments(WORDS)),
+                  read(store, state.segments(WORDS)));
+          Map<String, List<Segment>> sets = new HashMap<>(state.sets());
+          sets.put(WordTable.SET, table.segments());
+          state = new State(sets, Map.of());
+          written = table.written();
+        }
       } catch (DeltaForgeException e) {
         draft.checkNotOvertaken();
         throw e;
       }
       Version next = after(base, batches.stream().map(Batch::id).toList());
-      draft.commit(next, state);
+      draft.commit(next, state, written);
       Assertions.assertThat(next.batchIds().stream().skip(1))
           .as("rollbacks that undid a pending batch")
           .noneMatch(id -> id.startsWith(UNCONFIRMED));
@@ -79,7 +104,10 @@ public final class Fixtures {
     }
   }
 
-  /** Returns the words that a version keeps, once it has checked them against their count. */
+  /**
+   * Returns the words that a version keeps, once it has checked them against their table, or else
+   * their count.
+   */
   public static List<String> wordsOf(Store store, long version) {
     State state = store.state(version);
     return store
@@ -88,6 +116,11 @@ public final class Fixtures {
             version,
             () -> {
               List<String> words = read(store, state.segments(WORDS));
+              if (hasTable(state)) {
+                Assertions.assertThat(WordTable.read(store, version))
+                    .isEqualTo(WordTable.rowsOf(words));
+                return words;
+              }
               for (String count : read(store, state.segments(COUNT))) {
                 Assertions.assertThat(words).hasSize(Integer.parseInt(count));
               }
@@ -117,11 +150,17 @@ public final class Fixtures {
     return Store.open(disk.connect(), Clock.offset(Clock.systemUTC(), Duration.ofDays(2)));
   }
 
-  /** Checks that the data files are exactly those that the kept versions name. */
+  /** Checks that the data files are exactly those that the kept versions need. */
   static void assertNoGarbage(Store store, Disk disk) {
     Set<String> named = new HashSet<>();
     for (long version = store.kept().oldest(); version <= store.head().number(); version++) {
-      named.addAll(store.state(version).files());
+      Set<String> files = store.state(version).files();
+      if (store.kept().baseOf(version) != version) {
+        String ownDelta =
+            version == store.kept().oldest() ? "" : "state/" + version + "-.*" + WordTable.DELTA;
+        files.removeIf(file -> Folders.isDerived(file) && !file.matches(ownDelta));
+      }
+      named.addAll(files);
     }
     Assertions.assertThat(disk.files().keySet())
         .filteredOn(file -> !file.startsWith(Folders.LOGS) && !file.startsWith(Folders.IDS))
@@ -165,6 +204,10 @@ public final class Fixtures {
       file.finish();
       return segment;
     }
+  }
+
+  private static boolean hasTable(State state) {
+    return state.sets().containsKey(WordTable.SET);
   }
 
   private static State compute(Store store, Draft draft, List<Batch> batches) {

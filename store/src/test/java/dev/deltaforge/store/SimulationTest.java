@@ -32,6 +32,7 @@ import net.jqwik.api.ShrinkingMode;
  */
 class SimulationTest {
   private static final int SERVERS = 3;
+  private static final int MOST_KEPT = 12;
 
   private Random random;
   private Disk disk;
@@ -42,6 +43,7 @@ class SimulationTest {
   private long newestSeen;
   private int ids;
   private boolean rollsBack;
+  private boolean hasTable;
 
   private record Server(HostileStorage storage, Store store) {}
 
@@ -56,6 +58,13 @@ class SimulationTest {
     simulate(seed);
   }
 
+  /** Cleaners keep more versions here, and readers go further back, some of them with a pin. */
+  @Property(tries = 40, shrinking = ShrinkingMode.OFF)
+  void alsoWhenOldVersionsAreReadFromNewerFiles(@ForAll long seed) {
+    hasTable = true;
+    simulate(seed);
+  }
+
   private void simulate(long seed) {
     random = new Random(seed);
     disk = new Disk(seed);
@@ -65,7 +74,10 @@ class SimulationTest {
     paused = new HashSet<>();
     newestSeen = 0;
     ids = 0;
-    Store.create(disk.connect(), 1);
+    Store created = Store.create(disk.connect(), 1);
+    if (hasTable) {
+      Fixtures.runWithTable(created);
+    }
 
     act(150);
 
@@ -77,6 +89,12 @@ class SimulationTest {
     versionsRead
         .values()
         .forEach(words -> assertThat(order.subList(0, words.size())).isEqualTo(words));
+    if (hasTable) {
+      store.clean(MOST_KEPT);
+      for (long kept = store.kept().oldest(); kept <= store.head().number(); kept++) {
+        assertThat(order).containsAll(wordsOf(store, kept));
+      }
+    }
     store.clean(1);
     assertNoGarbage(store, disk);
   }
@@ -122,7 +140,7 @@ class SimulationTest {
         long published = run(server.store).number();
         newestSeen = Math.max(newestSeen, published);
       }
-      case 6 -> server.store.clean(1 + random.nextInt(4));
+      case 6 -> server.store.clean(1 + random.nextInt(hasTable ? MOST_KEPT : 4));
       default -> read(server.store);
     }
   }
@@ -161,7 +179,11 @@ class SimulationTest {
     long head = store.head().number();
     assertThat(head).isGreaterThanOrEqualTo(seenBefore);
     newestSeen = Math.max(newestSeen, head);
-    long version = Math.max(0, head - random.nextInt(3));
+    long version = Math.max(0, head - random.nextInt(hasTable ? 6 : 3));
+    if (hasTable && random.nextInt(3) == 0) {
+      // Never closed: the servers' wrong clocks end it.
+      Pin unused = store.kept().pin(version, Duration.ofHours(1));
+    }
     List<String> words = wordsOf(store, version);
     assertThat(versionsRead.computeIfAbsent(version, first -> words)).isEqualTo(words);
   }

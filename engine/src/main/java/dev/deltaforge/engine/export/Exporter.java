@@ -15,6 +15,7 @@ import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Exports versions with a runner, all of whose machines must reach the folder. */
@@ -34,15 +35,19 @@ public final class Exporter {
   }
 
   /**
-   * Writes the named tables, or all if none is named, each to a folder within {@code out}. It only
-   * reads the store, so a version that the caller has not pinned may expire meanwhile.
+   * Writes the named tables, or all if none is named, each to a folder within {@code out}. A
+   * version that the caller has not pinned may expire meanwhile. It is pinned only if clean-up
+   * replaces its files, since the export must then start again.
    */
   public Export export(long number, List<String> names, Format format, String out) {
     Version version = store.version(number);
     List<String> all = version.tables().stream().map(Table::name).toList();
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
-    List<Shard> tables = chosen.stream().map(name -> Shard.of(store, number, name, 0, 1)).toList();
-    return export(version, all, tables, format, out);
+    Supplier<List<Shard>> tables =
+        () -> chosen.stream().map(name -> Shard.of(store, number, name, 0, 1)).toList();
+    return store
+        .kept()
+        .readingTables(number, () -> export(version, all, tables.get(), format, out));
   }
 
   /** Writes the records that a version keeps of these inputs, as lines that a batch may hold. */
@@ -71,7 +76,8 @@ public final class Exporter {
   }
 
   private List<ShardFile> write(List<Shard> wholes, Staging staging) {
-    long bytes = wholes.stream().map(Shard::segments).mapToLong(Segment::bytesOf).sum();
+    long bytes =
+        wholes.stream().map(whole -> whole.segments().all()).mapToLong(Segment::bytesOf).sum();
     int lanes = runner.lanes(bytes * EXPANSION, store.partitions());
     List<ExportTask> tasks = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {

@@ -12,15 +12,18 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.Names;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.read.ResumingCursor;
 import dev.deltaforge.store.read.TableFiles;
 import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
-import dev.deltaforge.store.sorted.SetCursor;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Serializable;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The rows of a table, or the records of an input, in some consecutive partitions.
@@ -28,13 +31,13 @@ import java.util.List;
  * @param table for an input, a table with its name, fields and digest
  * @param end the partition after its last
  */
-public record Shard(Table table, List<Segment> segments, int first, int end, boolean isInput)
+public record Shard(Table table, SignedSegments segments, int first, int end, boolean isInput)
     implements Serializable {
 
   /** Returns one of {@code count} shards that together hold each row of a version's table once. */
   public static Shard of(Store store, long version, String name, int number, int count) {
     Table table = store.version(version).table(name);
-    List<Segment> segments = store.state(version).segments(Table.setOf(name));
+    SignedSegments segments = store.kept().table(version, name);
     return new Shard(table, segments, 0, store.partitions(), false).cut(number, count);
   }
 
@@ -44,7 +47,8 @@ public record Shard(Table table, List<Segment> segments, int first, int end, boo
     Input<?> input = inputOf(job, name);
     List<Segment> segments = store.state(version).segments(Sets.records(name));
     Table table = new Table(name, input.shape(), input.keyFields(), Segment.digestOf(segments));
-    return new Shard(table, segments, 0, store.partitions(), true).cut(number, count);
+    return new Shard(table, SignedSegments.of(segments), 0, store.partitions(), true)
+        .cut(number, count);
   }
 
   private static Input<?> inputOf(Graph job, String name) {
@@ -67,8 +71,7 @@ public record Shard(Table table, List<Segment> segments, int first, int end, boo
     // Cut as a run's lanes are, so that a task finds its files where that lane left them.
     int from = Lanes.first(number, count, end);
     int to = Lanes.first(number + 1, count, end);
-    List<Segment> own = segments.stream().filter(s -> s.overlaps(from, to - 1)).toList();
-    return new Shard(table, own, from, to, isInput);
+    return new Shard(table, segments.within(from, to - 1), from, to, isInput);
   }
 
   /**
@@ -76,14 +79,37 @@ public record Shard(Table table, List<Segment> segments, int first, int end, boo
    * are only some of them, and whoever reads them must be told.
    */
   public Digest writeTo(OutputStream out, Format format, FileSystem files) throws IOException {
+    return write(out, format, files, () -> segments);
+  }
+
+  /**
+   * As {@link #writeTo}, for a process that has the store open. If clean-up replaces the files of
+   * the shard's version, it goes on from the new ones.
+   */
+  public Digest streamTo(
+      OutputStream out, Format format, FileSystem files, Store store, long version)
+      throws IOException {
+    return write(
+        out,
+        format,
+        files,
+        () ->
+            isInput ? segments : store.kept().table(version, table.name()).within(first, end - 1));
+  }
+
+  private Digest write(
+      OutputStream out, Format format, FileSystem files, Supplier<SignedSegments> current)
+      throws IOException {
     Digest.Sum written = new Digest.Sum();
     RowSink sink = format.sink(table, out);
     KeptRecords records = new KeptRecords(table.shape(), table.shape().first(table.keyFields()));
     RowWriter record = new RowWriter();
     try (SegmentReader reader = new SegmentReader(files)) {
-      SetCursor rows = reader.set(segments);
+      ResumingCursor rows = new ResumingCursor(reader, segments, current);
+      byte[] prefix = new byte[Partitions.PREFIX];
       for (int partition = first; partition < end; partition++) {
-        for (rows.selectPartition(partition); rows.next(); ) {
+        Partitions.set(prefix, partition);
+        for (rows.select(prefix, prefix.length); rows.next(); ) {
           for (long left = TableFiles.occurrences(table, rows); left > 0; left--) {
             sink.add(isInput ? records.asTableRow(rows, record).bytes() : rows.row());
           }

@@ -47,6 +47,11 @@ public final class Outcome {
     return state;
   }
 
+  /** Returns the segments that the run added, without those that compaction wrote. */
+  public List<Segment> written() {
+    return tally.written();
+  }
+
   /** Returns the same sets, after those merges that can wait no longer for a quiet time. */
   public Outcome withOverdueMerges(Merger merger, Destination destination) {
     long written = Segment.bytesOf(tally.written());

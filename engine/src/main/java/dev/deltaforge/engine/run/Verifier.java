@@ -3,6 +3,7 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.engine.job.Identity;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -10,6 +11,8 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
+import dev.deltaforge.store.sorted.SignedSegments;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -38,7 +41,7 @@ public record Verifier(Store store, Run run) {
             .state();
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
-    List<String> damage = damageIn(state);
+    List<String> damage = damageIn(version, state);
     boolean ok = damage.isEmpty() && tables.stream().allMatch(Verification.Comparison::ok);
     return new Verification(version.number(), version.inputVersion(), ok, tables, damage);
   }
@@ -51,15 +54,34 @@ public record Verifier(Store store, Run run) {
         table.name(), ok, saved.rows(), saved.hex(), right.rows(), right.hex());
   }
 
-  private List<String> damageIn(State state) {
+  private List<String> damageIn(Version version, State state) {
     try {
-      run.merger().check(state);
-      return List.of();
+      return store.kept().readingTables(version.number(), () -> checkFiles(version, state));
     } catch (DeltaForgeException e) {
       if (e.code().blame() != ErrorCode.Blame.DATA) {
         throw e;
       }
       return List.of(e.getMessage());
     }
+  }
+
+  /** Reads the files that the version has now. Unless it is a checkpoint, it has no other state. */
+  private List<String> checkFiles(Version version, State state) {
+    long number = version.number();
+    boolean isCheckpoint = store.kept().baseOf(number) == number;
+    StateEdit present = new StateEdit(isCheckpoint ? state : StateEdit.inputOf(state));
+    List<String> damage = new ArrayList<>();
+    for (Table table : version.tables()) {
+      String set = Table.setOf(table.name());
+      SignedSegments segments = store.kept().table(number, table.name());
+      present.add(set, segments.all());
+      if (!segments.digest().equals(state.digest(set))) {
+        damage.add(
+            "The deltas since version %d do not lead back to its table '%s'."
+                .formatted(number, table.name()));
+      }
+    }
+    run.merger().check(present.finish());
+    return damage;
   }
 }

@@ -2,6 +2,7 @@ package dev.deltaforge.store.clean;
 
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.TableDelta;
 import dev.deltaforge.store.ledger.Upkeep.Progress;
 import dev.deltaforge.store.ledger.VersionLog;
 import dev.deltaforge.store.model.State;
@@ -17,17 +18,20 @@ import java.util.Set;
 /**
  * Finds the dead files in the folders of drafts.
  *
- * <p>A version names only files of its own draft and of the version before. So once version n is
- * published, a file in a draft of n is dead unless n names it; and when n has expired, unless the
- * oldest kept version does. Drafts of versions yet to come are never touched.
+ * <p>A version names only files of its own draft and of the version before. So one version, the
+ * <em>keeper</em>, decides what a draft of a published version n must keep. For kept input that is
+ * n, or the oldest kept version if n has expired. For derived files it is the first checkpoint from
+ * there on, and the files of n's delta stay too while the version before n is kept. Drafts of
+ * versions yet to come are never touched.
  */
 public final class DraftSweep {
   private final Storage storage;
   private final VersionLog versions;
   private final Progress done;
   private final Progress goal;
-  private long lastAsked = -1;
-  private Optional<Map<String, Set<String>>> namedByLastAsked;
+  private final NamedFiles namedNow = new NamedFiles();
+  private final NamedFiles namedBefore = new NamedFiles();
+  private final List<String> searched = new ArrayList<>();
 
   public DraftSweep(Storage storage, VersionLog versions, Progress done, Progress goal) {
     this.storage = storage;
@@ -39,42 +43,74 @@ public final class DraftSweep {
   /** Returns dead files and folders. It looks only into folders that are new or have lost files. */
   public List<String> garbage() {
     List<String> garbage = new ArrayList<>();
-    Map<String, Set<String>> namedBefore = namedBy(done.oldestKept()).orElse(Map.of());
-    for (String folder : drafts()) {
-      long version = Folders.numberIn(folder);
-      boolean isNew = version > done.version();
-      if (version > goal.version() || (version > goal.oldestKept() && !isNew)) {
-        continue;
-      }
-      // If that version's entry is gone, another cleaner has dealt with this folder.
-      namedBy(Math.max(version, goal.oldestKept()))
-          .ifPresent(
-              named -> {
-                Set<String> live = named.get(folder);
-                if (live == null) {
-                  garbage.add(folder);
-                } else if (isNew || !live.equals(namedBefore.get(folder))) {
-                  garbage.addAll(Sweeps.filesBesides(live, storage, folder));
-                }
-              });
+    for (String top : List.of(Folders.INPUT, Folders.STATE)) {
+      Sweeps.numberedIn(storage, top).stream()
+          .filter(folder -> Folders.numberIn(folder) <= goal.version())
+          .sorted(Comparator.comparingLong(Folders::numberIn))
+          .forEachOrdered(folder -> garbage.addAll(garbageIn(folder)));
     }
     return garbage;
   }
 
-  private List<String> drafts() {
-    List<String> drafts = new ArrayList<>(Sweeps.numberedIn(storage, Folders.INPUT));
-    drafts.addAll(Sweeps.numberedIn(storage, Folders.STATE));
-    drafts.sort(Comparator.comparingLong(Folders::numberIn));
-    return drafts;
+  /**
+   * Makes the deletion of single files durable, also where another cleaner deleted them. Otherwise
+   * a loss of power could bring one back into a folder that is recorded as swept.
+   */
+  public void syncFolders() {
+    searched.forEach(storage::sync);
   }
 
-  /** Returns the files that a version names, by their folder. */
-  private Optional<Map<String, Set<String>>> namedBy(long version) {
-    if (version != lastAsked) {
-      lastAsked = version;
-      namedByLastAsked = versions.state(version).map(DraftSweep::byFolder);
+  private List<String> garbageIn(String folder) {
+    long version = Folders.numberIn(folder);
+    long keeper = keeperOf(folder, goal);
+    long lastKeeper = keeperOf(folder, done);
+    boolean isNew = version > done.version();
+    boolean followsKept = version > goal.oldestKept();
+    if (followsKept && !isNew && keeper == lastKeeper) {
+      return List.of();
     }
-    return namedByLastAsked;
+    Optional<Set<String>> named = namedNow.in(folder, keeper);
+    if (named.isEmpty()) {
+      // The keeper's entry is gone, so another cleaner has dealt with this folder.
+      return List.of();
+    }
+    if (!followsKept && named.get().isEmpty()) {
+      return List.of(folder);
+    }
+    boolean losesDelta = !followsKept && version > done.oldestKept() && lastKeeper != version;
+    if (!isNew && !losesDelta && named.equals(namedBefore.in(folder, lastKeeper))) {
+      return List.of();
+    }
+    Set<String> live = new HashSet<>(named.get());
+    if (followsKept && keeper != version) {
+      versions.delta(version).map(TableDelta::files).ifPresent(live::addAll);
+      live.removeIf(file -> !Folders.parentOf(file).equals(folder));
+    }
+    if (live.isEmpty()) {
+      return List.of(folder);
+    }
+    searched.add(folder);
+    return Sweeps.filesBesides(live, storage, folder);
+  }
+
+  private static long keeperOf(String folder, Progress progress) {
+    long firstKept = Math.max(Folders.numberIn(folder), progress.oldestKept());
+    return Folders.isDerived(folder) ? progress.checkpointsOrAll().baseOf(firstKept) : firstKept;
+  }
+
+  /** The files that versions name, by their folder. It remembers the last version asked about. */
+  private final class NamedFiles {
+    private long lastAsked = -1;
+    private Optional<Map<String, Set<String>>> byFolder = Optional.empty();
+
+    /** Returns nothing if the version's entry is gone. */
+    Optional<Set<String>> in(String folder, long version) {
+      if (version != lastAsked) {
+        lastAsked = version;
+        byFolder = versions.state(version).map(DraftSweep::byFolder);
+      }
+      return byFolder.map(named -> named.getOrDefault(folder, Set.of()));
+    }
   }
 
   private static Map<String, Set<String>> byFolder(State state) {

@@ -89,6 +89,11 @@ public record Ledger(
     return new VersionLog(storage, folder + VERSIONS).head();
   }
 
+  /** Returns the upkeep record in logs that were copied to a folder. */
+  public static Upkeep upkeepOfCopy(Storage storage, String folder) {
+    return new Register<>(storage, folder + UPKEEP, Upkeep.class).get();
+  }
+
   /** Returns the batches after an input version, in logs that were copied to a folder. */
   public static List<Batch> batchesOfCopy(Storage storage, String folder, long after) {
     try (BatchLog batches = open(storage, folder).batches()) {
@@ -102,7 +107,7 @@ public record Ledger(
    * its version.
    */
   public static boolean copyHoldsItsRollbacks(Storage storage, String folder) {
-    Upkeep upkeep = new Register<>(storage, folder + UPKEEP, Upkeep.class).get();
+    Upkeep upkeep = upkeepOfCopy(storage, folder);
     long place = headOfCopy(storage, folder).inputVersion();
     for (Batch batch : batchesOfCopy(storage, folder, place)) {
       place++;

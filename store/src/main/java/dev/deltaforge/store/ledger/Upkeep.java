@@ -5,7 +5,9 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * What clean-up may delete, and how far it has come. Pins and the fence share this one record, so
@@ -16,15 +18,18 @@ import java.util.Map;
  * @param holds the versions that rollbacks need, by the upload name of each offer. They are left
  *     out of the log when there are none, so version 0.1 can read the record unless it would ignore
  *     one.
+ * @param checkpoints null while every version is one. Version 0.1 refuses a record that has them,
+ *     and so neither cleans such a store nor reads its older versions.
  */
 public record Upkeep(
     long oldestKept,
     Map<String, Lease> pins,
     Progress done,
     FoldedIds ids,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Hold> holds) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Hold> holds,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Checkpoints checkpoints) {
   static final Upkeep NEW =
-      new Upkeep(0, Map.of(), new Progress(0, 0, 0), FoldedIds.NONE, Map.of());
+      new Upkeep(0, Map.of(), new Progress(0, 0, 0, null), FoldedIds.NONE, Map.of(), null);
 
   public Upkeep {
     holds = holds == null ? Map.of() : holds;
@@ -36,8 +41,17 @@ public record Upkeep(
    */
   public record Hold(long version, long lastPlace) {}
 
-  /** Keeps a version, and all after it, for a time. One that halts lets nothing be deleted. */
-  public record Lease(long version, Instant until, boolean halts) {}
+  /**
+   * Keeps a version, and all after it, for a time. The files that this version is read from stay.
+   *
+   * @param halts whether nothing at all may be deleted
+   * @param freezes whether the files that every kept version is read from must stay
+   */
+  public record Lease(
+      long version,
+      Instant until,
+      boolean halts,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes) {}
 
   /**
    * What need not be done again.
@@ -45,8 +59,33 @@ public record Upkeep(
    * @param oldestKept the files that only versions before this one name are gone
    * @param version the files of failed attempts at versions up to this one are gone
    * @param inputVersion the uploads of batches up to this one are gone
+   * @param checkpoints the derived files that neither these nor a delta need are gone; or null
    */
-  public record Progress(long oldestKept, long version, long inputVersion) {}
+  public record Progress(
+      long oldestKept,
+      long version,
+      long inputVersion,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Checkpoints checkpoints) {
+    public Checkpoints checkpointsOrAll() {
+      return checkpoints == null ? Checkpoints.ALL : checkpoints;
+    }
+  }
+
+  public Checkpoints checkpointsOrAll() {
+    return checkpoints == null ? Checkpoints.ALL : checkpoints;
+  }
+
+  /** Gives up the checkpoints before {@code head} that no pin and no bound on reads needs. */
+  public Upkeep sparingCheckpoints(long head, LongPredicate hasDelta) {
+    if (pins.values().stream().anyMatch(Lease::freezes)) {
+      return this;
+    }
+    List<Long> pinned = pins.values().stream().map(Lease::version).toList();
+    Checkpoints fewer = checkpointsOrAll().advancedTo(head, oldestKept, pinned, hasDelta);
+    return fewer.equals(checkpointsOrAll())
+        ? this
+        : new Upkeep(oldestKept, pins, done, ids, holds, fewer);
+  }
 
   /** Throws {@code EXPIRED} if the version is behind the fence. */
   public void checkKept(long version) {
@@ -69,7 +108,7 @@ public record Upkeep(
     Map<String, Hold> needed = new HashMap<>(holds);
     needed.values().removeIf(hold -> hold.lastPlace <= publishedInput);
     allowed = needed.values().stream().mapToLong(Hold::version).reduce(allowed, Math::min);
-    return new Upkeep(Math.max(oldestKept, allowed), live, done, ids, needed);
+    return new Upkeep(Math.max(oldestKept, allowed), live, done, ids, needed, checkpoints);
   }
 
   /** Returns whether a clean-up that finds this record must delete nothing. */
@@ -84,13 +123,13 @@ public record Upkeep(
     }
     Map<String, Lease> more = new HashMap<>(pins);
     more.put(name, lease);
-    return new Upkeep(oldestKept, more, done, ids, holds);
+    return new Upkeep(oldestKept, more, done, ids, holds, checkpoints);
   }
 
   public Upkeep withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);
-    return new Upkeep(oldestKept, fewer, done, ids, holds);
+    return new Upkeep(oldestKept, fewer, done, ids, holds, checkpoints);
   }
 
   /** Adds or replaces a hold, unless its version has expired. */
@@ -100,13 +139,13 @@ public record Upkeep(
     }
     Map<String, Hold> more = new HashMap<>(holds);
     more.put(name, hold);
-    return new Upkeep(oldestKept, pins, done, ids, more);
+    return new Upkeep(oldestKept, pins, done, ids, more, checkpoints);
   }
 
   public Upkeep withoutHold(String name) {
     Map<String, Hold> fewer = new HashMap<>(holds);
     fewer.remove(name);
-    return new Upkeep(oldestKept, pins, done, ids, fewer);
+    return new Upkeep(oldestKept, pins, done, ids, fewer, checkpoints);
   }
 
   /** Ends a hold at {@code lastPlace}, unless it has ended or ends sooner. */
@@ -128,12 +167,17 @@ public record Upkeep(
         new Progress(
             Math.max(done.oldestKept, made.oldestKept),
             Math.max(done.version, made.version),
-            Math.max(done.inputVersion, made.inputVersion));
-    return new Upkeep(oldestKept, pins, both, ids, holds);
+            Math.max(done.inputVersion, made.inputVersion),
+            made.checkpointsOrAll().revision() > done.checkpointsOrAll().revision()
+                ? made.checkpoints
+                : done.checkpoints);
+    return new Upkeep(oldestKept, pins, both, ids, holds, checkpoints);
   }
 
   /** Replaces the folded ids, unless another cleaner has since replaced {@code before}. */
   public Upkeep replacing(FoldedIds before, FoldedIds after) {
-    return ids.equals(before) ? new Upkeep(oldestKept, pins, done, after, holds) : this;
+    return ids.equals(before)
+        ? new Upkeep(oldestKept, pins, done, after, holds, checkpoints)
+        : this;
   }
 }

@@ -18,15 +18,18 @@ import java.util.function.Function;
 public final class VersionLog {
   private static final int CACHED_VERSIONS = 256;
   private static final int CACHED_STATES = 8;
+  private static final int CACHED_DELTAS = 2 * Checkpoints.MOST_DELTAS;
 
   private final Log log;
   private final Cache<Long, Version> versions;
   private final Cache<Long, State> states;
+  private final Cache<Long, Optional<TableDelta>> deltas;
 
   VersionLog(Storage storage, String folder) {
     log = new Log(storage, folder);
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
     states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
+    deltas = Caffeine.newBuilder().maximumSize(CACHED_DELTAS).build();
   }
 
   static void create(Storage storage, String folder, Instant now) {
@@ -67,6 +70,11 @@ public final class VersionLog {
   /** Returns a published version's state, unless its entry is gone. */
   public Optional<State> state(long number) {
     return cached(states, number, entry -> StateCodec.decode(entry.body()));
+  }
+
+  /** Returns what a published version added to the tables, unless it has no delta or no entry. */
+  public Optional<TableDelta> delta(long number) {
+    return deltas.get(number, absent -> state(number).flatMap(it -> TableDelta.of(number, it)));
   }
 
   /** Tries to publish a version. If this throws, the outcome is unknown. */

@@ -11,7 +11,8 @@ import java.util.Set;
  * Every file that a version names.
  *
  * @param sets the segments of each set, by its name; a set that is not here is empty
- * @param notes small things that the engine remembers between runs, which the store does not read
+ * @param notes small things that the engine remembers between runs, and the delta of the version's
+ *     tables, which is the only one that the store reads
  */
 public record State(Map<String, List<Segment>> sets, Map<String, byte[]> notes) {
   public static final State EMPTY = new State(Map.of(), Map.of());

@@ -10,8 +10,15 @@ import java.io.Serializable;
  */
 public record Table(String name, Shape.Struct shape, int keyFields, Digest digest)
     implements Serializable {
+  private static final String SET_PREFIX = "table/";
+
   /** Returns the name of the set that holds the table {@code name}. */
   public static String setOf(String name) {
-    return "table/" + name;
+    return SET_PREFIX + name;
+  }
+
+  /** Returns whether the set holds a table. */
+  public static boolean isSet(String set) {
+    return set.startsWith(SET_PREFIX);
   }
 }

@@ -10,11 +10,11 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
-import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SignedSegments;
 import dev.deltaforge.store.text.RowJson;
 import java.io.IOException;
-import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Writes the difference of two sets of one shape as lines.
@@ -27,8 +27,8 @@ final class ChangeWriter {
   private final Shape key;
   private final RowJson rowJson;
   private final JsonGenerator out;
-  private final Difference changes;
-  private final Difference again;
+  private final ResumingCursor changes;
+  private final ResumingCursor again;
   private final RowReader in = new RowReader();
   private final Digest.Sum written = new Digest.Sum();
   private final RowWriter held = new RowWriter();
@@ -39,15 +39,15 @@ final class ChangeWriter {
   ChangeWriter(
       Table table,
       SegmentReader reader,
-      List<Segment> before,
-      List<Segment> after,
+      SignedSegments difference,
+      Supplier<SignedSegments> current,
       JsonGenerator out) {
     this.table = table;
     this.key = table.shape().first(table.keyFields());
     this.rowJson = new RowJson(table.shape());
     this.out = out;
-    this.changes = new Difference(reader, before, after);
-    this.again = new Difference(reader, before, after);
+    this.changes = new ResumingCursor(reader, difference, current);
+    this.again = new ResumingCursor(reader, difference, current);
   }
 
   /** Writes every line, and fails unless they add up to {@code expected}. */

@@ -1,15 +1,13 @@
 package dev.deltaforge.store.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Digest;
-import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SignedSegments;
 import dev.deltaforge.store.text.RowJson;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -45,19 +43,18 @@ public final class Changes {
         write(before, Optional.empty(), reader, out);
         write(Optional.empty(), after, reader, out);
       }
-    } catch (DeltaForgeException failure) {
-      from.requireKept();
-      to.requireKept();
-      throw failure;
     }
   }
 
-  private static void write(
+  private void write(
       Optional<TableFiles> old, Optional<TableFiles> young, SegmentReader reader, JsonGenerator out)
       throws IOException {
     Optional<TableFiles> either = young.or(() -> old);
     if (either.isPresent()) {
-      new ChangeWriter(either.get().table(), reader, segments(old), segments(young), out)
+      Supplier<SignedSegments> current =
+          () -> segments(refreshed(young, to)).minus(segments(refreshed(old, from)));
+      SignedSegments difference = segments(young).minus(segments(old));
+      new ChangeWriter(either.get().table(), reader, difference, current, out)
           .write(either.get().partitions(), digest(young).minus(digest(old)));
     }
   }
@@ -66,8 +63,12 @@ public final class Changes {
     return files.table().shape();
   }
 
-  private static List<Segment> segments(Optional<TableFiles> files) {
-    return files.map(TableFiles::segments).orElse(List.of());
+  private static Optional<TableFiles> refreshed(Optional<TableFiles> files, VersionTables of) {
+    return files.map(stale -> of.refresh(stale.table().name()));
+  }
+
+  private static SignedSegments segments(Optional<TableFiles> files) {
+    return files.map(TableFiles::segments).orElse(SignedSegments.EMPTY);
   }
 
   private static Digest digest(Optional<TableFiles> files) {

@@ -6,28 +6,40 @@ import dev.deltaforge.store.sorted.Negated;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
-import java.util.HashSet;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.util.List;
-import java.util.Set;
 
 /** One set minus another. The segments that both name cancel, and are never read. */
 public final class Difference {
+  /** Null if nothing is subtracted, as in the newest version's tables. */
   private final SetCursor gone;
+
   private final SetCursor come;
 
   public Difference(SegmentReader reader, List<Segment> before, List<Segment> after) {
-    gone = reader.set(without(before, after));
-    come = reader.set(without(after, before));
+    this(reader, SignedSegments.of(after).minus(SignedSegments.of(before)));
+  }
+
+  Difference(SegmentReader reader, SignedSegments segments) {
+    gone = segments.subtracted().isEmpty() ? null : reader.set(segments.subtracted());
+    come = reader.set(segments.added());
   }
 
   /** Returns the rows under a prefix. That ends the cursor which was returned before. */
   public Cursor select(byte[] prefix, int length) {
-    return Merge.of(List.of(new Negated(gone.select(prefix, length)), come.select(prefix, length)));
+    return select(prefix, length, length);
+  }
+
+  /** Returns the rows that are at least {@code from}, and start with its first bytes. */
+  Cursor select(byte[] from, int prefixLength, int fromLength) {
+    Cursor added = come.select(from, prefixLength, fromLength);
+    return gone == null
+        ? added
+        : Merge.of(List.of(new Negated(gone.select(from, prefixLength, fromLength)), added));
   }
 
   /** Returns the segments that are not among the others. */
   public static List<Segment> without(List<Segment> segments, List<Segment> others) {
-    Set<Segment> shared = new HashSet<>(others);
-    return segments.stream().filter(segment -> !shared.contains(segment)).toList();
+    return SignedSegments.without(segments, others);
   }
 }

@@ -3,9 +3,9 @@ package dev.deltaforge.store.read;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SegmentReader;
-import dev.deltaforge.store.sorted.SetCursor;
 import dev.deltaforge.store.text.RowJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -62,7 +62,7 @@ final class Pager {
     boolean whole = !keys.inOnePartition();
     int first = Partitions.of(from.bytes());
     int last = whole ? files.partitions() - 1 : first;
-    SetCursor set = reader.set(whole ? files.segments() : files.segments(first));
+    Difference set = new Difference(reader, whole ? files.segments() : files.segments(first));
     long skip = 0;
     if (after.isPresent()) {
       first = Math.max(first, after.get().partition());
@@ -71,8 +71,8 @@ final class Pager {
     }
     for (int partition = first; partition <= last; partition++) {
       Partitions.set(from.bytes(), partition);
-      set.select(from.bytes(), prefixLength, from.length());
-      Optional<Bookmark> next = copyPartition(set, skip, out);
+      Cursor found = set.select(from.bytes(), prefixLength, from.length());
+      Optional<Bookmark> next = copyPartition(found, skip, out);
       if (next.isPresent()) {
         return next;
       }
@@ -83,7 +83,7 @@ final class Pager {
   }
 
   /** Copies all but the first {@code skip} occurrences, and says where it stopped if it did. */
-  private Optional<Bookmark> copyPartition(SetCursor set, long skip, JsonGenerator out)
+  private Optional<Bookmark> copyPartition(Cursor set, long skip, JsonGenerator out)
       throws IOException {
     // Invariant: `passed` occurrences lie between the anchor and the row, which starts with it.
     int anchorEnd = from.length();

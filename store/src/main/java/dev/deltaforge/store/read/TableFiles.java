@@ -6,24 +6,31 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A table in one version, with its segments indexed by partition. Immutable. */
 public final class TableFiles {
   private final Table table;
-  private final List<Segment> segments;
-  private final List<List<Segment>> byPartition = new ArrayList<>();
+  private final SignedSegments segments;
+  private final List<SignedSegments> byPartition = new ArrayList<>();
 
-  TableFiles(Table table, List<Segment> segments, int partitions) {
+  TableFiles(Table table, SignedSegments segments, int partitions) {
     this.table = table;
     this.segments = segments;
     for (int partition = 0; partition < partitions; partition++) {
-      byPartition.add(new ArrayList<>());
+      byPartition.add(new SignedSegments(new ArrayList<>(), new ArrayList<>()));
     }
-    for (Segment segment : segments) {
+    index(SignedSegments::added);
+    index(SignedSegments::subtracted);
+  }
+
+  private void index(Function<SignedSegments, List<Segment>> side) {
+    for (Segment segment : side.apply(segments)) {
       for (int i = segment.firstPartition(); i <= segment.lastPartition(); i++) {
-        byPartition.get(i).add(segment);
+        side.apply(byPartition.get(i)).add(segment);
       }
     }
   }
@@ -49,11 +56,11 @@ public final class TableFiles {
     return byPartition.size();
   }
 
-  List<Segment> segments() {
+  SignedSegments segments() {
     return segments;
   }
 
-  List<Segment> segments(int partition) {
+  SignedSegments segments(int partition) {
     return byPartition.get(partition);
   }
 }

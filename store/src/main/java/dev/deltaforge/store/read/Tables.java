@@ -48,12 +48,19 @@ public final class Tables implements AutoCloseable {
     }
     Optional<Bookmark> after = query.after().map(token -> Bookmark.decode(token, query));
     VersionTables tables = at(versionOf(query, after));
-    Pager pager = new Pager(tables.version(), tables.table(query.table()), query);
-    try (SegmentReader reader = new SegmentReader(recent)) {
-      return pager.read(reader, after);
-    } catch (DeltaForgeException failure) {
-      tables.requireKept();
-      throw failure;
+    TableFiles table = tables.table(query.table());
+    while (true) {
+      Pager pager = new Pager(tables.version(), table, query);
+      try (SegmentReader reader = new SegmentReader(recent)) {
+        return pager.read(reader, after);
+      } catch (DeltaForgeException failure) {
+        // Clean-up may have expired the version, or have moved it onto a later one's files.
+        TableFiles tried = table;
+        table = tables.refresh(query.table());
+        if (table.segments().equals(tried.segments())) {
+          throw failure;
+        }
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.store.read;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,14 +33,24 @@ final class VersionTables {
     return there ? Optional.of(table(name)) : Optional.empty();
   }
 
-  void requireKept() {
-    store.kept().require(version.number());
+  /** Returns the table in the files that hold it now, or throws {@code EXPIRED}. */
+  TableFiles refresh(String name) {
+    TableFiles now = indexOf(name, store.kept().table(version.number(), name));
+    indexed.put(name, now);
+    return now;
   }
 
+  /** The newest version is read from its own files, without a look at what clean-up has done. */
   private TableFiles index(String name) {
-    return new TableFiles(
-        version.table(name),
-        store.state(version.number()).segments(Table.setOf(name)),
-        store.partitions());
+    long number = version.number();
+    return indexOf(
+        name,
+        number >= store.peekHead()
+            ? SignedSegments.of(store.state(number).segments(Table.setOf(name)))
+            : store.kept().table(number, name));
+  }
+
+  private TableFiles indexOf(String name, SignedSegments segments) {
+    return new TableFiles(version.table(name), segments, store.partitions());
   }
 }

@@ -45,7 +45,16 @@ final class Publisher implements AutoCloseable {
 
   /** Publishes the last version plus these weighted rows. */
   <T> long add(Class<T> type, int keyFields, Map<T, Long> rows) {
-    Codec<T> codec = Codec.of(type);
+    return publish(type, keyFields, Map.of(), rows);
+  }
+
+  /** As {@link #add}, after a compaction that rewrote all the last version's rows. */
+  long compactAndAdd(Map<Visit, Long> last, Map<Visit, Long> rows) {
+    segments.clear();
+    return publish(Visit.class, 2, last, rows);
+  }
+
+  private <T> Map<Integer, Map<byte[], Long>> byLane(Codec<T> codec, Map<T, Long> rows) {
     Shape.Struct shape = (Shape.Struct) codec.shape();
     Map<Integer, Map<byte[], Long>> byLane = new TreeMap<>();
     rows.forEach(
@@ -61,9 +70,20 @@ final class Publisher implements AutoCloseable {
               .computeIfAbsent(lane, absent -> new TreeMap<>(Arrays::compareUnsigned))
               .put(row.toArray(), weight);
         });
+    return byLane;
+  }
+
+  private <T> long publish(
+      Class<T> type, int keyFields, Map<T, Long> compacted, Map<T, Long> rows) {
+    Codec<T> codec = Codec.of(type);
+    Shape.Struct shape = (Shape.Struct) codec.shape();
     Version base = store.head();
     try (Draft draft = store.draft(base)) {
-      byLane.forEach((lane, sorted) -> write(draft.stateFolder() + "/" + lane, sorted));
+      byLane(codec, compacted)
+          .forEach((lane, sorted) -> write(draft.stateFolder() + "/compacted-" + lane, sorted));
+      int inherited = segments.size();
+      byLane(codec, rows)
+          .forEach((lane, sorted) -> write(draft.stateFolder() + "/" + lane, sorted));
       State state = new State(Map.of(Table.setOf(TABLE), List.copyOf(segments)), Map.of());
       Table table = new Table(TABLE, shape, keyFields, state.digest(Table.setOf(TABLE)));
       draft.commit(
@@ -75,7 +95,8 @@ final class Publisher implements AutoCloseable {
               "test",
               List.of(table),
               NullNode.getInstance()),
-          state);
+          state,
+          segments.subList(inherited, segments.size()));
     }
     return base.number() + 1;
   }

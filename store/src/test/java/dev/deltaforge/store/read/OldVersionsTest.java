@@ -1,0 +1,154 @@
+package dev.deltaforge.store.read;
+
+import static dev.deltaforge.store.read.Publisher.TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.WatchedFiles;
+import dev.deltaforge.store.ledger.Checkpoints;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Reads versions whose own files are gone, and versions that lose them during the read. */
+class OldVersionsTest {
+  private final Map<Visit, Long> model = new HashMap<>();
+  private final List<List<String>> rowsOf = new ArrayList<>(List.of(List.of()));
+  private final Random random = new Random(3);
+  private Publisher publisher;
+  private WatchedFiles files;
+  private Tables tables;
+
+  @BeforeEach
+  void open(@TempDir Path folder) {
+    publisher = new Publisher(folder, 6, 2);
+    files = new WatchedFiles(publisher.store.storage());
+    tables = new Tables(publisher.store, files, 1);
+  }
+
+  @AfterEach
+  void close() {
+    tables.close();
+    publisher.close();
+  }
+
+  @Test
+  void pagesAreExactThoughEachIsReadFromOtherFiles() throws IOException {
+    publish(4, 30);
+    List<String> rows = new ArrayList<>();
+
+    Optional<String> after = Optional.empty();
+    do {
+      Page page = tables.rows(new RowQuery(TABLE, List.of(), OptionalLong.of(2), after, 7));
+      rows.addAll(rowsIn(page));
+      after = page.next();
+      publish(1, 30);
+      publisher.store.clean(1000);
+    } while (after.isPresent());
+
+    assertThat(rows).containsExactlyInAnyOrderElementsOf(rowsOf.get(2)).hasSizeGreaterThan(21);
+  }
+
+  /** With one file open at a time, a reader opens files all the way through a partition. */
+  @Test
+  void changesGoOnWhereTheyWereWheneverTheirFilesAreReplaced() throws IOException {
+    publish(1, 3000);
+    publisher.rebuild(Visit.class, 2, model);
+    rowsOf.add(rowsOf.get(1));
+    publish(1, 3000);
+    List<String> expected = changes(1, 3);
+    int[] opens = {0};
+    files.beforeOpen = () -> opens[0]++;
+    changes(1, 3);
+
+    int all = opens[0];
+    for (int open = 1; open <= all; open += 1 + all / 12) {
+      int[] left = {open};
+      files.beforeOpen =
+          () -> {
+            if (--left[0] == 0) {
+              publish(1, 5);
+              publisher.store.clean(1000);
+            }
+          };
+      assertThat(changes(1, 3)).as("at open %d", open).isEqualTo(expected);
+      assertThat(left[0]).isNotPositive();
+    }
+  }
+
+  @Test
+  void theChangesOfOneRunAreReadFromItsDeltaAloneThoughItCompacted() throws IOException {
+    publish(4, 30);
+    publisher.store.clean(1000);
+
+    assertThat(changes(2, 3)).isNotEmpty();
+
+    assertThat(files.opened).allMatch(file -> file.startsWith("state/3-"));
+  }
+
+  @Test
+  void noReadSubtractsMoreThanSoManyDeltas() throws IOException {
+    int versions = Checkpoints.MOST_DELTAS + 6;
+    publish(versions - 3, 3);
+    publisher.store.clean(1000);
+    publish(3, 3);
+    publisher.store.clean(1000);
+
+    for (int version = 1; version <= versions; version++) {
+      assertThat(publisher.store.kept().baseOf(version)).isIn(65L, (long) versions);
+      assertThat(rowsIn(whole(version))).containsExactlyInAnyOrderElementsOf(rowsOf.get(version));
+    }
+    assertThat(publisher.store.kept().baseOf(1)).isEqualTo(65);
+  }
+
+  @Test
+  void aLostDeltaIsDamageAndNotAReasonToTryForEver() {
+    publish(4, 30);
+    publisher.store.clean(1000);
+    String delta = publisher.store.kept().table(1, TABLE).subtracted().get(0).file();
+    publisher.store.storage().delete(List.of(delta));
+
+    assertThatThrownBy(() -> whole(1)).hasFieldOrPropertyWithValue("code", ErrorCode.DAMAGED_FILE);
+    assertThatThrownBy(() -> changes(1, 4)).hasMessageContaining(delta);
+  }
+
+  /** Each version compacts all that came before it. */
+  private void publish(int versions, int changes) {
+    for (int i = 0; i < versions; i++) {
+      publisher.compactAndAdd(Map.copyOf(model), Visit.change(model, random, changes));
+      model.values().removeIf(weight -> weight == 0);
+      rowsOf.add(Visit.json(model));
+    }
+  }
+
+  private Page whole(long version) {
+    return tables.rows(
+        new RowQuery(TABLE, List.of(), OptionalLong.of(version), Optional.empty(), 10_000));
+  }
+
+  private static List<String> rowsIn(Page page) throws IOException {
+    List<String> rows = new ArrayList<>();
+    new ObjectMapper().readTree(page.json()).get("rows").forEach(row -> rows.add(row.toString()));
+    return rows;
+  }
+
+  private List<String> changes(long from, long to) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    tables.changes(TABLE, from, to).writeTo(out);
+    return out.toString(StandardCharsets.UTF_8).lines().toList();
+  }
+}
