@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.local;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
@@ -8,11 +10,15 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.io.FileSystem;
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,14 +28,19 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BinaryOperator;
 
 /** Stages on a thread pool. An attempt's blocks are delivered only once it has succeeded. */
 final class LocalWorkflow implements Workflow {
   private static final int ATTEMPTS = 3;
 
+  /** Is made beforehand, since the failure may be that the heap is full. */
+  private static final BinaryOperator<Throwable> EITHER = LocalWorkflow::either;
+
   private final ExecutorService pool;
   private final ThreadRunner.Resources resources;
-  private final Graph graph;
+  private final JobCode job;
+  private final Duration recordBudget;
   private final Map<Integer, Mailbox> mailboxes = new ConcurrentHashMap<>();
   private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
   private volatile boolean abandoned;
@@ -39,10 +50,12 @@ final class LocalWorkflow implements Workflow {
 
   private record Letter(int stage, int lane, Block block) {}
 
-  LocalWorkflow(ExecutorService pool, ThreadRunner.Resources resources, Graph graph) {
+  LocalWorkflow(
+      ExecutorService pool, ThreadRunner.Resources resources, JobCode job, Duration recordBudget) {
     this.pool = pool;
     this.resources = resources;
-    this.graph = graph;
+    this.job = job;
+    this.recordBudget = recordBudget;
   }
 
   @Override
@@ -84,11 +97,16 @@ final class LocalWorkflow implements Workflow {
   /** Returns the task's result; or null, once this or another task has failed for good. */
   private <R extends Serializable> R attempt(
       Stage<R> stage, Task<R> task, AtomicReference<Throwable> failure) {
-    for (int attempt = 1; failure.get() == null; attempt++) {
+    for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
       try {
         Context context = new Context(stage.number(), task.lane());
-        context.checkWanted();
-        R result = task.run(context);
+        R result =
+            new Supervision(recordBudget, context::checkWanted, null)
+                .run(
+                    () -> {
+                      context.sent.clear();
+                      return task.run(context);
+                    });
         deliver(context.sent);
         counts.accumulateAndGet(
             new TaskCounts(1, attempt - 1, 0, context.sent.size()), TaskCounts::plus);
@@ -98,11 +116,25 @@ final class LocalWorkflow implements Workflow {
             e instanceof DeltaForgeException known
                 && known.code().blame() == ErrorCode.Blame.CIRCUMSTANCE;
         if (!passing || attempt == ATTEMPTS) {
-          failure.compareAndSet(null, e);
+          failure.accumulateAndGet(e, EITHER);
+          return null;
         }
       }
     }
     return null;
+  }
+
+  /** After a poison record the other tasks still run, so that one run names all such records. */
+  private static boolean stopsOthers(Throwable failure) {
+    return failure instanceof PoisonRecordException poison ? poison.isFull() : failure != null;
+  }
+
+  private static Throwable either(Throwable first, Throwable second) {
+    if (first instanceof PoisonRecordException some
+        && second instanceof PoisonRecordException more) {
+      return some.plus(more);
+    }
+    return first == null ? second : first;
   }
 
   private synchronized void deliver(List<Letter> letters) {
@@ -138,7 +170,9 @@ final class LocalWorkflow implements Workflow {
 
     @Override
     public Graph graph() {
-      return graph;
+      return JobClasses.areTainted(job.graph().loader())
+          ? JobName.of(job).load(files())
+          : job.graph();
     }
 
     @Override
