@@ -42,7 +42,7 @@ final class Stages implements AutoCloseable {
 
   /** Runs the maps and all later stages. The new state has the costs, and what they learned. */
   Outcome apply(Choice choice, Costs costs) {
-    tasks = tasks.following(choice);
+    tasks = tasks.following(choice, tally.changes().work.mappedBytes());
     run(Plan.MAP, plan.lastStage());
     Audit.checkHandovers(tally.additions());
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();

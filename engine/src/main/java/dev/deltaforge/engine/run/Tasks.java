@@ -58,9 +58,13 @@ record Tasks(
         .toList();
   }
 
-  Tasks following(Choice choice) {
+  /** Returns the tasks for the maps and the later stages, which have so many bytes to map. */
+  Tasks following(Choice choice, long mappedBytes) {
+    boolean separatesTables =
+        !choice.isFull() && mappedBytes > thresholds.spills().ownTableFileBytes() * lanes.count();
+    Destination files = separatesTables ? destination.separatingTables() : destination;
     return new Tasks(
-        plan, thresholds, lanes, pending, partsByLane, destination, base, salt, choice.isFull());
+        plan, thresholds, lanes, pending, partsByLane, files, base, salt, choice.isFull());
   }
 
   private Map<Integer, Map<String, List<Segment>>> savedByLane(int stage, BitSet busy) {

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.state;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Layout;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
@@ -14,14 +15,17 @@ import java.util.UUID;
 
 /**
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
- * one for all else, so that damage to derived state never takes input with it.
+ * one for all else, so that damage to derived state never takes input with it. Tables get a third
+ * if the {@link Destination} says so.
  */
 public final class TaskFiles implements AutoCloseable {
   private final FileSystem files;
   private final Destination destination;
   private final String name;
   private final long segmentBytes;
-  private final Map<Optional<String>, SegmentFile> byFolder = new HashMap<>();
+  private final Map<Place, SegmentFile> byPlace = new HashMap<>();
+
+  private record Place(Optional<String> folder, String prefix) {}
 
   public TaskFiles(FileSystem files, Destination destination, int lane, long segmentBytes) {
     this.segmentBytes = segmentBytes;
@@ -38,12 +42,12 @@ public final class TaskFiles implements AutoCloseable {
 
   /** Makes all finished segments durable. */
   public void finish() {
-    byFolder.values().forEach(SegmentFile::finish);
+    byPlace.values().forEach(SegmentFile::finish);
   }
 
   @Override
   public void close() {
-    byFolder.values().forEach(SegmentFile::close);
+    byPlace.values().forEach(SegmentFile::close);
   }
 
   /** Adds a segment that belongs to {@code set}, and returns the copy. */
@@ -52,11 +56,12 @@ public final class TaskFiles implements AutoCloseable {
   }
 
   private SegmentFile fileOf(String set) {
-    return byFolder.computeIfAbsent(
-        destination.folderOf(set),
-        folder ->
-            folder.isPresent()
-                ? new SegmentFile(files, folder.get() + "/" + name)
+    String prefix = destination.separatesTables() && Table.isSet(set) ? "tables-" : "";
+    return byPlace.computeIfAbsent(
+        new Place(destination.folderOf(set), prefix),
+        place ->
+            place.folder.isPresent()
+                ? new SegmentFile(files, place.folder.get() + "/" + prefix + name)
                 : new SegmentFile(new Discarded(), name));
   }
 

@@ -79,6 +79,11 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       implements Serializable {
     public static final Spills DEFAULT =
         new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20);
+
+    /** A run that maps more than this for each lane writes its tables to files of their own. */
+    public long ownTableFileBytes() {
+      return smallRunBytes / 4;
+    }
   }
 
   /**
