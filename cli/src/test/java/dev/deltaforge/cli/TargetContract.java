@@ -166,6 +166,8 @@ abstract class TargetContract {
     for (int version = 1; version <= 4; version++) {
       publish(book.batch("a", "v" + version));
     }
+    assertThat(json("clean", target, "--keep", 1, "--keep-for", "1d").toString())
+        .contains("\"versions_expired\":0,");
     json("pin", target, "--version", 3, "--for", "2h");
 
     assertThat(json("clean", target, "--keep", 1).toString())

@@ -169,6 +169,15 @@ public final class Client {
     return servers.ask(new Request("POST", "/v1/cleanups").with("keep", keep), JsonNode.class);
   }
 
+  /** As {@link #clean(int)}, with {@code age} in place of the server's {@code --keep-for}. */
+  public JsonNode clean(int keep, Duration age) {
+    return servers.ask(
+        new Request("POST", "/v1/cleanups")
+            .with("keep", keep)
+            .with("keep_seconds", age.toSeconds()),
+        JsonNode.class);
+  }
+
   /** Returns one page of rows. {@link Query#following} asks for the next. */
   public Page rows(Query query) {
     var request = new Request("GET", "/v1/tables/%s/rows", query.table());

@@ -68,7 +68,7 @@ public final class Server implements AutoCloseable {
                     .routes(gates),
                 new OrderRoutes(council, store.storage().location(), settings.exportRoot())
                     .routes(gates),
-                new VersionRoutes(store, settings.keepVersions()).routes(gates),
+                new VersionRoutes(store, settings.retention()).routes(gates),
                 new StatusRoutes(head, council, settings.schedule(), metrics).routes(gates),
                 tables.routes(gates),
                 new RecoveryRoutes(store, backend.job(), tables, council::arrived).routes(gates),
@@ -81,12 +81,7 @@ public final class Server implements AutoCloseable {
         () ->
             new Scheduler(
                 new EngineWork(
-                    store,
-                    backend.job(),
-                    backend.runners(),
-                    settings.keepVersions(),
-                    metrics,
-                    news),
+                    store, backend.job(), backend.runners(), settings.retention(), metrics, news),
                 settings.schedule(),
                 council,
                 news));

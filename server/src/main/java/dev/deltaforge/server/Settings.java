@@ -2,13 +2,14 @@ package dev.deltaforge.server;
 
 import dev.deltaforge.server.http.Address;
 import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.Retention;
 import java.util.Optional;
 
 /**
  * What an operator decides about a server.
  *
- * @param keepVersions how many versions clean-up leaves, besides pinned ones
+ * @param retention which versions clean-up leaves, besides pinned ones
  * @param exportRoot the folder under which requests may have the cluster write exports
  */
 public record Settings(
-    Address address, Schedule schedule, int keepVersions, Optional<String> exportRoot) {}
+    Address address, Schedule schedule, Retention retention, Optional<String> exportRoot) {}

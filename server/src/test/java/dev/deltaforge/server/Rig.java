@@ -17,6 +17,7 @@ import dev.deltaforge.server.election.SoleCouncil;
 import dev.deltaforge.server.http.Address;
 import dev.deltaforge.server.http.Tokens;
 import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -91,7 +92,7 @@ final class Rig implements AutoCloseable {
             new Settings(
                 new Address("127.0.0.1", 0, new Tokens(environment), tls),
                 schedule,
-                keep,
+                Retention.newest(keep),
                 exportRoot));
     List.<Runnable>of(store::close, ingest::close, server::close).forEach(closers::push);
     return server;

@@ -34,17 +34,17 @@ final class Cleaner {
     this.now = now;
   }
 
-  CleanUp clean(int keepVersions) {
-    return new Reserve(storage).spendIfNeeded(() -> expire(keepVersions));
+  CleanUp clean(Retention retention) {
+    return new Reserve(storage).spendIfNeeded(() -> expire(retention));
   }
 
-  private CleanUp expire(int keepVersions) {
+  private CleanUp expire(Retention retention) {
     Upkeep before = ledger.upkeep().get();
     before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.
     long keptBefore = Math.max(1, before.oldestKept());
     Version head = ledger.versions().head();
-    long wanted = head.number() - keepVersions + 1;
+    long wanted = oldestWanted(retention, before.oldestKept(), head.number());
     Upkeep fenced =
         ledger
             .upkeep()
@@ -65,6 +65,27 @@ final class Cleaner {
     }
     long expired = Math.max(0, fenced.oldestKept() - keptBefore);
     return new CleanUp(fenced.oldestKept(), expired, deleted);
+  }
+
+  /** A version's age counts from when the next one replaced it. */
+  private long oldestWanted(Retention retention, long oldestKept, long head) {
+    long byCount = head - retention.versions() + 1;
+    if (retention.age().isZero()) {
+      return byCount;
+    }
+    long oldest = oldestKept;
+    while (oldest < byCount && isOlderThan(retention.age(), oldest + 1)) {
+      oldest++;
+    }
+    return oldest;
+  }
+
+  private boolean isOlderThan(Duration age, long version) {
+    return ledger
+        .versions()
+        .version(version)
+        .map(it -> Duration.between(it.published(), now).compareTo(age) > 0)
+        .orElse(true);
   }
 
   private boolean hasDelta(long version) {

@@ -1,7 +1,5 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Charter;
 import dev.deltaforge.store.ledger.Ledger;
@@ -191,10 +189,12 @@ public final class Store implements AutoCloseable {
 
   /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */
   public CleanUp clean(int keepVersions) {
-    if (keepVersions < 1) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "At least one version must be kept.");
-    }
-    return new Cleaner(storage, ledger, clock.instant()).clean(keepVersions);
+    return clean(Retention.newest(keepVersions));
+  }
+
+  /** Expires all but the retained versions and the pinned, and deletes what nothing can name. */
+  public CleanUp clean(Retention retention) {
+    return new Cleaner(storage, ledger, clock.instant()).clean(retention);
   }
 
   /** Copies the store to an empty directory while it is in use, and returns the copy's head. */

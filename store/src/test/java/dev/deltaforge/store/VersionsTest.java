@@ -146,6 +146,25 @@ class VersionsTest {
   }
 
   @Test
+  void aVersionsAgeCountsFromWhenItWasReplaced() {
+    Instant now = Instant.now();
+    for (int hoursAgo : new int[] {90, 80, 3, 1, 0}) {
+      try (Draft draft = store.draft(store.head())) {
+        Version next = Fixtures.after(draft.base(), List.of());
+        Instant published = now.minus(Duration.ofHours(hoursAgo));
+        draft.commit(
+            new Version(next.number(), 0, published, List.of(), "", List.of(), next.report()),
+            State.EMPTY);
+      }
+    }
+
+    assertThat(store.clean(new Retention(1, Duration.ofHours(10))).oldestKept()).isEqualTo(2);
+    assertThat(store.clean(new Retention(1, Duration.ofHours(2))).oldestKept()).isEqualTo(3);
+    assertThat(openLater(disk).clean(new Retention(2, Duration.ofHours(2))).oldestKept())
+        .isEqualTo(4);
+  }
+
+  @Test
   void anyFlippedBitInAnEntryStopsLoudly() {
     advance(store, "b", 1);
     for (String entry : List.of("logs/versions/0/1", "logs/batches/0/1")) {

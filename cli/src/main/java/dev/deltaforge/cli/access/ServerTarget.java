@@ -20,6 +20,7 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.store.CleanUp;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.BatchList;
@@ -30,6 +31,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** Asks running servers to do the work. */
 record ServerTarget(Client client) implements Target {
@@ -52,7 +54,7 @@ record ServerTarget(Client client) implements Target {
   }
 
   @Override
-  public void tidy(int keepVersions) {}
+  public void tidy(Retention retention) {}
 
   @Override
   public Status status() {
@@ -121,8 +123,10 @@ record ServerTarget(Client client) implements Target {
   }
 
   @Override
-  public CleanUp clean(int keepVersions) {
-    return WIRE.read(client.clean(keepVersions), CleanUp.class);
+  public CleanUp clean(int keepVersions, Optional<Duration> age) {
+    return WIRE.read(
+        age.isPresent() ? client.clean(keepVersions, age.get()) : client.clean(keepVersions),
+        CleanUp.class);
   }
 
   @Override

@@ -29,6 +29,7 @@ import dev.deltaforge.engine.task.RunnerProvider;
 import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.CleanUp;
 import dev.deltaforge.store.Pin;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -88,10 +89,10 @@ final class StoreTarget implements Target {
   }
 
   @Override
-  public void tidy(int keepVersions) {
+  public void tidy(Retention retention) {
     try {
       LastFailure.forget(store);
-      store.clean(keepVersions);
+      store.clean(retention);
     } catch (DeltaForgeException e) {
       LOG.warn("Clean-up failed, and will be tried again after the next run. {}", e.getMessage());
     }
@@ -181,8 +182,8 @@ final class StoreTarget implements Target {
   }
 
   @Override
-  public CleanUp clean(int keepVersions) {
-    return store.clean(keepVersions);
+  public CleanUp clean(int keepVersions, Optional<Duration> age) {
+    return store.clean(new Retention(keepVersions, age.orElse(Duration.ZERO)));
   }
 
   @Override

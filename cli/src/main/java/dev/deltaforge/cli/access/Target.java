@@ -15,6 +15,7 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.store.CleanUp;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.BatchList;
@@ -55,7 +56,7 @@ public interface Target extends AutoCloseable {
   RunReport run(Mode mode, Progress progress);
 
   /** Cleans up after a run, unless servers see to that. Never fails. */
-  void tidy(int keepVersions);
+  void tidy(Retention retention);
 
   Status status();
 
@@ -88,7 +89,7 @@ public interface Target extends AutoCloseable {
 
   void pin(long version, Duration lease);
 
-  CleanUp clean(int keepVersions);
+  CleanUp clean(int keepVersions, Optional<Duration> age);
 
   @Override
   void close();

@@ -1,5 +1,9 @@
 package dev.deltaforge.cli.command;
 
+import dev.deltaforge.server.schedule.Durations;
+import dev.deltaforge.store.Retention;
+import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** Says how much history clean-up leaves. */
@@ -9,6 +13,26 @@ public final class KeepOption {
       paramLabel = "N",
       description = "Keep the last N versions, and any that are pinned. Default: ${DEFAULT-VALUE}.")
   private int versions = 48;
+
+  @Option(
+      names = "--keep-for",
+      paramLabel = "TIME",
+      description = "Also keep each version for this long after the next replaces it, such as 2h.")
+  private String age;
+
+  public Retention retention() {
+    return new Retention(versions(), age().orElse(Duration.ZERO));
+  }
+
+  /** Returns the minimum age, if one was given. */
+  public Optional<Duration> age() {
+    if (age == null) {
+      return Optional.empty();
+    }
+    Optional<Duration> parsed = age.equals("0") ? Optional.of(Duration.ZERO) : Durations.parse(age);
+    Subcommand.require(parsed.isPresent(), "--keep-for takes a time such as 30m or 7d, or 0.");
+    return parsed;
+  }
 
   public int versions() {
     Subcommand.require(versions >= 1, "--keep must be at least 1.");

@@ -8,6 +8,7 @@ import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Pin;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -29,14 +30,14 @@ public final class VersionRoutes {
   private record Lease(Pin pin, Instant until) {}
 
   private final Store store;
-  private final int keepVersions;
+  private final Retention retention;
 
   /** Readers of one version share a pin, so that no number of them can swell the store's log. */
   private final Map<Long, Lease> leases = new HashMap<>();
 
-  public VersionRoutes(Store store, int keepVersions) {
+  public VersionRoutes(Store store, Retention retention) {
     this.store = store;
-    this.keepVersions = keepVersions;
+    this.retention = retention;
   }
 
   public List<Route> routes(Gates gates) {
@@ -70,8 +71,10 @@ public final class VersionRoutes {
   }
 
   private void clean(Context request) throws IOException {
-    int keep = new Parameters(request).count("keep", keepVersions, Integer.MAX_VALUE);
-    Answers.json(request, store.clean(keep));
+    var given = new Parameters(request);
+    int keep = given.count("keep", retention.versions(), Integer.MAX_VALUE);
+    long seconds = given.number("keep_seconds").orElse(retention.age().toSeconds());
+    Answers.json(request, store.clean(new Retention(keep, Duration.ofSeconds(seconds))));
   }
 
   private synchronized Instant extend(long version, Duration length) {

@@ -15,6 +15,7 @@ import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.server.election.Order;
 import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -33,7 +34,7 @@ public final class EngineWork implements Work {
   private final Store store;
   private final Supplier<JobCode> job;
   private final Supplier<Runner> runners;
-  private final int keepVersions;
+  private final Retention retention;
   private final Logbook logbook;
   private final Bell publications;
   private final Cancellations cancellations;
@@ -47,13 +48,13 @@ public final class EngineWork implements Work {
       Store store,
       Supplier<JobCode> job,
       Supplier<Runner> runners,
-      int keepVersions,
+      Retention retention,
       Metrics metrics,
       Bell publications) {
     this.store = store;
     this.job = job;
     this.runners = runners;
-    this.keepVersions = keepVersions;
+    this.retention = retention;
     this.publications = publications;
     cancellations = new Cancellations(store.storage());
     logbook = new Logbook(store, metrics);
@@ -89,7 +90,7 @@ public final class EngineWork implements Work {
 
   @Override
   public void clean() {
-    store.clean(keepVersions);
+    store.clean(retention);
   }
 
   /** Does not wait for a connection in the making, which closes itself when it is made. */

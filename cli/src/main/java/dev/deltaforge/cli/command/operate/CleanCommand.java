@@ -17,7 +17,7 @@ public final class CleanCommand extends TargetCommand {
 
   @Override
   protected int call(Target target) {
-    CleanUp done = target.clean(keep.versions());
+    CleanUp done = target.clean(keep.versions(), keep.age());
     return report(
         done,
         () ->

@@ -99,7 +99,7 @@ public final class ServeCommand extends Subcommand {
     String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
     Optional<Address.Tls> tls = keystore.map(file -> new Address.Tls(file, password));
     var address = new Address(host, port, new Tokens(environment), tls);
-    var settings = new Settings(address, Schedule.parse(every), keep.versions(), exportRoot);
+    var settings = new Settings(address, Schedule.parse(every), keep.retention(), exportRoot);
 
     Optional<Duration> budget = recordBudget.budget();
 

@@ -8,6 +8,7 @@ import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.store.Retention;
 import java.time.Duration;
 import java.util.Optional;
 import picocli.CommandLine.Command;
@@ -46,13 +47,13 @@ public final class RunCommand extends WorkCommand {
 
   @Override
   protected int call(Target target) {
-    int versions = keep.versions();
+    Retention retention = keep.retention();
     RunReport run;
     try (ProgressLine line = new ProgressLine(err())) {
       run = target.run(Mode.valueOf(mode.name()), RunText.progress(line, "Running"));
     }
     report(run, () -> RunText.of(run) + (steps ? "\n" + RunText.steps(run) : ""));
-    target.tidy(versions);
+    target.tidy(retention);
     return DONE;
   }
 }

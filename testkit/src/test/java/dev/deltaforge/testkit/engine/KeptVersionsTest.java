@@ -1,0 +1,176 @@
+package dev.deltaforge.testkit.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.export.Exporter;
+import dev.deltaforge.engine.export.Format;
+import dev.deltaforge.engine.export.Shard;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.read.RowQuery;
+import dev.deltaforge.store.read.Tables;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Old versions answer as they did when they were new, after clean-up has freed their files. */
+class KeptVersionsTest {
+  @TempDir Path folder;
+
+  static LongStream seeds() {
+    return Drivers.seeds(8);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void everyKeptVersionReadsVerifiesAndRollsBack(long seed) throws IOException {
+    Random random = new Random(~seed);
+    Map<Long, List<String>> answers = new HashMap<>();
+    try (JobDriver driver = Drivers.anyThresholds(new RandomJob(seed), folder, random);
+        Store store = Store.open(new LocalStorage(folder.resolve("store")));
+        Tables tables = new Tables(store)) {
+      for (long head = 1; head <= 16; head++) {
+        if (head > 2 && random.nextInt(5) == 0) {
+          driver.rollBack(random.nextLong(Math.max(1, store.kept().oldest()), head));
+        }
+        RandomPipelinesTest.submitSome(driver, random);
+        driver.run(head == 1 || random.nextInt(10) == 0 ? Mode.FULL : Mode.INCREMENTAL);
+        driver.checkAgainstRerun();
+        answers.put(head, answersOf(store, tables, head));
+        driver.engine().prepare(driver.job());
+        store.clean(12);
+      }
+
+      assertThat(LongStream.range(5, 16)).anyMatch(old -> store.kept().baseOf(old) > old);
+      for (long old = 5; old <= 16; old++) {
+        assertThat(answersOf(store, tables, old)).isEqualTo(answers.get(old));
+        assertThat(driver.engine().verify(driver.job(), old).damage()).isEmpty();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("longReads")
+  void aLongReadSurvivesTheLossOfItsFiles(String read) throws IOException {
+    AtomicReference<Runnable> beforeTask = new AtomicReference<>();
+    String cutInto = read.equals("export") ? "ExportTask" : "MergeTask";
+    Store store = Drivers.newStore(folder, 4);
+    Runner runner =
+        new MeddlingRunner(
+            new ThreadRunner(store.storage(), 1),
+            new MeddlingRunner.Meddler() {
+              @Override
+              public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext on) {
+                if (task.getClass().getSimpleName().equals(cutInto)) {
+                  Optional.ofNullable(beforeTask.getAndSet(null)).ifPresent(Runnable::run);
+                }
+                return task.run(on);
+              }
+            });
+    try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      for (int version = 1; version <= 12; version++) {
+        driver.submit("pages", Pages.range(20 * version, 20 * version + 20, Change::upsert));
+        driver.run(version == 1 ? Mode.FULL : Mode.INCREMENTAL);
+        if (version == 11) {
+          driver.engine().prepare(driver.job());
+        }
+      }
+      String table = store.version(3).tables().get(0).name();
+      Shard shard = Shard.of(store, 3, table, 0, 1);
+      String rows = streamed(shard, store, 3);
+      beforeTask.set(() -> store.clean(48));
+
+      switch (read) {
+        case "export" ->
+            new Exporter(store, runner, driver.job())
+                .export(3, List.of(), Format.JSONL, folder.resolve("out").toString());
+        case "verify" -> assertThat(driver.engine().verify(driver.job(), 3).ok()).isTrue();
+        default -> {
+          store.clean(48);
+          assertThat(streamed(shard, store, 3)).isEqualTo(rows).isNotEmpty();
+        }
+      }
+
+      assertThat(shard.segments().added())
+          .anyMatch(it -> store.storage().size(it.file()).isEmpty());
+      assertThat(store.clean(1).oldestKept()).as("no pin is left").isEqualTo(12);
+    }
+  }
+
+  static List<String> longReads() {
+    return List.of("export", "verify", "stream");
+  }
+
+  @Test
+  void aLargeRunKeepsItsTablesApartFromTheOperatorsState() {
+    Store store = Drivers.newStore(folder, 4);
+    try (JobDriver driver =
+        new JobDriver(new Pages(new AtomicLong()), store, new ThreadRunner(store.storage(), 1))) {
+      driver.submit("pages", Pages.range(0, 10, Change::upsert));
+      driver.run(Mode.FULL);
+      driver.submit("pages", Pages.range(10, 40_000, Change::upsert));
+      driver.run(Mode.INCREMENTAL);
+
+      State state = store.state(2);
+      List<String> ofTables = new ArrayList<>();
+      List<String> ofOthers = new ArrayList<>();
+      for (String set : state.sets().keySet()) {
+        state.segments(set).stream()
+            .map(Segment::file)
+            .filter(file -> file.startsWith("state/2-"))
+            .forEach((Table.isSet(set) ? ofTables : ofOthers)::add);
+      }
+      assertThat(ofTables).isNotEmpty().doesNotContainAnyElementsOf(ofOthers);
+    }
+  }
+
+  /** Each table as a page, as an export, and as its changes since the version before. */
+  private static List<String> answersOf(Store store, Tables tables, long version)
+      throws IOException {
+    List<String> answers = new ArrayList<>();
+    for (Table table : store.version(version).tables()) {
+      var all =
+          new RowQuery(table.name(), List.of(), OptionalLong.of(version), Optional.empty(), 9999);
+      answers.add(new String(tables.rows(all).json(), UTF_8));
+      answers.add(streamed(Shard.of(store, version, table.name(), 0, 1), store, version));
+      if (version > 5) {
+        ByteArrayOutputStream changes = new ByteArrayOutputStream();
+        tables.changes(table.name(), version - 1, version).writeTo(changes);
+        answers.add(changes.toString(UTF_8));
+      }
+    }
+    return answers;
+  }
+
+  private static String streamed(Shard shard, Store store, long version) throws IOException {
+    ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    shard.streamTo(lines, Format.JSONL, store.storage(), store, version);
+    return lines.toString(UTF_8);
+  }
+}
