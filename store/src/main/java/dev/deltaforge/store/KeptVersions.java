@@ -77,35 +77,6 @@ public final class KeptVersions {
     return SignedSegments.of(ofBase).minus(SignedSegments.of(since));
   }
 
-  /**
-   * Runs a read that asks for a version's {@linkplain #table tables} and cannot resume. If clean-up
-   * replaces their files meanwhile, the version is pinned and the read starts again. So this writes
-   * only to a store that another process is writing to.
-   */
-  public <T> T readingTables(long version, Supplier<T> read) {
-    Optional<T> result = unlessMoved(version, read);
-    if (result.isEmpty()) {
-      try (RenewingPin unused = new RenewingPin(new Pin(ledger.upkeep(), clock, version))) {
-        while (result.isEmpty()) {
-          result = unlessMoved(version, read);
-        }
-      }
-    }
-    return result.get();
-  }
-
-  private <T> Optional<T> unlessMoved(long version, Supplier<T> read) {
-    long base = baseOf(version);
-    try {
-      return Optional.of(read.get());
-    } catch (DamagedFileException e) {
-      if (baseOf(version) == base) {
-        throw e;
-      }
-      return Optional.empty();
-    }
-  }
-
   /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
   public <T> T holding(long version, Supplier<T> read) {
     requirePublished(version);

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Writes one lane's shard of each table. */
-record ExportTask(int lane, List<Shard> shards, Staging staging)
+record ExportTask(int lane, List<Shard> shards, VersionAddress version, Staging staging)
     implements Task<ExportTask.Result> {
   private static final int BUFFER_BYTES = 256 << 10;
 
@@ -31,7 +31,7 @@ record ExportTask(int lane, List<Shard> shards, Staging staging)
         String path = staging.newFile(shard.table().name(), lane);
         try (NewFile file = storage.create(path)) {
           OutputStream out = new BufferedOutputStream(streamTo(file), BUFFER_BYTES);
-          Digest digest = shard.writeTo(out, staging.format(), context.files());
+          Digest digest = shard.writeTo(out, staging.format(), context.files(), version::table);
           out.flush();
           file.finish();
           files.add(new ShardFile(shard.table().name(), path, digest));

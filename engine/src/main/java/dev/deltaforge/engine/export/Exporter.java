@@ -5,6 +5,7 @@ import dev.deltaforge.engine.export.ExportTask.ShardFile;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -13,9 +14,10 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** Exports versions with a runner, all of whose machines must reach the folder. */
@@ -43,11 +45,27 @@ public final class Exporter {
     Version version = store.version(number);
     List<String> all = version.tables().stream().map(Table::name).toList();
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
-    Supplier<List<Shard>> tables =
-        () -> chosen.stream().map(name -> Shard.of(store, number, name, 0, 1)).toList();
-    return store
-        .kept()
-        .readingTables(number, () -> export(version, all, tables.get(), format, out));
+    return export(version, all, wholeTables(number, chosen), format, out);
+  }
+
+  /** Reads all of a version's tables, and returns those whose rows do not have their digest. */
+  public List<String> tablesThatDiffer(Version version) {
+    List<Shard> wholes =
+        wholeTables(version.number(), version.tables().stream().map(Table::name).toList());
+    VersionAddress address = addressOf(version.number());
+    List<ArrayList<Digest>> byLane =
+        inLanes("check", wholes, (lane, shards) -> new DigestTask(lane, shards, address));
+    List<String> differing = new ArrayList<>();
+    for (int i = 0; i < wholes.size(); i++) {
+      Digest read = Digest.EMPTY;
+      for (List<Digest> lane : byLane) {
+        read = read.plus(lane.get(i));
+      }
+      if (!read.equals(wholes.get(i).table().digest())) {
+        differing.add(wholes.get(i).table().name());
+      }
+    }
+    return differing;
   }
 
   /** Writes the records that a version keeps of these inputs, as lines that a batch may hold. */
@@ -68,29 +86,46 @@ public final class Exporter {
     List<String> chosen = tables.stream().map(Table::name).toList();
     try (ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
       Staging staging = folder.begin();
-      List<ShardFile> files = store.kept().reading(number, () -> write(wholes, staging));
+      List<ShardFile> files = store.kept().reading(number, () -> write(number, wholes, staging));
       List<Export.Written> audited = tables.stream().map(table -> audit(table, files)).toList();
       folder.publish(files.stream().map(ShardFile::path).collect(Collectors.toSet()));
       return new Export(number, version.inputVersion(), format, staging.location(), audited);
     }
   }
 
-  private List<ShardFile> write(List<Shard> wholes, Staging staging) {
+  private List<Shard> wholeTables(long number, List<String> names) {
+    return names.stream().map(name -> Shard.of(store, number, name, 0, 1)).toList();
+  }
+
+  private VersionAddress addressOf(long number) {
+    return new VersionAddress(store.storage().location(), number);
+  }
+
+  private List<ShardFile> write(long number, List<Shard> wholes, Staging staging) {
+    VersionAddress address = addressOf(number);
+    return inLanes(
+            "export", wholes, (lane, shards) -> new ExportTask(lane, shards, address, staging))
+        .stream()
+        .flatMap(result -> result.files().stream())
+        .toList();
+  }
+
+  /** Runs a task for each lane, which is given its share of each of the wholes. */
+  private <R extends Serializable> List<R> inLanes(
+      String stage, List<Shard> wholes, BiFunction<Integer, List<Shard>, Task<R>> task) {
     long bytes =
         wholes.stream().map(whole -> whole.segments().all()).mapToLong(Segment::bytesOf).sum();
     int lanes = runner.lanes(bytes * EXPANSION, store.partitions());
-    List<ExportTask> tasks = new ArrayList<>();
+    List<Task<R>> tasks = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {
       List<Shard> shards = new ArrayList<>();
       for (Shard whole : wholes) {
         shards.add(whole.cut(lane, lanes));
       }
-      tasks.add(new ExportTask(lane, shards, staging));
+      tasks.add(task.apply(lane, shards));
     }
     try (Workflow workflow = runner.open(job, lanes)) {
-      return workflow.run(new Stage<>(0, "export", List.of(), tasks)).stream()
-          .flatMap(result -> result.files().stream())
-          .toList();
+      return workflow.run(new Stage<>(0, stage, List.of(), tasks));
     }
   }
 

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.Serializable;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -77,31 +78,21 @@ public record Shard(Table table, SignedSegments segments, int first, int end, bo
   /**
    * Writes one file's bytes, and returns the digest of its rows. If this throws, the bytes so far
    * are only some of them, and whoever reads them must be told.
+   *
+   * @param tables gives the segments that a table of the shard's version has now. It is asked when
+   *     a read fails, so that the shard goes on if clean-up has only replaced its files.
    */
-  public Digest writeTo(OutputStream out, Format format, FileSystem files) throws IOException {
-    return write(out, format, files, () -> segments);
+  public Digest writeTo(
+      OutputStream out, Format format, FileSystem files, Function<String, SignedSegments> tables)
+      throws IOException {
+    return write(format.sink(table, out), files, tables);
   }
 
-  /**
-   * As {@link #writeTo}, for a process that has the store open. If clean-up replaces the files of
-   * the shard's version, it goes on from the new ones.
-   */
-  public Digest streamTo(
-      OutputStream out, Format format, FileSystem files, Store store, long version)
+  Digest write(RowSink sink, FileSystem files, Function<String, SignedSegments> tables)
       throws IOException {
-    return write(
-        out,
-        format,
-        files,
-        () ->
-            isInput ? segments : store.kept().table(version, table.name()).within(first, end - 1));
-  }
-
-  private Digest write(
-      OutputStream out, Format format, FileSystem files, Supplier<SignedSegments> current)
-      throws IOException {
+    Supplier<SignedSegments> current =
+        () -> isInput ? segments : tables.apply(table.name()).within(first, end - 1);
     Digest.Sum written = new Digest.Sum();
-    RowSink sink = format.sink(table, out);
     KeptRecords records = new KeptRecords(table.shape(), table.shape().first(table.keyFields()));
     RowWriter record = new RowWriter();
     try (SegmentReader reader = new SegmentReader(files)) {

@@ -1,18 +1,18 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.job.Identity;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
-import dev.deltaforge.store.sorted.SignedSegments;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -56,7 +56,7 @@ public record Verifier(Store store, Run run) {
 
   private List<String> damageIn(Version version, State state) {
     try {
-      return store.kept().readingTables(version.number(), () -> checkFiles(version, state));
+      return checkFiles(version, state);
     } catch (DeltaForgeException e) {
       if (e.code().blame() != ErrorCode.Blame.DATA) {
         throw e;
@@ -65,23 +65,26 @@ public record Verifier(Store store, Run run) {
     }
   }
 
-  /** Reads the files that the version has now. Unless it is a checkpoint, it has no other state. */
+  /** Reads the files that the version has now. Only a checkpoint has its operators' state. */
   private List<String> checkFiles(Version version, State state) {
-    long number = version.number();
-    boolean isCheckpoint = store.kept().baseOf(number) == number;
-    StateEdit present = new StateEdit(isCheckpoint ? state : StateEdit.inputOf(state));
-    List<String> damage = new ArrayList<>();
-    for (Table table : version.tables()) {
-      String set = Table.setOf(table.name());
-      SignedSegments segments = store.kept().table(number, table.name());
-      present.add(set, segments.all());
-      if (!segments.digest().equals(state.digest(set))) {
-        damage.add(
-            "The deltas since version %d do not lead back to its table '%s'."
-                .formatted(number, table.name()));
+    if (isCheckpoint(version)) {
+      try {
+        run.merger().check(state);
+        return List.of();
+      } catch (DamagedFileException e) {
+        if (isCheckpoint(version)) {
+          throw e;
+        }
       }
     }
-    run.merger().check(present.finish());
-    return damage;
+    run.merger().check(StateEdit.inputOf(state));
+    return new Exporter(store, run.runner(), run.job())
+        .tablesThatDiffer(version).stream()
+            .map(table -> "The rows of table '%s' do not add up to its digest.".formatted(table))
+            .toList();
+  }
+
+  private boolean isCheckpoint(Version version) {
+    return store.kept().baseOf(version.number()) == version.number();
   }
 }

@@ -117,7 +117,7 @@ public final class TableRoutes implements AutoCloseable {
   void send(Context request, Shard shard, long version, Format format) throws IOException {
     OutputStream body = Answers.stream(request, format == Format.JSONL ? LINES : PARQUET);
     try {
-      shard.streamTo(body, format, files, store, version);
+      shard.writeTo(body, format, files, table -> store.kept().table(version, table));
     } catch (DeltaForgeException failure) {
       store.kept().require(version);
       throw failure;

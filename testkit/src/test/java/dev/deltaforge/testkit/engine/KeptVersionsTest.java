@@ -119,7 +119,8 @@ class KeptVersionsTest {
 
       assertThat(shard.segments().added())
           .anyMatch(it -> store.storage().size(it.file()).isEmpty());
-      assertThat(store.clean(1).oldestKept()).as("no pin is left").isEqualTo(12);
+      store.storage().delete(List.of(store.kept().table(3, table).subtracted().get(0).file()));
+      assertThat(driver.engine().verify(driver.job(), 3).damage()).hasSize(1);
     }
   }
 
@@ -170,7 +171,7 @@ class KeptVersionsTest {
 
   private static String streamed(Shard shard, Store store, long version) throws IOException {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
-    shard.streamTo(lines, Format.JSONL, store.storage(), store, version);
+    shard.writeTo(lines, Format.JSONL, store.storage(), name -> store.kept().table(version, name));
     return lines.toString(UTF_8);
   }
 }
