@@ -136,7 +136,7 @@ public final class Fixtures {
   }
 
   /** Submits and publishes so many batches, one to a version, and returns their ids. */
-  static List<String> advance(Store store, String prefix, int versions) {
+  public static List<String> advance(Store store, String prefix, int versions) {
     List<String> ids = IntStream.range(0, versions).mapToObj(i -> prefix + i).toList();
     for (String id : ids) {
       submit(store, id);
