@@ -56,25 +56,28 @@ public final class KeptVersions {
    * EXPIRED}. Only a version that is its own base has its operators' state. Confirmed.
    */
   public long baseOf(long version) {
-    Upkeep upkeep = ledger.upkeep().get();
-    upkeep.checkKept(version);
-    return upkeep.checkpointsOrAll().baseOf(version);
+    return baseIn(ledger.upkeep().get(), version);
   }
 
   /**
    * Returns the segments that now add up to a kept version's table. Clean-up may delete them at any
    * time unless the version is pinned, and then this returns others or throws {@code EXPIRED}.
+   * Confirmed.
    */
   public SignedSegments table(long version, String name) {
     requirePublished(version);
-    String set = Table.setOf(name);
-    long base = baseOf(version);
-    List<Segment> since = new ArrayList<>();
-    for (long later = version + 1; later <= base; later++) {
-      since.addAll(entryFor(version, later, ledger.versions()::delta).segments(set));
-    }
-    List<Segment> ofBase = entryFor(version, base, ledger.versions()::state).segments(set);
-    return SignedSegments.of(ofBase).minus(SignedSegments.of(since));
+    return tableFrom(baseOf(version), version, name);
+  }
+
+  /**
+   * As {@link #table}, but usually without a barrier, so that it also works while the storage can
+   * confirm nothing. The segments always add up to the table, but clean-up may have deleted some
+   * already. A reader starts on these, and asks {@link #table} if it misses a file.
+   */
+  public SignedSegments peekTable(long version, String name) {
+    requirePublished(version);
+    boolean isOld = ledger.versions().isSuperseded(version);
+    return tableFrom(isOld ? baseIn(ledger.upkeep().peek(), version) : version, version, name);
   }
 
   /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
@@ -134,6 +137,21 @@ public final class KeptVersions {
   /** Throws {@code EXPIRED} if clean-up has taken the version, which explains a missing file. */
   public void require(long version) {
     ledger.upkeep().get().checkKept(version);
+  }
+
+  private static long baseIn(Upkeep upkeep, long version) {
+    upkeep.checkKept(version);
+    return upkeep.checkpointsOrAll().baseOf(version);
+  }
+
+  private SignedSegments tableFrom(long base, long version, String name) {
+    String set = Table.setOf(name);
+    List<Segment> since = new ArrayList<>();
+    for (long later = version + 1; later <= base; later++) {
+      since.addAll(entryFor(version, later, ledger.versions()::delta).segments(set));
+    }
+    List<Segment> ofBase = entryFor(version, base, ledger.versions()::state).segments(set);
+    return SignedSegments.of(ofBase).minus(SignedSegments.of(since));
   }
 
   private void requirePublished(long number) {

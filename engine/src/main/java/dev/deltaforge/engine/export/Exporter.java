@@ -37,9 +37,8 @@ public final class Exporter {
   }
 
   /**
-   * Writes the named tables, or all if none is named, each to a folder within {@code out}. A
-   * version that the caller has not pinned may expire meanwhile. It is pinned only if clean-up
-   * replaces its files, since the export must then start again.
+   * Writes the named tables, or all if none is named, each to a folder within {@code out}. It only
+   * reads the store, so a version that the caller has not pinned may expire meanwhile.
    */
   public Export export(long number, List<String> names, Format format, String out) {
     Version version = store.version(number);

@@ -38,7 +38,7 @@ public record Shard(Table table, SignedSegments segments, int first, int end, bo
   /** Returns one of {@code count} shards that together hold each row of a version's table once. */
   public static Shard of(Store store, long version, String name, int number, int count) {
     Table table = store.version(version).table(name);
-    SignedSegments segments = store.kept().table(version, name);
+    SignedSegments segments = store.kept().peekTable(version, name);
     return new Shard(table, segments, 0, store.partitions(), false).cut(number, count);
   }
 

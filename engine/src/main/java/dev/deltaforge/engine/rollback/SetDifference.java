@@ -3,8 +3,8 @@ package dev.deltaforge.engine.rollback;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.read.Difference;
 import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.io.Serializable;
 import java.util.List;
 
@@ -23,8 +23,8 @@ record SetDifference(String set, String input, Shape key, List<Segment> from, Li
         set,
         input == null ? null : input.name(),
         input == null ? null : input.keyShape(),
-        Difference.without(from.segments(set), to.segments(set)),
-        Difference.without(to.segments(set), from.segments(set)));
+        SignedSegments.without(from.segments(set), to.segments(set)),
+        SignedSegments.without(to.segments(set), from.segments(set)));
   }
 
   /** Returns the share of the partitions from {@code first} to {@code last}. */

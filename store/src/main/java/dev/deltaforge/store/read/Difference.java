@@ -37,9 +37,4 @@ public final class Difference {
         ? added
         : Merge.of(List.of(new Negated(gone.select(from, prefixLength, fromLength)), added));
   }
-
-  /** Returns the segments that are not among the others. */
-  public static List<Segment> without(List<Segment> segments, List<Segment> others) {
-    return SignedSegments.without(segments, others);
-  }
 }

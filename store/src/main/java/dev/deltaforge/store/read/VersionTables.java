@@ -1,7 +1,6 @@
 package dev.deltaforge.store.read;
 
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.SignedSegments;
 import java.util.Map;
@@ -40,14 +39,8 @@ final class VersionTables {
     return now;
   }
 
-  /** The newest version is read from its own files, without a look at what clean-up has done. */
   private TableFiles index(String name) {
-    long number = version.number();
-    return indexOf(
-        name,
-        number >= store.peekHead()
-            ? SignedSegments.of(store.state(number).segments(Table.setOf(name)))
-            : store.kept().table(number, name));
+    return indexOf(name, store.kept().peekTable(version.number(), name));
   }
 
   private TableFiles indexOf(String name, SignedSegments segments) {

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.WatchedFiles;
 import dev.deltaforge.store.ledger.Checkpoints;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +132,38 @@ class OldVersionsTest {
     assertThatThrownBy(() -> changes(1, 4)).hasMessageContaining(delta);
   }
 
+  /** HDFS is like this while its NameNode cannot write its journal. */
+  @Test
+  void aNamedVersionIsReadWhileTheStorageCanConfirmNothing() throws IOException {
+    publish(4, 30);
+    publisher.store.clean(1000);
+    AtomicBoolean confirms = new AtomicBoolean(true);
+    try (Store store = Store.open(confirmingIf(confirms, publisher.store.storage()));
+        Tables cutOff = new Tables(store)) {
+      store.kept().history(1);
+      confirms.set(false);
+
+      for (int version = 1; version <= 4; version++) {
+        assertThat(rowsIn(cutOff.rows(allOf(version))))
+            .containsExactlyInAnyOrderElementsOf(rowsOf.get(version));
+      }
+      assertThatThrownBy(store::head).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  private static Storage confirmingIf(AtomicBoolean confirms, Storage storage) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("confirm") && !confirms.get()) {
+            throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "No barrier can be passed.");
+          }
+          return method.invoke(storage, arguments);
+        };
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler);
+  }
+
   /** Each version compacts all that came before it. */
   private void publish(int versions, int changes) {
     for (int i = 0; i < versions; i++) {
@@ -136,8 +174,11 @@ class OldVersionsTest {
   }
 
   private Page whole(long version) {
-    return tables.rows(
-        new RowQuery(TABLE, List.of(), OptionalLong.of(version), Optional.empty(), 10_000));
+    return tables.rows(allOf(version));
+  }
+
+  private static RowQuery allOf(long version) {
+    return new RowQuery(TABLE, List.of(), OptionalLong.of(version), Optional.empty(), 10_000);
   }
 
   private static List<String> rowsIn(Page page) throws IOException {
