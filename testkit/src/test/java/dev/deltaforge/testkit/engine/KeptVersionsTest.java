@@ -3,9 +3,11 @@ package dev.deltaforge.testkit.engine;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.export.Format;
 import dev.deltaforge.engine.export.Shard;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.task.Runner;
@@ -75,24 +77,70 @@ class KeptVersionsTest {
     }
   }
 
+  /** The jobs share their inputs, and have tables of the same names with other rows. */
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void versionsOfEarlierJobsKeepTheirTables(long seed) throws IOException {
+    Random random = new Random(seed);
+    Map<Long, List<String>> answers = new HashMap<>();
+    try (JobDriver driver = Drivers.anyThresholds(new RandomJob(seed), folder, random);
+        Store store = Store.open(new LocalStorage(folder.resolve("store")));
+        Tables tables = new Tables(store)) {
+      for (long head = 1; head <= 12; head++) {
+        JobCode job = JobCode.of("job " + head / 4, new RandomJob(seed + head / 4));
+        RandomPipelinesTest.submitSome(driver, random);
+        driver.engine().run(job, Mode.INCREMENTAL);
+        answers.put(head, answersOf(store, tables, head));
+        driver.engine().prepare(job);
+        store.clean(48);
+      }
+
+      assertThat(LongStream.range(1, 12)).anyMatch(old -> store.kept().baseOf(old) > old);
+      try (Tables uncached = new Tables(store)) {
+        for (long old = 1; old <= 12; old++) {
+          assertThat(answersOf(store, uncached, old)).isEqualTo(answers.get(old));
+        }
+      }
+    }
+  }
+
+  /** With two leaders, one may free the state that the other's run is about to read. */
+  @Test
+  void anOvertakenRunDoesNotTakeFreedFilesForDamage() {
+    AtomicReference<Runnable> beforeTask = new AtomicReference<>();
+    Store store = Drivers.newStore(folder, 4);
+    Runner runner = interrupted(store, "", beforeTask);
+    try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner);
+        Store others = Store.open(new LocalStorage(folder.resolve("store")));
+        Runner otherRunner = new ThreadRunner(others.storage(), 1)) {
+      for (int version = 1; version <= 11; version++) {
+        driver.submit("pages", Pages.range(20 * version, 20 * version + 20, Change::upsert));
+        driver.run(version == 1 ? Mode.FULL : Mode.INCREMENTAL);
+      }
+      driver.submit("pages", Pages.range(0, 200, Change::delete));
+      beforeTask.set(
+          () -> {
+            Engine other = new Engine(others, otherRunner);
+            other.prepare(driver.job());
+            other.run(driver.job(), Mode.INCREMENTAL);
+            others.clean(48);
+          });
+
+      assertThat(driver.engine().run(driver.job(), Mode.INCREMENTAL).mode()).isEqualTo(Mode.NONE);
+
+      assertThat(store.state(11).files()).anyMatch(file -> store.storage().size(file).isEmpty());
+      assertThat(store.head().number()).isEqualTo(12);
+      driver.checkAgainstRerun();
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("longReads")
   void aLongReadSurvivesTheLossOfItsFiles(String read) throws IOException {
     AtomicReference<Runnable> beforeTask = new AtomicReference<>();
     String cutInto = read.equals("export") ? "ExportTask" : "MergeTask";
     Store store = Drivers.newStore(folder, 4);
-    Runner runner =
-        new MeddlingRunner(
-            new ThreadRunner(store.storage(), 1),
-            new MeddlingRunner.Meddler() {
-              @Override
-              public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext on) {
-                if (task.getClass().getSimpleName().equals(cutInto)) {
-                  Optional.ofNullable(beforeTask.getAndSet(null)).ifPresent(Runnable::run);
-                }
-                return task.run(on);
-              }
-            });
+    Runner runner = interrupted(store, cutInto, beforeTask);
     try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
       for (int version = 1; version <= 12; version++) {
         driver.submit("pages", Pages.range(20 * version, 20 * version + 20, Change::upsert));
@@ -149,6 +197,22 @@ class KeptVersionsTest {
       }
       assertThat(ofTables).isNotEmpty().doesNotContainAnyElementsOf(ofOthers);
     }
+  }
+
+  /** Runs the action once, before the next task whose class name ends with {@code cutInto}. */
+  private static Runner interrupted(
+      Store store, String cutInto, AtomicReference<Runnable> beforeTask) {
+    return new MeddlingRunner(
+        new ThreadRunner(store.storage(), 1),
+        new MeddlingRunner.Meddler() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext on) {
+            if (task.getClass().getSimpleName().endsWith(cutInto)) {
+              Optional.ofNullable(beforeTask.getAndSet(null)).ifPresent(Runnable::run);
+            }
+            return task.run(on);
+          }
+        });
   }
 
   /** Each table as a page, as an export, and as its changes since the version before. */
