@@ -88,7 +88,7 @@ public final class Fixtures {
                   read(store, state.segments(WORDS)));
           Map<String, List<Segment>> sets = new HashMap<>(state.sets());
           sets.put(WordTable.SET, table.segments());
-          state = new State(sets, Map.of());
+          state = new State(sets, Map.of(), Map.of());
           written = table.written();
         }
       } catch (DeltaForgeException e) {
@@ -228,7 +228,7 @@ public final class Fixtures {
     write(store.storage(), draft.stateFolder() + "/failed", "never named");
     String total = Integer.toString(read(store, kept).size());
     Segment count = write(store.storage(), draft.stateFolder() + "/count", total);
-    return new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of());
+    return new State(Map.of(WORDS, kept, COUNT, List.of(count)), Map.of(), Map.of());
   }
 
   private static void readHeldVersion(Store store, Draft draft, long version) {

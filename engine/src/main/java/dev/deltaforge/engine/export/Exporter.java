@@ -13,7 +13,6 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
-import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,8 +111,7 @@ public final class Exporter {
   /** Runs a task for each lane, which is given its share of each of the wholes. */
   private <R extends Serializable> List<R> inLanes(
       String stage, List<Shard> wholes, BiFunction<Integer, List<Shard>, Task<R>> task) {
-    long bytes =
-        wholes.stream().map(whole -> whole.segments().all()).mapToLong(Segment::bytesOf).sum();
+    long bytes = wholes.stream().mapToLong(Shard::bytes).sum();
     int lanes = runner.lanes(bytes * EXPANSION, store.partitions());
     List<Task<R>> tasks = new ArrayList<>();
     for (int lane = 0; lane < lanes; lane++) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.HashMap;
@@ -13,9 +14,11 @@ import java.util.TreeMap;
 public final class StateEdit {
   private final Map<String, Set<Segment>> sets = new HashMap<>();
   private final Map<String, byte[]> notes;
+  private Map<String, List<BlobFile>> blobs;
 
   public StateEdit(State state) {
     state.sets().forEach(this::add);
+    blobs = state.blobs();
     notes = state.notes();
   }
 
@@ -25,7 +28,7 @@ public final class StateEdit {
     sets.keySet().removeIf(set -> !Sets.isPrecious(set));
     Map<String, byte[]> notes = new HashMap<>(state.notes());
     notes.keySet().removeIf(name -> !Note.isLasting(name));
-    return new State(sets, notes);
+    return new State(sets, state.blobs(), notes);
   }
 
   public void add(String set, List<Segment> segments) {
@@ -36,10 +39,15 @@ public final class StateEdit {
     segments.forEach(sets.get(set)::remove);
   }
 
+  /** Applies what was done to blob files by the tasks whose segments are added. */
+  public void apply(BlobChanges changes) {
+    blobs = changes.appliedTo(blobs);
+  }
+
   public State finish() {
     Map<String, List<Segment>> done = new TreeMap<>();
     sets.forEach((set, segments) -> done.put(set, List.copyOf(segments)));
     done.values().removeIf(List::isEmpty);
-    return new State(done, notes);
+    return new State(done, blobs, notes);
   }
 }

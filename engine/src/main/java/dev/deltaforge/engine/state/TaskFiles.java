@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.blob.BlobDictionary;
+import dev.deltaforge.store.blob.DictionaryCodec;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
@@ -8,21 +10,26 @@ import dev.deltaforge.store.sorted.Layout;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
 /**
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
- * one for all else, so that damage to derived state never takes input with it. Tables get a third
- * if the {@link Destination} says so.
+ * one for all else, so that damage to derived state never takes input with it. An attempt that
+ * writes many record bodies has further files for those. Tables get a file of their own if the
+ * {@link Destination} says so.
  */
 public final class TaskFiles implements AutoCloseable {
   private final FileSystem files;
   private final Destination destination;
   private final String name;
   private final long segmentBytes;
+  private final List<SegmentFile> further = new ArrayList<>();
+  private int blobFiles;
   private final Map<Place, SegmentFile> byPlace = new HashMap<>();
 
   private record Place(Optional<String> folder, String prefix) {}
@@ -31,7 +38,7 @@ public final class TaskFiles implements AutoCloseable {
     this.segmentBytes = segmentBytes;
     this.files = files;
     this.destination = destination;
-    this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "") + ".seg";
+    this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "");
   }
 
   /** Starts to write rows that will be added to {@code set}. */
@@ -48,6 +55,7 @@ public final class TaskFiles implements AutoCloseable {
   @Override
   public void close() {
     byPlace.values().forEach(SegmentFile::close);
+    further.forEach(SegmentFile::close);
   }
 
   /** Adds a segment that belongs to {@code set}, and returns the copy. */
@@ -55,14 +63,40 @@ public final class TaskFiles implements AutoCloseable {
     return fileOf(set).copy(segment, reader);
   }
 
-  private SegmentFile fileOf(String set) {
+  SegmentFile fileOf(String set) {
     String prefix = destination.separatesTables() && Table.isSet(set) ? "tables-" : "";
     return byPlace.computeIfAbsent(
         new Place(destination.folderOf(set), prefix),
-        place ->
-            place.folder.isPresent()
-                ? new SegmentFile(files, place.folder.get() + "/" + prefix + name)
-                : new SegmentFile(new Discarded(), name));
+        place -> create(place.folder, prefix + name + ".seg"));
+  }
+
+  /** Starts a file for bodies alone, which the caller must give to {@link #finishEarly}. */
+  SegmentFile another(String set) {
+    SegmentFile file = create(destination.folderOf(set), name + "-" + ++blobFiles + ".blob");
+    further.add(file);
+    return file;
+  }
+
+  void finishEarly(SegmentFile file) {
+    file.finish();
+    file.close();
+    further.remove(file);
+  }
+
+  /** Returns the codec for the set's dictionary, or null if it has none. */
+  DictionaryCodec codecOf(String set) {
+    BlobDictionary dictionary = destination.dictionaries().get(set);
+    return dictionary == null ? null : dictionary.load(files);
+  }
+
+  long segmentBytes() {
+    return segmentBytes;
+  }
+
+  private SegmentFile create(Optional<String> folder, String fileName) {
+    return folder.isPresent()
+        ? new SegmentFile(files, folder.get() + "/" + fileName)
+        : new SegmentFile(new Discarded(), fileName);
   }
 
   private static final class Discarded implements FileSystem, NewFile {

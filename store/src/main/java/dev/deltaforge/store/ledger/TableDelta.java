@@ -47,7 +47,7 @@ public record TableDelta(Map<String, List<Segment>> sets) {
     if (version > 1 && !sets.isEmpty() && delta.leads(before, state)) {
       notes.put(NOTE, delta.encode(version, state));
     }
-    return new State(state.sets(), notes);
+    return new State(state.sets(), state.blobs(), notes);
   }
 
   /** Returns the delta that a version's state records, if any. */

@@ -84,7 +84,8 @@ final class Publisher implements AutoCloseable {
       int inherited = segments.size();
       byLane(codec, rows)
           .forEach((lane, sorted) -> write(draft.stateFolder() + "/" + lane, sorted));
-      State state = new State(Map.of(Table.setOf(TABLE), List.copyOf(segments)), Map.of());
+      State state =
+          new State(Map.of(Table.setOf(TABLE), List.copyOf(segments)), Map.of(), Map.of());
       Table table = new Table(TABLE, shape, keyFields, state.digest(Table.setOf(TABLE)));
       draft.commit(
           new Version(

@@ -25,7 +25,15 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.smallBlocks(),
             0,
             0),
-        Thresholds.Compaction.DEFAULT);
+        Thresholds.Compaction.DEFAULT,
+        Thresholds.Blobs.DEFAULT);
+  }
+
+  /** Returns these thresholds, and the usual others. */
+  static Thresholds of(Thresholds.Blobs blobs) {
+    Thresholds usual = Thresholds.DEFAULT;
+    return new Thresholds(
+        usual.layout(), usual.skew(), usual.topK(), usual.spills(), usual.compaction(), blobs);
   }
 
   @Override
