@@ -18,6 +18,7 @@ import dev.deltaforge.server.election.SoleCouncil;
 import dev.deltaforge.server.http.Address;
 import dev.deltaforge.server.http.Tokens;
 import dev.deltaforge.server.schedule.Schedule;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -93,7 +94,7 @@ final class Rig implements AutoCloseable {
             new Settings(
                 new Address("127.0.0.1", 0, new Tokens(environment), tls),
                 schedule,
-                keep,
+                Retention.newest(keep),
                 exportRoot,
                 poison));
     List.<Runnable>of(store::close, ingest::close, server::close).forEach(closers::push);

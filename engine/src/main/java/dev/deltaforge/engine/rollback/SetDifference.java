@@ -5,8 +5,8 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobUsage;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.read.Difference;
 import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.io.Serializable;
 import java.util.List;
 import java.util.stream.Stream;
@@ -28,8 +28,8 @@ record SetDifference(
         set,
         input == null ? null : input.name(),
         input == null ? null : input.keyShape(),
-        Difference.without(from.segments(set), to.segments(set)),
-        Difference.without(to.segments(set), from.segments(set)),
+        SignedSegments.without(from.segments(set), to.segments(set)),
+        SignedSegments.without(to.segments(set), from.segments(set)),
         to.blobFiles(set));
   }
 

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.sorted.Segment;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,6 +45,11 @@ public final class Outcome {
 
   public State state() {
     return state;
+  }
+
+  /** Returns the segments that the run added, without those that compaction wrote. */
+  public List<Segment> written() {
+    return tally.written();
   }
 
   /** Returns the same sets, after those merges that can wait no longer for a quiet time. */

@@ -149,7 +149,7 @@ final class Tally {
     return bytesRead;
   }
 
-  private List<Segment> written() {
+  List<Segment> written() {
     return additions.durable().stream().map(Addition::segment).toList();
   }
 

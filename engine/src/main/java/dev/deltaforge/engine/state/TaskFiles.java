@@ -5,6 +5,7 @@ import dev.deltaforge.store.blob.DictionaryCodec;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Layout;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
@@ -19,16 +20,19 @@ import java.util.UUID;
 /**
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
  * one for all else, so that damage to derived state never takes input with it. An attempt that
- * writes many record bodies has further files for those.
+ * writes many record bodies has further files for those. Tables get a file of their own if the
+ * {@link Destination} says so.
  */
 public final class TaskFiles implements AutoCloseable {
   private final FileSystem files;
   private final Destination destination;
   private final String name;
   private final long segmentBytes;
-  private final Map<Optional<String>, SegmentFile> byFolder = new HashMap<>();
   private final List<SegmentFile> further = new ArrayList<>();
   private int blobFiles;
+  private final Map<Place, SegmentFile> byPlace = new HashMap<>();
+
+  private record Place(Optional<String> folder, String prefix) {}
 
   public TaskFiles(FileSystem files, Destination destination, int lane, long segmentBytes) {
     this.segmentBytes = segmentBytes;
@@ -45,12 +49,12 @@ public final class TaskFiles implements AutoCloseable {
 
   /** Makes all finished segments durable. */
   public void finish() {
-    byFolder.values().forEach(SegmentFile::finish);
+    byPlace.values().forEach(SegmentFile::finish);
   }
 
   @Override
   public void close() {
-    byFolder.values().forEach(SegmentFile::close);
+    byPlace.values().forEach(SegmentFile::close);
     further.forEach(SegmentFile::close);
   }
 
@@ -60,7 +64,10 @@ public final class TaskFiles implements AutoCloseable {
   }
 
   SegmentFile fileOf(String set) {
-    return byFolder.computeIfAbsent(destination.folderOf(set), in -> create(in, name + ".seg"));
+    String prefix = destination.separatesTables() && Table.isSet(set) ? "tables-" : "";
+    return byPlace.computeIfAbsent(
+        new Place(destination.folderOf(set), prefix),
+        place -> create(place.folder, prefix + name + ".seg"));
   }
 
   /** Starts a file for bodies alone, which the caller must give to {@link #finishEarly}. */

@@ -90,6 +90,11 @@ public record Thresholds(
     public static final Spills DEFAULT =
         new Spills(
             1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20, 1 << 12, Bags.DEFAULT);
+
+    /** A run that maps more than this for each lane writes its tables to files of their own. */
+    public long ownTableFileBytes() {
+      return smallRunBytes / 4;
+    }
   }
 
   /**

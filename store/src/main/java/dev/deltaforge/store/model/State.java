@@ -13,7 +13,8 @@ import java.util.Set;
  *
  * @param sets the segments of each set, by its name; a set that is not here is empty
  * @param blobs by the name of a set, exactly the blob files that its rows point to
- * @param notes small things that the engine remembers between runs, which the store does not read
+ * @param notes small things that the engine remembers between runs, and the delta of the version's
+ *     tables, which is the only one that the store reads
  */
 public record State(
     Map<String, List<Segment>> sets, Map<String, List<BlobFile>> blobs, Map<String, byte[]> notes) {
