@@ -16,7 +16,8 @@ import java.util.Set;
  * @param full whether derived sets start empty, so that all kept input is to be mapped
  * @param saved the segments that hold the lane's rows, by set
  * @param blobs the blob files that those rows point to, by set
- * @param parts the lane's share of each input's pending parts, by their place in the input's order
+ * @param parts the lane's share of each input's pending parts, by their place in the input's order.
+ *     For the sieve and the maps, the parts of all lanes whose records the maps read where they lie
  * @param replaced the inputs whose pending parts are all that they are now to hold
  * @param timelines by input, the pending snapshots, quarantines and releases
  * @param spreadKeys by operator, the sorted hashes of keys that have values away from home

@@ -45,7 +45,7 @@ final class Planner implements Upstream {
     String name = input.name();
     Shape key = input.keyShape();
     Flow<T> records = new Flow<>();
-    int mapper = stations.add(new Mapper<>(name, key, Codec.of(input.type()), records), records);
+    int mapper = stations.add(new Mapper<>(input, key, Codec.of(input.type()), records), records);
     int quarantine = stations.add(new QuarantineWriter(name));
     int fetch = stations.add(new Fetch(input, key, mapper, quarantine), mapper, quarantine);
     int sieve =

@@ -13,9 +13,12 @@ import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 
@@ -30,10 +33,13 @@ record Tasks(
     State base,
     long salt,
     boolean full) {
+  private static final int MOST_FILES_READ_IN_PLACE = 256;
 
   List<StageTask> of(int stage, BitSet lanesWithBlocks, boolean handsOver) {
     Map<Integer, Map<String, Map<Integer, Part>>> parts =
         stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane : Map.of();
+    Map<String, Map<Integer, Part>> partsOfAll =
+        stage == Plan.SIEVE || stage == Plan.MAP ? partsReadInPlace() : Map.of();
     BitSet busy = (BitSet) lanesWithBlocks.clone();
     if (stage == Plan.SCAN) {
       parts.keySet().forEach(busy::set);
@@ -59,7 +65,7 @@ record Tasks(
                     full,
                     saved.getOrDefault(lane, Map.of()),
                     blobs.getOrDefault(lane, Map.of()),
-                    parts.getOrDefault(lane, Map.of()),
+                    parts.getOrDefault(lane, partsOfAll),
                     Set.copyOf(pending.replaced()),
                     stage <= Plan.SIEVE ? pending.timelines() : Map.of(),
                     spreadKeys,
@@ -76,6 +82,32 @@ record Tasks(
     Destination files = separatesTables ? destination.separatingTables() : destination;
     return new Tasks(
         plan, thresholds, lanes, pending, partsByLane, files, base, salt, choice.isFull());
+  }
+
+  /**
+   * Returns the parts whose records are so large that the maps read them where they lie. Any task
+   * may open all of their files, so there is a limit to those.
+   */
+  private Map<String, Map<Integer, Part>> partsReadInPlace() {
+    Map<String, Map<Integer, Part>> chosen = new HashMap<>();
+    Set<String> files = new HashSet<>();
+    for (Map<String, Map<Integer, Part>> ofLane : new TreeMap<>(partsByLane).values()) {
+      for (String input : new TreeSet<>(ofLane.keySet())) {
+        ofLane
+            .get(input)
+            .forEach(
+                (ordinal, part) -> {
+                  String file = part.bodies().file();
+                  if (part.hasPlainBodies()
+                      && part.rawBytes() >= thresholds.blobs().inPlaceBytes() * part.lines()
+                      && (files.contains(file) || files.size() < MOST_FILES_READ_IN_PLACE)) {
+                    files.add(file);
+                    chosen.computeIfAbsent(input, name -> new HashMap<>()).put(ordinal, part);
+                  }
+                });
+      }
+    }
+    return chosen;
   }
 
   /** Deals the segments or blob files of the stage's sets to the busy lanes that they overlap. */

@@ -151,5 +151,10 @@ public record Thresholds(
       int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
       implements Serializable {
     public static final Blobs DEFAULT = new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33);
+
+    /** The maps read a batch's records where they lie if these are this large on average. */
+    public long inPlaceBytes() {
+      return 16L * leastBytes;
+    }
   }
 }

@@ -30,6 +30,11 @@ public record Part(Segment index, Segment bodies, long rawBytes, Original origin
         : new Spot(original.file(), original.start());
   }
 
+  /** Returns whether its bodies are uncompressed, so that any one of them is cheap to read. */
+  public boolean hasPlainBodies() {
+    return original == null && bodies.bytes() >= rawBytes;
+  }
+
   public long lines() {
     return index.entries();
   }

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.json.KeyScales;
@@ -30,11 +31,15 @@ import java.util.List;
  * give again. If the new record gives it, nothing is sent and the old is not even read. A full run
  * maps every record that is left, and takes nothing back.
  */
-public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T> output)
+public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory<T> output)
     implements Operator {
   @Override
   public String name() {
-    return "map " + input;
+    return "map " + input();
+  }
+
+  public String input() {
+    return source.name();
   }
 
   @Override
@@ -44,12 +49,12 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
   @Override
   public List<String> sets() {
-    return List.of(Sets.records(input), Sets.fingerprints(input));
+    return List.of(Sets.records(input()), Sets.fingerprints(input()));
   }
 
   @Override
   public List<String> mirror() {
-    return List.of(Sets.records(input));
+    return List.of(Sets.records(input()));
   }
 
   @Override
@@ -67,7 +72,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
   private void walk(Group changes, Pass pass, Step step) {
     if (step.assignment().full()) {
-      KeptAndPending all = new KeptAndPending(step, Sets.records(input), changes, key);
+      KeptAndPending all = new KeptAndPending(step, Sets.records(input()), changes, key);
       while (all.next()) {
         step.withKey(all.keyed(), () -> pass.rebuild(all, changes));
       }
@@ -84,7 +89,7 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   private final class Pass {
     private final Step step;
     private final MapOutput made;
-    private final FailedRecords failed = new FailedRecords(input, name(), key);
+    private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final KeptInput kept;
     private final SetCursor fingerprints;
     private final SetWriter fingerprintChanges;
@@ -104,9 +109,9 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment());
       step.divertTo(made);
       sink = output.open(step);
-      kept = new KeptInput(step, Sets.records(input));
-      fingerprints = step.saved(Sets.fingerprints(input));
-      fingerprintChanges = step.changes(Sets.fingerprints(input));
+      kept = new KeptInput(step, Sets.records(input()));
+      fingerprints = step.saved(Sets.fingerprints(input()));
+      fingerprintChanges = step.changes(Sets.fingerprints(input()));
     }
 
     void update(Group change) {
@@ -148,7 +153,12 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     }
 
     private void replaceRecord(Cursor stored, Group change) {
-      copy(change.next() && change.length() > change.key().length() ? change : null, newRecord);
+      boolean isUpsert = change.next() && change.length() > change.key().length();
+      if (isUpsert && BodyReference.isAt(change)) {
+        BodyReference.read(change, source, step, newRecord);
+      } else {
+        copy(isUpsert ? change : null, newRecord);
+      }
       kept.replace(stored, newRecord, change.key().length());
     }
 

@@ -111,7 +111,7 @@ final class QuarantineSieve {
         judge.delete(key, live);
       }
     } else if (lastLine.length() > 0) {
-      judge.upsert(lastLine, live, key.length());
+      judge.upsert(key, lastLine, live);
     } else if (aside != null) {
       judge.restore(copy(aside, QuarantinedRow.recordEnd(aside)), live, key.length());
     }

@@ -9,15 +9,18 @@ import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Settles the last word on each key, and only then compares it with what is kept. A real delete
  * goes to the mapper as a bare key; for a real upsert, the lane that has its part is asked for the
- * body. Keys that have to do with quarantine go through the {@link QuarantineSieve}.
+ * body, or the mapper is sent a {@link BodyReference}. Keys that have to do with quarantine go
+ * through the {@link QuarantineSieve}.
  */
 public record Sieve(String input, Shape key, int fetch, int mapper, int quarantine)
     implements Operator {
@@ -64,6 +67,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
     private final Step step;
     private final QuarantineSieve quarantines;
     private final int supersededParts;
+    private final Map<Integer, Part> partsReadInPlace;
     private final RowWriter lastWord = new RowWriter();
     private final RowWriter request = new RowWriter();
 
@@ -71,6 +75,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
       this.step = step;
       quarantines = new QuarantineSieve(Sieve.this, this, step);
       supersededParts = step.assignment().timeline(input).supersededParts();
+      partsReadInPlace = step.assignment().parts().getOrDefault(input, Map.of());
     }
 
     /** Decides on one key's lines, given its kept row or null. */
@@ -83,16 +88,24 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
         lastWord.truncate(0).writeBytes(lines.row(), keyEnd, lines.length());
       }
       if (lastWord.length() > Scan.PLACE && Scan.partOf(lastWord) >= supersededParts) {
-        upsert(lastWord, kept, keyEnd);
+        upsert(lines.key(), lastWord, kept);
       } else if (kept != null) {
         delete(lines.key(), kept);
       }
     }
 
     /** Asks for the body of a line, given without its key, unless the kept row is the same. */
-    void upsert(RowWriter line, Cursor kept, int keyEnd) {
-      if (countIfChanged(line, Scan.PLACE, kept, keyEnd)) {
+    void upsert(RowWriter routedKey, RowWriter line, Cursor kept) {
+      if (!countIfChanged(line, Scan.PLACE, kept, routedKey.length())) {
+        return;
+      }
+      Part inPlace = partsReadInPlace.get(Scan.partOf(line));
+      if (inPlace == null) {
         step.send(fetch, Fetch.request(line, request), 1);
+      } else {
+        Volume likely = new Volume(inPlace.rawBytes() / inPlace.lines(), 0);
+        step.findings().add(Work.atMost(Volume.NONE, likely));
+        step.send(mapper, BodyReference.to(routedKey, line, request), 1);
       }
     }
 

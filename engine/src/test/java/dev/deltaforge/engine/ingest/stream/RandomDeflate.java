@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
 
 /**
  * Writes valid DEFLATE data that zlib's compressor never would, though other compressors may. Its
- * Huffman codes are arbitrary, so 15-bit words are common, and its matches reach a full 32 KiB back.
+ * Huffman codes are arbitrary, so 15-bit words are common, and its matches reach a full 32 KiB
+ * back.
  */
 final class RandomDeflate {
   private static final int END_OF_BLOCK = 256;

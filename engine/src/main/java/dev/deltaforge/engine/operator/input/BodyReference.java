@@ -1,0 +1,58 @@
+package dev.deltaforge.engine.operator.input;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.ingest.part.Bodies;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.sorted.Partitions;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A row that the {@link Sieve} sends to the {@link Mapper} in place of a large record: the routed
+ * key, then the number of the part and of the line that hold the record.
+ *
+ * <p>The mapper reads a page of 100 KB from its batch in one call. Through {@link Fetch} it would
+ * be copied into a sort buffer, spilled to disk and read again. A reference is longer than a
+ * delete, which is a bare key, and shorter than any record, which has a fingerprint.
+ */
+final class BodyReference {
+  private static final int BYTES = 2 * Scan.ORDINAL;
+
+  private BodyReference() {}
+
+  /** Fills {@code out} with the reference to a scanned line, which is given without its key. */
+  static RowWriter to(RowWriter routedKey, RowWriter line, RowWriter out) {
+    out.truncate(0).writeBytes(routedKey.bytes(), 0, routedKey.length());
+    out.writeBytes(line.bytes(), 0, BYTES);
+    return out;
+  }
+
+  /** Returns whether the group stands on a reference. */
+  static boolean isAt(Group change) {
+    return change.length() == change.key().length() + BYTES;
+  }
+
+  /**
+   * Makes {@code record} the one that the group's row refers to, as {@link Fetch} would send it.
+   */
+  static void read(Group change, Input<?> input, Step step, RowWriter record) {
+    int keyEnd = change.key().length();
+    ByteBuffer place = ByteBuffer.wrap(change.row(), keyEnd, BYTES);
+    Part part = step.assignment().parts().get(input.name()).get(place.getInt());
+    int line = place.getInt();
+    // A cursor keeps a buffer as large as its largest body, so none is kept for each part.
+    try (Bodies bodies = new Bodies(step.reader(), part, input)) {
+      bodies.read(line, Step.begin(record));
+    }
+    Partitions.set(record.bytes(), Partitions.of(change.row()));
+    if (record.length() < keyEnd
+        || !Arrays.equals(record.bytes(), 0, keyEnd, change.row(), 0, keyEnd)) {
+      throw new DamagedFileException(
+          part.bodies().file(), "line " + line + " of a part has another key than its index");
+    }
+  }
+}
