@@ -10,7 +10,8 @@ import java.util.zip.CRC32C;
  * fingerprint, is the row's <em>head</em>.
  *
  * <pre>
- * row         = head, record hash (8), offset (8), stored size (4), raw size (4), file id (8), mark (8)
+ * row         = head, record hash (8), offset (8), stored size (4), raw size (4), file id (8),
+ *               seal (8), mark (8)
  * stored body = the body as a zstd frame, or as it is if that is no smaller; CRC32C (4)
  * </pre>
  *
@@ -18,12 +19,15 @@ import java.util.zip.CRC32C;
  * cover the place, so a body moves to another file as it is.
  *
  * <p>Rows with inline bodies have no tag, because release 0.1 wrote none. A pointer is recognised
- * by its mark, and a record that happens to end in those bytes is never stored inline.
+ * by its constant mark and by its seal, which is the XOR of all bytes before it, eight at a time.
+ * The author of a record can make it end in the mark, but cannot give it the right seal: that
+ * depends on the record's fingerprint, a hash of the whole record that is salted with the store's
+ * secret.
  *
  * @param recordHash the {@link Digest#hashOf hash} of the row with its body inline
  */
 public record BlobPointer(long recordHash, long offset, int storedSize, int rawSize, long fileId) {
-  private static final int BYTES = 40;
+  private static final int BYTES = 48;
   static final int CHECKSUM = Integer.BYTES;
 
   /** Drawn at random, and not valid as UTF-8. */
@@ -31,7 +35,11 @@ public record BlobPointer(long recordHash, long offset, int storedSize, int rawS
 
   /** Returns whether a stored row ends in a pointer. */
   public static boolean isIn(byte[] row, int length) {
-    return length > BYTES && ByteBuffer.wrap(row).getLong(length - Long.BYTES) == MARK;
+    ByteBuffer in = ByteBuffer.wrap(row);
+    int sealAt = length - 2 * Long.BYTES;
+    return length > BYTES
+        && in.getLong(length - Long.BYTES) == MARK
+        && in.getLong(sealAt) == sealOf(row, sealAt);
   }
 
   /** Returns the pointer that a stored row ends in. */
@@ -69,6 +77,16 @@ public record BlobPointer(long recordHash, long offset, int storedSize, int rawS
     head.writeFixed(storedSize, Integer.BYTES);
     head.writeFixed(rawSize, Integer.BYTES);
     head.writeFixed(fileId, Long.BYTES);
+    head.writeFixed(sealOf(head.bytes(), head.length()), Long.BYTES);
     head.writeFixed(MARK, Long.BYTES);
+  }
+
+  /** Unlike with a fast hash that multiplies, no choice of other bytes can mask the fingerprint. */
+  private static long sealOf(byte[] row, int end) {
+    long seal = 0;
+    for (int at = 0; at < end; at++) {
+      seal = Long.rotateLeft(seal, Byte.SIZE) ^ (row[at] & 0xFF);
+    }
+    return seal;
   }
 }

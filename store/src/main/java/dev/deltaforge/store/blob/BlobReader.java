@@ -94,7 +94,7 @@ public final class BlobReader {
   private ReadAhead windowOn(BlobPointer pointer, int wanted) {
     if (wanted != partition) {
       partition = wanted;
-      windows.values().removeIf(window -> !window.blobs().overlaps(wanted, wanted));
+      windows.values().removeIf(window -> window.closeUnlessOver(wanted));
     }
     return windows.computeIfAbsent(pointer.fileId(), id -> open(fileOf(pointer)));
   }

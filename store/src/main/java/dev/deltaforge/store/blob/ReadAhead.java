@@ -28,6 +28,10 @@ final class ReadAhead {
 
   /** Returns those bytes of the file. They are valid until the next call. */
   ByteBuffer read(long offset, int size) {
+    if (size > MOST_BYTES) {
+      // Dozens of windows are open at once, so none may hold on to a huge body.
+      return ByteBuffer.wrap(readInto(new byte[size], offset, size));
+    }
     boolean close = offset >= lastEnd && offset - lastEnd <= (long) CLOSE_BODIES * size;
     ahead = close ? (int) Math.min(MOST_BYTES, 2L * ahead + size) : ahead / 4;
     lastEnd = offset + size;
@@ -43,8 +47,13 @@ final class ReadAhead {
     return reader.file(blobs.file()).distrust();
   }
 
-  BlobFile blobs() {
-    return blobs;
+  /** Closes the file if it has no bodies of the partition, and returns whether it did. */
+  boolean closeUnlessOver(int partition) {
+    boolean passed = !blobs.overlaps(partition, partition);
+    if (passed) {
+      reader.close(blobs.file());
+    }
+    return passed;
   }
 
   private void fill(long offset, int size) {
@@ -52,9 +61,14 @@ final class ReadAhead {
       window = new byte[size + size / 8];
     }
     windowSize = 0;
-    reader.file(blobs.file()).read(offset, window, 0, size);
+    readInto(window, offset, size);
     windowOffset = offset;
     windowSize = size;
+  }
+
+  private byte[] readInto(byte[] bytes, long offset, int size) {
+    reader.file(blobs.file()).read(offset, bytes, 0, size);
     reader.count(size);
+    return bytes;
   }
 }

@@ -43,6 +43,14 @@ public final class SegmentReader implements AutoCloseable {
     open.clear();
   }
 
+  /** Closes one file, if it is open. A cursor that still needs it opens it again. */
+  public void close(String path) {
+    OpenFile file = open.remove(path);
+    if (file != null) {
+      file.close();
+    }
+  }
+
   /** Returns a cursor for lookups, which reads single blocks of all but the smallest segments. */
   public SegmentCursor probe(Segment segment) {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));

@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.io.IOException;
@@ -30,6 +31,7 @@ class BlobFileTest {
   @TempDir Path folder;
   private BlobFile written;
   private int reads;
+  private int openFiles;
   private boolean badReplica;
 
   @Test
@@ -88,9 +90,48 @@ class BlobFileTest {
   @Test
   void aBodyDoesNotPassForThatOfAnotherKey() {
     write(1, n -> 100);
-    rows.get(0)[HEAD - 1]++;
+    RowWriter other = new RowWriter();
+    other.writeFixed(7, HEAD);
+    BlobPointer.in(rows.get(0), rows.get(0).length).appendTo(other);
+    rows.set(0, other.toArray());
 
     assertThatThrownBy(() -> assertReadsBack(1)).hasMessageContaining("fails its checksum");
+  }
+
+  /** Release 0.1 kept every record inline, whatever bytes it ended in. */
+  @Test
+  void anInlineRecordThatEndsInTheBytesOfARealPointerIsReadAsItIs() {
+    write(1, n -> 100);
+    rows.get(0)[HEAD - 1]++;
+    records.set(0, rows.get(0));
+
+    assertReadsBack(1);
+  }
+
+  @Test
+  void aPassOverManyPartitionsKeepsOnlyTheCurrentOnesFilesOpen() {
+    List<BlobFile> all = new ArrayList<>();
+    RowWriter record = new RowWriter();
+    RowWriter row = new RowWriter();
+    for (int partition = 0; partition < 50; partition++) {
+      try (SegmentFile file = new SegmentFile(files(), "blobs" + partition)) {
+        BlobWriter writer = new BlobWriter(file, null);
+        record.truncate(0).writeFixed(partition, Partitions.PREFIX);
+        record.writeString("a key and a body");
+        writer.add(record, HEAD, row);
+        rows.add(row.toArray());
+        file.finish();
+        all.add(writer.written());
+      }
+    }
+
+    try (SegmentReader reader = new SegmentReader(files())) {
+      BlobReader bodies = new BlobReader(reader, all);
+      for (byte[] stored : rows) {
+        bodies.read(stored, stored.length, record);
+        assertThat(openFiles).isEqualTo(1);
+      }
+    }
   }
 
   @Test
@@ -156,6 +197,7 @@ class BlobFileTest {
 
     Watched(OpenFile file) {
       this.file = file;
+      openFiles++;
     }
 
     @Override
@@ -174,6 +216,7 @@ class BlobFileTest {
 
     @Override
     public void close() {
+      openFiles--;
       file.close();
     }
   }

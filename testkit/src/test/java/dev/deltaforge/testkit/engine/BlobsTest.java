@@ -302,7 +302,7 @@ class BlobsTest {
     assertExact();
   }
 
-  /** Here the last field is a double, whose bytes an author can choose freely. */
+  /** An author can choose the bytes of a double freely. The row is the one that 0.1 would keep. */
   @Test
   void aSmallRecordThatEndsLikeAPointerIsNotTakenForOne() {
     record Crafted(long id, String filler, double last) {}
@@ -310,9 +310,11 @@ class BlobsTest {
         pipeline ->
             pipeline.output("copy", pipeline.input(Input.of("rows", Crafted.class, "id")), "id");
     double mark = Double.longBitsToDouble(0xF8B1_0BC3_97E4_D5FAL ^ Long.MIN_VALUE);
-    try (JobDriver other = JobDriver.of(job)) {
+    Store own = Drivers.newStore(folder.resolve("crafted"), 1);
+    try (JobDriver other = new JobDriver(job, own, new ThreadRunner(own.storage(), 1))) {
       other.submit("rows", List.of(Change.upsert(new Crafted(1, "x".repeat(60), mark))));
       other.run();
+      assertThat(own.state(1).blobs()).isEmpty();
 
       other.run(Mode.FULL);
 

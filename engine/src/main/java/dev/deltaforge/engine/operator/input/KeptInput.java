@@ -79,9 +79,7 @@ final class KeptInput {
     return change;
   }
 
-  /** A record that would pass for a pointer must not be stored inline, however small it is. */
   private boolean isLarge(RowWriter record, int keyEnd) {
-    return record.length() - keyEnd - Parts.FINGERPRINT >= leastBlobBytes
-        || BlobPointer.isIn(record.bytes(), record.length());
+    return record.length() - keyEnd - Parts.FINGERPRINT >= leastBlobBytes;
   }
 }
