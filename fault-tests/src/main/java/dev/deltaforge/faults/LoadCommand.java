@@ -5,6 +5,7 @@ import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.load.Load;
+import dev.deltaforge.faults.load.Pages;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.product.StoreAccess;
@@ -32,6 +33,9 @@ final class LoadCommand implements Callable<Integer> {
   @Option(names = "--seed", paramLabel = "N", defaultValue = "1")
   private long seed;
 
+  @Option(names = "--pages", paramLabel = "small|mixed", defaultValue = "small")
+  private Pages pages;
+
   @Option(names = "--history", paramLabel = "FILE", defaultValue = "history.jsonl")
   private Path file;
 
@@ -53,7 +57,7 @@ final class LoadCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Http http = new Http(System.getenv("DELTAFORGE_TOKEN"));
-    try (Load load = new Load(List.of(urls.split(",")), http, seed, file)) {
+    try (Load load = new Load(List.of(urls.split(",")), http, seed, pages, file)) {
       load.awaitProgress();
       addExtras(load);
       System.err.printf("The load is running, for %d s.%n", seconds);

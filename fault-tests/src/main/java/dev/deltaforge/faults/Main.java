@@ -5,6 +5,7 @@ import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.history.Event.Struck;
 import dev.deltaforge.faults.history.History;
+import dev.deltaforge.faults.load.Pages;
 import dev.deltaforge.faults.product.Cli;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,12 +61,14 @@ public final class Main {
       @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
       @Option(names = "--overlap", paramLabel = "N", defaultValue = "1") int overlap,
       @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only,
+      @Option(names = "--pages", paramLabel = "small|mixed", defaultValue = "small") Pages pages,
       @Option(names = "--errands", description = "Also send snapshots, pin, back up and deploy.")
           boolean errands)
       throws IOException {
     Duration length = Duration.ofSeconds((long) (minutes * 60));
     LongRun run =
-        new LongRun(Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands);
+        new LongRun(
+            Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands, pages);
     return verdict(target == Target.CLUSTER ? run.onCluster() : run.onLocalStore());
   }
 

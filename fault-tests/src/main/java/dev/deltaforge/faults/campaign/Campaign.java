@@ -6,6 +6,7 @@ import dev.deltaforge.faults.history.Event.Struck;
 import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.load.Load;
+import dev.deltaforge.faults.load.Pages;
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.product.Deployment;
 import dev.deltaforge.faults.product.Http;
@@ -33,10 +34,15 @@ public final class Campaign implements AutoCloseable {
   private record Open(Fault fault, String victims, long startUs, Cure cure) {}
 
   public Campaign(Deployment deployment, long seed, Path historyFile) throws IOException {
+    this(deployment, seed, Pages.SMALL, historyFile);
+  }
+
+  public Campaign(Deployment deployment, long seed, Pages pages, Path historyFile)
+      throws IOException {
     this.deployment = deployment;
     this.historyFile = historyFile;
     random = new Random(seed);
-    load = new Load(deployment.servers(), new Http(null), seed, historyFile);
+    load = new Load(deployment.servers(), new Http(null), seed, pages, historyFile);
     load.awaitProgress();
   }
 

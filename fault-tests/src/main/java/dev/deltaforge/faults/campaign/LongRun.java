@@ -3,6 +3,7 @@ package dev.deltaforge.faults.campaign;
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.load.Pages;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
@@ -27,7 +28,14 @@ import java.util.regex.Pattern;
  * @param errands whether the load has snapshots, pins, backups and deployments too
  */
 public record LongRun(
-    Cli cli, Path folder, long seed, Duration length, int overlap, Pattern only, boolean errands) {
+    Cli cli,
+    Path folder,
+    long seed,
+    Duration length,
+    int overlap,
+    Pattern only,
+    boolean errands,
+    Pages pages) {
   private static final Map<String, Integer> DAEMONS_WITH_DISKS =
       Map.of(
           "zookeeper",
@@ -92,7 +100,7 @@ public record LongRun(
 
   private Campaign begin(Deployment deployment) throws IOException {
     deployment.start(Map.of());
-    Campaign campaign = new Campaign(deployment, seed, folder.resolve("history.jsonl"));
+    Campaign campaign = new Campaign(deployment, seed, pages, folder.resolve("history.jsonl"));
     if (errands) {
       campaign.addErrands();
     }

@@ -51,13 +51,14 @@ public final class Load implements AutoCloseable {
   private final Crew reading = new Crew();
 
   /** Submits a first crawl, and returns once it is published and the clients are at work. */
-  public Load(List<String> servers, Http http, long seed, Path historyFile) throws IOException {
+  public Load(List<String> servers, Http http, long seed, Pages pages, Path historyFile)
+      throws IOException {
     recorder = new Recorder(historyFile);
     calls = new Calls(servers, http, recorder);
     Status base = firstStatus();
     String tag = "load" + seed + "at" + base.accepted() + "x";
     began = calls.record(new Began(Clock.nowUs(), tag, base.accepted() > 0));
-    web = new Web(tag);
+    web = new Web(tag, pages);
     auditor = new Auditor(calls, base.head().version());
     firstCrawl = calls.record(new Sent(Clock.nowUs(), tag + "-first", web.firstCrawl()));
     Clock.await(
@@ -83,10 +84,10 @@ public final class Load implements AutoCloseable {
 
   /** Adds snapshots, which delete all rows but this load's, and pins, which need true clocks. */
   public void addSnapshotsAndPins() {
-    Random pages = new Random(seeds.nextLong());
+    Random contents = new Random(seeds.nextLong());
     errands.hire(
         ERRAND_PAUSE_MILLIS,
-        stager(id -> new Sent(Clock.nowUs(), id, web.snapshot(pages), true))::step);
+        stager(id -> new Sent(Clock.nowUs(), id, web.snapshot(contents), true))::step);
     String unconfirmed = began.tag() + "-unconfirmed?snapshot=true";
     errands.hire(
         ERRAND_PAUSE_MILLIS,

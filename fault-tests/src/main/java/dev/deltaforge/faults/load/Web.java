@@ -16,14 +16,16 @@ final class Web {
   private static final int DOMAINS = 24;
   private static final int WORDS = 120;
   private static final int CONTENTS = 4;
-  private static final int TOKEN_BYTES = 600;
+  private static final int TOKEN_BYTES = 1500;
 
   /** The last two sort one way in UTF-8, and the other way in Java. */
   private static final List<String> STEMS = List.of("w", "W", "É", "ｗ", "𝒘");
 
   private final String tag;
+  private final Pages pages;
 
-  Web(String tag) {
+  Web(String tag, Pages pages) {
+    this.pages = pages;
     this.tag = tag;
   }
 
@@ -81,8 +83,7 @@ final class Web {
     for (int left = random.nextInt(7); left > 0; left--) {
       html.append("<a href='%s'>%s</a> ".formatted(url(anyPage(random)), word(random)));
     }
-    if ((page + content) % 2 == 0) {
-      // Large enough for a blob file. The other half of the pages stay inline.
+    if (pages == Pages.MIXED && (page + content) % 2 == 0) {
       byte[] token = new byte[TOKEN_BYTES];
       random.nextBytes(token);
       html.append("<!--").append(HexFormat.of().formatHex(token)).append("-->");

@@ -18,6 +18,7 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
@@ -28,6 +29,7 @@ import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.runner.Couriers.Load;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.FailedRecord;
@@ -41,6 +43,8 @@ import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -334,6 +338,57 @@ class StandaloneIT {
     Segment rows = store.state(1).segments(Table.setOf("counts")).get(0);
     Files.delete(folder.resolve("store").resolve(rows.file()));
     assertThat(engine.verify(job, 1).damage()).singleElement().asString().contains(rows.file());
+  }
+
+  @Test
+  void blobFilesSurviveFailingTasksAreFetchedAheadAndVerifyMissesTheirDictionary()
+      throws Exception {
+    connect("faults.fail=0.1", "faults.twin=0.2");
+    Engine engine = new Engine(store, runner);
+    String set = Sets.records("notes");
+    JobCode job = submit(store, writeLargeNotes(0, 4000));
+    engine.run(job, Mode.AUTO);
+    List<BlobFile> first = store.state(1).blobFiles(set);
+    cluster.emptyCaches();
+
+    engine.prepare(job);
+    List<HomeFile> wanted = HomeFile.of(store.state(1));
+    assertThat(first).isNotEmpty().allMatch(blobs -> blobs.dictionary() != null);
+    assertThat(wanted).extracting(HomeFile::path).containsAll(paths(first));
+    while (wanted.stream().anyMatch(file -> cluster.copies(store, file) == 0)) {
+      Thread.sleep(100);
+    }
+
+    for (int lines : List.of(3000, 10)) {
+      engine.run(submit(store, writeLargeNotes(lines, lines)), Mode.INCREMENTAL);
+      engine.prepare(job);
+    }
+    assertThat(paths(store.state(3).blobFiles(set))).doesNotContainAnyElementsOf(paths(first));
+    store.rollBack("undo", 1, false);
+    engine.run(job, Mode.INCREMENTAL);
+    List<Table> tables = store.version(1).tables();
+    store.clean(1);
+    assertThat(store.head().tables()).isEqualTo(tables);
+    assertThat(engine.verify(job, 4).ok()).isTrue();
+
+    String dictionary = first.get(0).dictionary().file();
+    Files.delete(folder.resolve("store").resolve(dictionary));
+    assertThatThrownBy(() -> engine.verify(job, 4)).hasMessageContaining(dictionary);
+  }
+
+  private static List<String> paths(List<BlobFile> files) {
+    return files.stream().map(BlobFile::file).toList();
+  }
+
+  private Path writeLargeNotes(int seed, int lines) throws IOException {
+    Random random = new Random(seed);
+    List<String> notes = new ArrayList<>();
+    for (int id = 0; id < lines; id++) {
+      byte[] word = new byte[600];
+      random.nextBytes(word);
+      notes.add("{\"id\":%d,\"text\":\"all %s\"}".formatted(id, HexFormat.of().formatHex(word)));
+    }
+    return Files.write(folder.resolve(seed + ".jsonl"), notes);
   }
 
   private static Stage<String> namingStage(String sickExecutor) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.quarantine.QuarantineRequest;
@@ -17,6 +18,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.Pin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobUsage;
@@ -33,6 +35,7 @@ import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -221,6 +224,77 @@ class BlobsTest {
   }
 
   @Test
+  void aDictionaryStaysForThePinnedVersionThatNeedsItAndARollbackCrossesToAnother() {
+    useDictionaries();
+    publish(0, PAGES, 1, 0);
+    State first = state();
+    Path old = dictionary();
+    Pin pin = store.kept().pin(1, Duration.ofHours(1));
+    driver.submit(
+        "pages",
+        LongStream.range(0, PAGES).mapToObj(id -> Change.delete(new Page(id, 0, 0, ""))).toList());
+    driver.run();
+    publish(0, PAGES, 2, 1);
+    store.clean(1);
+    assertThat(dictionary()).isNotEqualTo(old);
+    assertThat(driver.engine().verify(driver.job(), 1).ok()).isTrue();
+
+    driver.rollBack(1);
+    pin.close();
+    store.clean(1);
+    driver.run();
+    store.clean(1);
+
+    assertThat(old).doesNotExist();
+    assertThat(state().contentDigest(SET)).isEqualTo(first.contentDigest(SET));
+    assertExact();
+  }
+
+  @Test
+  void ofTwoRunsThatEachTrainADictionaryOnlyTheWinnersIsKept() throws IOException {
+    useDictionaries();
+    submit(0, PAGES, 1, 0);
+    try (Store again = Store.open(new LocalStorage(folder.resolve("store")));
+        Runner rival =
+            new WithThresholds(
+                new ThreadRunner(again.storage(), 1), () -> WithThresholds.of(sizes))) {
+      tampering =
+          part -> {
+            new Engine(again, rival).run(driver.job(), Mode.AUTO);
+            return part;
+          };
+      driver.run();
+      tampering = part -> part;
+    }
+    publish(0, 10, 2, 1);
+    store.clean(1);
+
+    try (Stream<Path> files = Files.walk(folder.resolve("store"))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".dict")))
+          .containsExactly(dictionary());
+    }
+    assertExact();
+  }
+
+  @Test
+  void withoutItsDictionaryAStoreIsNotBackedUpAndGoesOnOnceTheFileIsRestored() throws IOException {
+    useDictionaries();
+    publish(0, PAGES, 1, 0);
+    Path lost = dictionary();
+    String name = blobs().get(0).dictionary().file();
+    store.copyTo(new LocalStorage(folder.resolve("backup")));
+    Files.delete(lost);
+
+    assertThatThrownBy(() -> store.copyTo(new LocalStorage(folder.resolve("later"))))
+        .hasMessageContaining(name);
+    assertThatThrownBy(() -> publish(PAGES, PAGES + 1, 1, 0)).hasMessageContaining(name);
+
+    Files.copy(folder.resolve("backup").resolve(name), lost);
+    assertThat(driver.run().version()).isEqualTo(2);
+    assertExact();
+  }
+
+  @Test
   void aRecordKeepsItsBodyInQuarantineAfterItsBlobFileIsGone() {
     publish(0, 1, 1, 0);
     State first = state();
@@ -332,6 +406,15 @@ class BlobsTest {
         assertThat(ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(4)).isEqualTo(2);
       }
     }
+  }
+
+  private void useDictionaries() {
+    boilerplate = markup(-1, 0).substring(0, 1000);
+    sizes = new Thresholds.Blobs(1 << 10, 200 << 10, 32, 0.5, 0.3);
+  }
+
+  private Path dictionary() {
+    return folder.resolve("store").resolve(blobs().get(0).dictionary().file());
   }
 
   private RunReport publish(int from, int to, int style, int firstLink) {
