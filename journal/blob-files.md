@@ -54,7 +54,7 @@ It has three costs. Every small body of an input depends on one file, so that fi
 again while a blob file uses it, which lets compaction copy bodies without decompressing them, but an input whose content drifts
 will lose the gain. And it keeps fragments of the sampled records after they are deleted.
 
-Bodies under 1 KiB stay inline, where a pointer of 40 bytes and a read of its own would weigh too much. We did not tune that size.
+Bodies under 1 KiB stay inline, where a pointer of 48 bytes and a read of its own would weigh too much. We did not tune that size.
 
 ## A change that alters no output
 
@@ -71,6 +71,8 @@ the upload would avoid the second write, but on a local disk uploads are not com
   Clean-up, pins and backups then need no new rule, since they already keep the files that a version names. A miscount fails the audit and loses no body.
   `model/blobs.pml` checks the protocol.
 - **A rollback copies bodies** from the earlier version and does not point to them, because no version may name a file that the one before it has dropped.
+- **A pointer is sealed with the record's fingerprint.** At first a constant mark alone told it from an inline body, and a new record that ended in the mark was never kept
+  inline. That did not protect the records that 0.1 had already stored. The seal costs 8 bytes a row, and the numbers above were measured without it.
 - **A quarantined record has its body inline,** so that a few such records do not keep large files alive.
 - **The logs' format is raised to 2.** Otherwise the clean-up of 0.1 would take blob files for garbage. We kept a 0.1 server running while this release published
   in its store. It then refused to clean, run, accept and pin, and every file of kept input was unchanged.
