@@ -23,6 +23,7 @@ import dev.deltaforge.store.model.BatchList;
 import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +54,11 @@ public interface Target extends AutoCloseable {
 
   /** Accepts the files and folders at these paths or URLs as one batch. */
   Submitted submit(Submission submission, List<String> locations);
+
+  /** As {@link #submit}, but if that would upload files, omits the records that the store has. */
+  default Submitted submitOnlyNew(Submission submission, List<String> locations, Path cache) {
+    return submit(submission, locations);
+  }
 
   Submitted quarantine(QuarantineRequest request);
 

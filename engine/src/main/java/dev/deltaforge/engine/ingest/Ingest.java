@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.engine.ingest.omit.RecentWrites;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.part.Recipe;
@@ -9,19 +10,25 @@ import dev.deltaforge.engine.ingest.source.Incoming;
 import dev.deltaforge.engine.ingest.stream.Buffers;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.ingest.stream.Reception;
+import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.Layout;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +48,8 @@ public final class Ingest implements AutoCloseable {
   private final Workers workers;
   private final Buffers buffers;
   private final Reception reception;
+  private final RecentWrites recentWrites;
+  private final AtomicLong claimsBudget;
   private volatile boolean hasBatches;
 
   /** Checks each batch against the job that the store has at that time. */
@@ -59,6 +68,8 @@ public final class Ingest implements AutoCloseable {
     workers = new Workers(threads);
     buffers = new Buffers(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     reception = new Reception(heap / 5, WAIT_FOR_TURN);
+    recentWrites = new RecentWrites(store, heap / 32);
+    claimsBudget = new AtomicLong(heap / 32);
   }
 
   /** Accepts local files, and the files under folders, as one batch. */
@@ -94,6 +105,26 @@ public final class Ingest implements AutoCloseable {
   public Submitted submit(Submission submission, String name, Packing packing, InputStream sent) {
     try (Intake intake = begin(submission)) {
       return accept(intake, List.of(receive(intake, name, packing, sent)));
+    }
+  }
+
+  /** Opens the stream for an answer, once the batch's outcome is known. */
+  @FunctionalInterface
+  public interface Answering {
+    OutputStream begin() throws IOException;
+  }
+
+  /**
+   * Accepts labelled lines as one batch if the store has every record that they omit, and writes
+   * the answer either way. {@code docs/only-new.md} describes both.
+   *
+   * @param format the {@link InputFormat} by which the client hashed the records
+   */
+  public void submitOnlyNew(
+      Submission submission, String format, Packing packing, InputStream sent, Answering answering)
+      throws IOException {
+    try (Spool spool = new Spool(Path.of(System.getProperty("java.io.tmpdir")), claimsBudget)) {
+      receiveOnlyNew(submission, format, packing, sent, spool).writeTo(answering.begin());
     }
   }
 
@@ -143,6 +174,31 @@ public final class Ingest implements AutoCloseable {
           Incoming source = new Incoming(name, packing, bytes, recipe.bodies() != Layout.PASSING);
           return intake.staged(parser(intake, recipe).parse(List.of(source)).get(0));
         });
+  }
+
+  private OnlyNewAnswer receiveOnlyNew(
+      Submission submission, String format, Packing packing, InputStream sent, Spool spool) {
+    try (Intake intake = begin(submission)) {
+      if (!format.equals(InputFormat.of(intake.input()))) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_INPUT,
+            "The input's format is %s, not %s. None of the batch was accepted."
+                .formatted(InputFormat.of(intake.input()), format));
+      }
+      OnlyNewUpload upload =
+          reception.receive(
+              sent,
+              bytes ->
+                  new OnlyNewUpload(intake, recentWrites, spool)
+                      .read(
+                          parser(intake, intake.recipe(List.of())),
+                          new Incoming("the request's body", packing, bytes, false)));
+      OnlyNewAnswer answer = upload.accept();
+      if (answer.accepted() != null) {
+        hasBatches = true;
+      }
+      return answer;
+    }
   }
 
   private Submitted accept(Intake intake, List<Staged> files) {

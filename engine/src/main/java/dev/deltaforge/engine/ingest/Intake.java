@@ -10,6 +10,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Layout;
 import java.time.Instant;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * One batch on its way in. Closing it deletes its files, unless they were accepted or kept.
@@ -66,16 +68,31 @@ record Intake(
     return new Batch(
         submission.id(),
         input.name(),
-        (isSnapshot() ? "snapshot-" : "") + lines.content().text(),
+        contentOf(lines),
         isSnapshot(),
         Instant.now(),
         lines.parts(),
         isSnapshot() ? files.stream().map(file -> file.lines().asFile()).toList() : List.of());
   }
 
+  /**
+   * Returns a batch of changes that does what the submission asks for, given the deletes that a
+   * snapshot implies. Its content is that of the submission, so that a repeat is a duplicate.
+   */
+  Batch asChanges(Staged file, List<Part> deletes) {
+    file.checkFits(later.get().input(Optional.of(input.name())));
+    List<Part> parts = Stream.concat(file.lines().parts().stream(), deletes.stream()).toList();
+    return new Batch(
+        submission.id(), input.name(), contentOf(file.lines()), false, Instant.now(), parts);
+  }
+
   @Override
   public void close() {
     upload.close();
+  }
+
+  private String contentOf(Parsed lines) {
+    return (isSnapshot() ? "snapshot-" : "") + lines.content().text();
   }
 
   private boolean isSnapshot() {

@@ -5,12 +5,14 @@ import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 import static io.javalin.http.HandlerType.PUT;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Staged;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submission.Kind;
 import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
@@ -45,13 +47,40 @@ public final class BatchRoutes {
     return List.of(
         new Route(GET, "/v1/inputs", Role.READ, gates.reads(), this::inputs),
         new Route(PUT, batch, Role.WRITE, gates.uploads(), this::submit),
+        new Route(PUT, batch + "/only-new", Role.WRITE, gates.uploads(), this::submitOnlyNew),
         new Route(POST, "/v1/inputs/{input}/files", Role.WRITE, gates.uploads(), this::stage),
         new Route(POST, batch, Role.WRITE, gates.uploads(), this::accept));
   }
 
   private void inputs(Context request) throws IOException {
-    var inputs = job.get().graph().inputs().stream().map(input -> Map.of("name", input.name()));
+    var inputs = job.get().graph().inputs().stream().map(InputDescription::of);
     Answers.json(request, Map.of("inputs", inputs.toList()));
+  }
+
+  /** What a client must know to tell whether a record has changed. */
+  private record InputDescription(
+      String name, List<String> fields, List<String> key, String deleteMarker, String format) {
+    static InputDescription of(Input<?> input) {
+      List<String> fields = input.shape().names();
+      return new InputDescription(
+          input.name(),
+          fields,
+          fields.subList(0, input.keyFields()),
+          input.deleteMarker(),
+          InputFormat.of(input));
+    }
+  }
+
+  private void submitOnlyNew(Context request) throws IOException {
+    ingest.submitOnlyNew(
+        submission(request),
+        new Parameters(request).text("format").orElse(""),
+        packing(request),
+        request.bodyInputStream(),
+        () -> {
+          arrivals.run();
+          return Answers.stream(request, "text/plain");
+        });
   }
 
   private void submit(Context request) throws IOException {

@@ -97,10 +97,10 @@ final class Committer {
           || !offer.isIntact(before.uploadFence(), unclaimed, snapshots.get(batch.input()))) {
         continue;
       }
-      long number = before.accepted() + added.size() + 1;
-      if (number > offer.lastPlace()) {
+      if (!offer.precondition().holdsAfter(before.accepted(), batches)) {
         continue;
       }
+      long number = before.accepted() + added.size() + 1;
       Receipt receipt =
           new Receipt(batch.id(), number, batch.input(), batch.content(), offer.upload());
       receipts.put(batch.id(), receipt);

@@ -4,6 +4,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Precondition;
 import java.util.Optional;
 import java.util.Set;
 
@@ -14,7 +15,7 @@ import java.util.Set;
  * @param adopted other uploads whose files it names, which no batch may have named before
  * @param lender the snapshot whose files it names again, which must still be the newest
  * @param snapshot what the log keeps of it, if it is a snapshot
- * @param lastPlace the highest number that it may get
+ * @param precondition says which places it may take
  */
 record Offer(
     Batch batch,
@@ -22,7 +23,7 @@ record Offer(
     Set<String> adopted,
     Optional<KeptSnapshot> lender,
     Optional<KeptSnapshot> snapshot,
-    long lastPlace) {
+    Precondition precondition) {
 
   /** Says that clean-up may take files of a batch, which was therefore not accepted. */
   static DeltaForgeException refusal(Batch batch) {

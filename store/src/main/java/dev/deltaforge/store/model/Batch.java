@@ -15,6 +15,8 @@ import java.util.Locale;
  * @param files for a snapshot, the files that those came from, in order
  * @param operation what it does besides its lines, or null for an ordinary batch. It is left out of
  *     the log when null, so version 0.1 still reads ordinary batches and refuses all others.
+ * @param keyHashes the hashes of its lines' keys, or null. A small batch may list them, so that a
+ *     {@link Precondition} need not open its files.
  */
 public record Batch(
     String id,
@@ -24,7 +26,8 @@ public record Batch(
     Instant received,
     List<Part> parts,
     List<File> files,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation)
+    @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation,
+    @JsonInclude(JsonInclude.Include.NON_NULL) List<Long> keyHashes)
     implements Serializable {
   /** What a batch does, as it is shown to users. */
   public enum Kind {
@@ -62,13 +65,17 @@ public record Batch(
       Instant received,
       List<Part> parts,
       List<File> files) {
-    this(id, input, content, snapshot, received, parts, files, null);
+    this(id, input, content, snapshot, received, parts, files, null, null);
   }
 
   /** Returns a batch that has no lines and only carries out an operation. */
   public static Batch of(
       String id, String input, String content, Instant received, Operation operation) {
-    return new Batch(id, input, content, false, received, List.of(), List.of(), operation);
+    return new Batch(id, input, content, false, received, List.of(), List.of(), operation, null);
+  }
+
+  public Batch withKeyHashes(List<Long> hashes) {
+    return new Batch(id, input, content, snapshot, received, parts, files, operation, hashes);
   }
 
   public Kind kind() {

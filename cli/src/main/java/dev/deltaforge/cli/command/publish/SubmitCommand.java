@@ -6,6 +6,7 @@ import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,13 +41,23 @@ public final class SubmitCommand extends WorkCommand {
   @Option(names = "--confirm", description = "Accept a snapshot that deletes most of the input.")
   boolean confirmed;
 
+  @Option(
+      names = "--only-new",
+      paramLabel = "DIR",
+      description =
+          "Upload only the records that the store lacks. DIR is a cache, and may be lost or stale.")
+  Path cache;
+
   @Override
   protected int call(Target target) {
     require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
-      accepted = target.submit(submission(), paths);
+      accepted =
+          cache == null
+              ? target.submit(submission(), paths)
+              : target.submitOnlyNew(submission(), paths, cache);
     }
     String text =
         accepted.duplicate()
@@ -58,7 +69,11 @@ public final class SubmitCommand extends WorkCommand {
             : " Skipped "
                 + Words.count(accepted.skipped(), "archive record")
                 + " that held no usable page.";
-    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped);
+    String omitted =
+        accepted.omitted() == 0
+            ? ""
+            : " Omitted " + Words.count(accepted.omitted(), "record") + " that the store had.";
+    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped + omitted);
   }
 
   private Submission submission() {

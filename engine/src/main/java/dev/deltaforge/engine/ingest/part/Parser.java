@@ -4,6 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.ingest.source.Source;
 import dev.deltaforge.engine.ingest.stream.Buffers;
+import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.SegmentFile;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +34,10 @@ public final class Parser {
   final Recipe recipe;
   final Buffers buffers;
   final Workers workers;
+
+  /** Null unless the lines have labels. */
+  Function<Chunk, LabelReader> labels;
+
   private final FileSystem files;
   private final AtomicLong bytesRead = new AtomicLong();
   private final AtomicInteger firstFailed = new AtomicInteger(Integer.MAX_VALUE);
@@ -49,6 +55,12 @@ public final class Parser {
     this.files = files;
     this.buffers = buffers;
     this.workers = workers;
+  }
+
+  /** As {@link #parse(List)}, for JSON Lines of which each starts with a label. */
+  public Parsed parseLabelled(Source source, Function<Chunk, LabelReader> readers) {
+    labels = readers;
+    return parse(List.of(source)).get(0);
   }
 
   /** Returns what each source held, once that is durable. */

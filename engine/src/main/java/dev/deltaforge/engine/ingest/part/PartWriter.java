@@ -20,6 +20,7 @@ final class PartWriter {
   private final Part.Original original;
   private final RowWriter row = new RowWriter();
   private Content content = Content.EMPTY;
+  private int rows;
   private long rawBytes;
 
   /** Copies no bodies if they have an {@code original}, which may be null. */
@@ -30,11 +31,20 @@ final class PartWriter {
     fingerprints = new Fingerprints(recipe.secret());
   }
 
-  /** Adds the line that {@code line} has just read from {@code chunk}. */
-  void add(LineReader line, Chunk chunk) {
-    Parts.start(row, (int) content.lines());
+  /**
+   * Adds the line that {@code line} has just read from {@code chunk}, and returns its fingerprint.
+   */
+  byte[] add(LineReader line, Chunk chunk) {
+    Parts.start(row, rows++);
     line.writeKey(row);
-    content = content.then(line.isDelete() ? addDelete() : addUpsert(line, chunk));
+    byte[] fingerprint = line.isDelete() ? addDelete() : addUpsert(line, chunk);
+    count(fingerprint);
+    return fingerprint;
+  }
+
+  /** Counts a line towards the content, without writing it. */
+  void count(byte[] fingerprint) {
+    content = content.then(fingerprint);
   }
 
   Parsed finish() {

@@ -84,6 +84,10 @@ final class SourceParser {
     try (chunk) {
       Checks<?> checks = new Checks<>(batch.input, batch.jobLoader);
       PartWriter part = onlyPart.orElseGet(this::newPart);
+      LabelReader labels = batch.labels == null ? null : batch.labels.apply(chunk);
+      if (labels != null) {
+        addLabelled(lines, chunk, checks, part, labels);
+      }
       while (lines.next()) {
         Optional<String> problem = checks.problemWith(lines);
         // A web archive holds what strangers sent, so a page that the job refuses is only skipped.
@@ -101,6 +105,25 @@ final class SourceParser {
     } finally {
       batch.failIf(!good, number);
     }
+  }
+
+  /** Reads all the chunk's lines. An omitted record passed the job's checks when it was sent. */
+  private static void addLabelled(
+      LineReader lines, Chunk chunk, Checks<?> checks, PartWriter part, LabelReader labels) {
+    lines.expectLabels();
+    while (lines.next()) {
+      byte[] omitted = labels.omitted(lines);
+      if (omitted != null) {
+        part.count(omitted);
+        continue;
+      }
+      Optional<String> problem = checks.problemWith(lines);
+      if (problem.isPresent()) {
+        throw new BadLineException(problem.get());
+      }
+      labels.sent(lines, part.add(lines, chunk));
+    }
+    labels.finish();
   }
 
   private PartWriter newPart() {

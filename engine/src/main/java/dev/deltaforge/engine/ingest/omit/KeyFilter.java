@@ -1,0 +1,58 @@
+package dev.deltaforge.engine.ingest.omit;
+
+import java.util.Arrays;
+import java.util.function.LongPredicate;
+
+/**
+ * A scalable Bloom filter of key hashes. It starts at 32 KiB and stops growing at 43 MiB. Up to 5
+ * million keys it spends 64 bits on each, since one false positive makes a client try again.
+ */
+final class KeyFilter implements LongPredicate {
+  private static final int FIRST_WORDS = 1 << 12;
+  private static final int MOST_WORDS = 1 << 22;
+  private static final int PROBES = 8;
+
+  private long[][] levels = {new long[FIRST_WORDS]};
+  private long keysInLast;
+
+  void add(long hash) {
+    long[] words = levels[levels.length - 1];
+    if (++keysInLast > words.length && words.length < MOST_WORDS) {
+      words = new long[4 * words.length];
+      levels = Arrays.copyOf(levels, levels.length + 1);
+      levels[levels.length - 1] = words;
+      keysInLast = 1;
+    }
+    for (int i = 0; i < PROBES; i++, hash = next(hash)) {
+      words[wordOf(hash, words)] |= 1L << (hash >>> 58);
+    }
+  }
+
+  /** Returns false only if the hash was never added. */
+  @Override
+  public boolean test(long hash) {
+    for (long[] words : levels) {
+      if (isIn(words, hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isIn(long[] words, long hash) {
+    for (int i = 0; i < PROBES; i++, hash = next(hash)) {
+      if ((words[wordOf(hash, words)] & 1L << (hash >>> 58)) == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int wordOf(long hash, long[] words) {
+    return (int) (hash >>> 32) & (words.length - 1);
+  }
+
+  private static long next(long hash) {
+    return hash * 0x9E3779B97F4A7C15L + 1;
+  }
+}
