@@ -26,6 +26,13 @@ abstract class TargetContract {
 
   abstract String reach(Path store) throws IOException;
 
+  /**
+   * Whether batches travel to the target, so that there is something to save by omitting records.
+   */
+  private boolean isRemote() {
+    return !target.equals(book.store.toString());
+  }
+
   @BeforeEach
   void createStore() throws IOException {
     book = new Notebook(folder);
@@ -59,6 +66,29 @@ abstract class TargetContract {
         .containsExactlyInAnyOrder(
             change("-", "red", 2), change("+", "red", 1), change("+", "grey", 1));
     assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
+  }
+
+  @Test
+  void onlyNewGivesTheResultOfSendingEverything() throws IOException {
+    Path cache = folder.resolve("cache");
+    json("submit", target, book.batch("a", "ant", "b", "bee", "c", "cat"), "--only-new", cache);
+    json("submit", target, book.batch("b", "bat"));
+    Path again = book.batch("a", "ant", "b", "bee", "c", "cow");
+
+    JsonNode accepted = json("submit", target, again, "--only-new", cache, "--id", "again");
+
+    assertThat(accepted.path("omitted").asInt()).isEqualTo(isRemote() ? 1 : 0);
+    assertThat(json("submit", target, again, "--id", "again").get("duplicate").asBoolean())
+        .isTrue();
+    json("run", target);
+    assertThat(Notebook.counts(run("get", target, "words").lines())).isEqualTo(book.expected());
+    assertThat(
+            run("submit", target, again, "--only-new", cache)
+                .succeeded()
+                .out()
+                .contains("Omitted 3 records"))
+        .isEqualTo(isRemote());
+    run("submit", target, again, book.file("{"), "--only-new", cache).failed(2, "line 1 of");
   }
 
   @Test

@@ -23,7 +23,7 @@ import java.util.Optional;
  */
 record OnlyNew(Failover servers, NewBatch batch, List<LineSource> sources) {
   private static final System.Logger LOG = System.getLogger(OnlyNew.class.getName());
-  private static final int TRIES_WITH_OMISSIONS = 4;
+  private static final int TRIES_WITH_OMISSIONS = 8;
   private static final HexFormat HEX = HexFormat.of();
   private static final byte[] NO_HANDLE = new byte[RecordHasher.HANDLE];
 
@@ -42,7 +42,8 @@ record OnlyNew(Failover servers, NewBatch batch, List<LineSource> sources) {
       LOG.log(System.Logger.Level.WARNING, "Sending every record, because of {0}", e.toString());
       return Optional.empty();
     } catch (Refusal refusal) {
-      if (refusal.code() != ErrorCode.BAD_INPUT) {
+      // During an upgrade, the request may have failed over to a server without this route.
+      if (refusal.code() != ErrorCode.BAD_INPUT && refusal.code() != ErrorCode.NOT_FOUND) {
         throw refusal;
       }
       return Optional.empty();

@@ -178,22 +178,23 @@ public final class Ingest implements AutoCloseable {
 
   private OnlyNewAnswer receiveOnlyNew(
       Submission submission, String format, Packing packing, InputStream sent, Spool spool) {
-    try (Intake intake = begin(submission)) {
+    try (Intake intake = begin(submission);
+        OnlyNewUpload upload = new OnlyNewUpload(intake, recentWrites, spool, claimsBudget)) {
       if (!format.equals(InputFormat.of(intake.input()))) {
         throw new DeltaForgeException(
             ErrorCode.BAD_INPUT,
             "The input's format is %s, not %s. None of the batch was accepted."
                 .formatted(InputFormat.of(intake.input()), format));
       }
-      OnlyNewUpload upload =
-          reception.receive(
-              sent,
-              bytes ->
-                  new OnlyNewUpload(intake, recentWrites, spool)
-                      .read(
-                          parser(intake, intake.recipe(List.of())),
-                          new Incoming("the request's body", packing, bytes, false)));
-      OnlyNewAnswer answer = upload.accept();
+      Parser parser = parser(intake, intake.recipe(List.of()));
+      OnlyNewAnswer answer =
+          reception
+              .receive(
+                  sent,
+                  bytes ->
+                      upload.read(
+                          parser, new Incoming("the request's body", packing, bytes, false)))
+              .accept();
       if (answer.accepted() != null) {
         hasBatches = true;
       }

@@ -15,8 +15,13 @@ import java.util.Map;
  * @param sendAll whether that retry must omit nothing
  */
 record OnlyNewAnswer(Submitted accepted, boolean sendAll, List<Block> cacheUpdates) {
-  static final OnlyNewAnswer RETRY = new OnlyNewAnswer(null, false, List.of());
+
   static final OnlyNewAnswer SEND_ALL = new OnlyNewAnswer(null, true, List.of());
+
+  /** Tells the client to forget these handles, and so to send their records with its next try. */
+  static OnlyNewAnswer retryWith(List<Block> handles) {
+    return new OnlyNewAnswer(null, false, handles);
+  }
 
   void writeTo(OutputStream out) throws IOException {
     out.write(Json.WIRE.write(accepted == null ? Map.of("send_all", sendAll) : accepted));

@@ -16,15 +16,16 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.SegmentFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One upload that may omit records, from its first byte to its place in the log. */
-final class OnlyNewUpload {
+final class OnlyNewUpload implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OnlyNewUpload.class);
 
   /** How often a batch is offered, if other writers keep the log moving but do not conflict. */
-  private static final int OFFERS = 8;
+  private static final int OFFERS = 64;
 
   private final Intake intake;
   private final RecentWrites recent;
@@ -33,11 +34,12 @@ final class OnlyNewUpload {
   private Staged lines;
   private Verdict verdict;
 
-  OnlyNewUpload(Intake intake, RecentWrites recent, Spool spool) {
+  OnlyNewUpload(Intake intake, RecentWrites recent, Spool spool, AtomicLong budget) {
     this.intake = intake;
     this.recent = recent;
     this.spool = spool;
-    claims = new Claims(intake.store(), intake.job().identity(), intake.input().name(), spool);
+    claims =
+        new Claims(intake.store(), intake.job().identity(), intake.input().name(), spool, budget);
   }
 
   /** Writes the lines that were sent, and checks the claims of the others. */
@@ -52,46 +54,65 @@ final class OnlyNewUpload {
       Batch batch = intake.batch(List.of(lines));
       return accepted(intake.upload().accept(batch.withKeyHashes(claims.sentKeys())));
     } else if (verdict instanceof Verdict.Missing missing) {
-      return new OnlyNewAnswer(null, false, missing.handles());
+      return OnlyNewAnswer.retryWith(missing.handles());
     } else if (verdict instanceof Verdict.Confirmed confirmed) {
-      return offer(confirmed).map(this::accepted).orElse(OnlyNewAnswer.RETRY);
+      return offer(confirmed);
     }
     return OnlyNewAnswer.SEND_ALL;
+  }
+
+  @Override
+  public void close() {
+    claims.close();
   }
 
   private Verdict check() {
     Store store = intake.store();
     ClaimCheck check = new ClaimCheck(store, recent, intake.input(), claims, spool);
     Submission.Kind kind = intake.submission().kind();
-    try (SegmentFile deletes = new SegmentFile(store.storage(), intake.upload().newPath())) {
-      return kind == Submission.Kind.CHANGES
-          ? check.ofChanges()
-          : check.ofSnapshot(deletes, kind == Submission.Kind.CONFIRMED_SNAPSHOT);
+    try {
+      if (kind == Submission.Kind.CHANGES) {
+        return check.ofChanges();
+      }
+      try (SegmentFile deletes = new SegmentFile(store.storage(), intake.upload().newPath())) {
+        return check.ofSnapshot(deletes, kind == Submission.Kind.CONFIRMED_SNAPSHOT);
+      }
     } catch (DeltaForgeException e) {
       rethrowUnlessGone(e);
       return new Verdict.Missing(List.of());
     }
   }
 
-  private Optional<Accepted> offer(Verdict.Confirmed confirmed) {
+  private OnlyNewAnswer offer(Verdict.Confirmed confirmed) {
     Batch batch =
         intake
             .asChanges(lines, confirmed.deletes())
             .withKeyHashes(confirmed.deletes().isEmpty() ? claims.sentKeys() : null);
-    for (int offers = 1; ; offers++) {
-      Optional<Accepted> accepted = intake.upload().acceptIf(confirmed.precondition(), batch);
-      if (accepted.isPresent() || offers == OFFERS || !catchUp(confirmed.precondition())) {
-        return accepted;
-      }
+    Optional<OnlyNewAnswer> answer = Optional.empty();
+    for (int offers = 0; offers < OFFERS && answer.isEmpty(); offers++) {
+      answer =
+          intake
+              .upload()
+              .acceptIf(confirmed.precondition(), batch)
+              .map(this::accepted)
+              .or(() -> findConflict(confirmed.precondition()));
     }
+    return answer.orElse(OnlyNewAnswer.retryWith(List.of()));
   }
 
-  private boolean catchUp(NoConflict precondition) {
+  /**
+   * Examines the batches that came since the check, without holding up the log. A conflict makes
+   * the client send the contested records, so that the same keys cannot stop its next try.
+   */
+  private Optional<OnlyNewAnswer> findConflict(NoConflict precondition) {
     try {
-      return precondition.catchUp(intake.store().accepted());
+      long logged = intake.store().accepted();
+      return precondition.catchUp(logged)
+          ? Optional.empty()
+          : Optional.of(OnlyNewAnswer.retryWith(claims.contested(precondition, logged)));
     } catch (DeltaForgeException e) {
       rethrowUnlessGone(e);
-      return false;
+      return Optional.of(OnlyNewAnswer.retryWith(List.of()));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.deltaforge.store.log.SharedStep;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -91,7 +92,7 @@ final class Committer {
     Set<String> claimed = new TreeSet<>();
     List<Receipt> added = new ArrayList<>();
     List<Batch> batches = new ArrayList<>();
-    for (Offer offer : offers) {
+    for (Offer offer : conditionalFirst(offers)) {
       Batch batch = offer.batch();
       if (receipts.containsKey(batch.id())
           || !offer.isIntact(before.uploadFence(), unclaimed, snapshots.get(batch.input()))) {
@@ -119,6 +120,11 @@ final class Committer {
     return added.isEmpty() || append(last.getKey() + 1, entry, batches)
         ? Optional.of(receipts)
         : Optional.empty();
+  }
+
+  /** Offers that wait together may take any order, and so no other one spoils a precondition. */
+  private static List<Offer> conditionalFirst(List<Offer> offers) {
+    return offers.stream().sorted(Comparator.comparing(Offer::isUnconditional)).toList();
   }
 
   /** Looks the ids up in order, so that those which are alike share a block. */

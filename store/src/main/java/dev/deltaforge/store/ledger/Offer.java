@@ -25,6 +25,10 @@ record Offer(
     Optional<KeptSnapshot> snapshot,
     Precondition precondition) {
 
+  boolean isUnconditional() {
+    return precondition.equals(Precondition.NONE);
+  }
+
   /** Says that clean-up may take files of a batch, which was therefore not accepted. */
   static DeltaForgeException refusal(Batch batch) {
     return new DeltaForgeException(

@@ -27,7 +27,7 @@ public record Batch(
     List<Part> parts,
     List<File> files,
     @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation,
-    @JsonInclude(JsonInclude.Include.NON_NULL) List<Long> keyHashes)
+    @JsonInclude(JsonInclude.Include.NON_NULL) KeyHashes keyHashes)
     implements Serializable {
   /** What a batch does, as it is shown to users. */
   public enum Kind {
@@ -74,7 +74,7 @@ public record Batch(
     return new Batch(id, input, content, false, received, List.of(), List.of(), operation, null);
   }
 
-  public Batch withKeyHashes(List<Long> hashes) {
+  public Batch withKeyHashes(KeyHashes hashes) {
     return new Batch(id, input, content, snapshot, received, parts, files, operation, hashes);
   }
 

@@ -1,7 +1,5 @@
 package dev.deltaforge.engine.ingest.omit;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
@@ -25,8 +23,8 @@ import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -40,22 +38,22 @@ import java.util.function.Supplier;
  * does not mention. The snapshot can then be logged as an ordinary batch of changes.
  */
 public final class ClaimCheck {
-  private static final int TEXT_BLOCK = 64 << 10;
+  /** Every check goes through all pending batches, and they are held in memory for it. */
+  private static final int MOST_PENDING_BATCHES = 10_000;
 
   private final Store store;
   private final RecentWrites recent;
   private final Input<?> input;
   private final Shape key;
   private final Claims claims;
-  private final Spool spool;
+
   private final RowReader in = new RowReader();
   private final RowWriter row = new RowWriter();
 
   /** The fingerprint of the key that is being replayed, or empty while it has no record. */
   private final RowWriter current = new RowWriter();
 
-  private final StringBuilder missingText = new StringBuilder();
-  private final List<Block> missing = new ArrayList<>();
+  private final HandleList missing;
   private long time = KeyEvents.KEPT;
   private boolean hadRecord;
 
@@ -65,7 +63,7 @@ public final class ClaimCheck {
     this.input = input;
     this.key = input.keyShape();
     this.claims = claims;
-    this.spool = spool;
+    missing = new HandleList(spool);
   }
 
   /** The input is the records of {@code base}, and then these batches. */
@@ -73,7 +71,10 @@ public final class ClaimCheck {
 
   /** Checks a batch of changes. */
   public Verdict ofChanges() {
-    End end = findEnd();
+    return findEnd().map(this::ofChanges).orElseGet(Verdict.SendAll::new);
+  }
+
+  private Verdict ofChanges(End end) {
     addPending(end, claims.claimedKeys);
     try (SegmentReader reader = new SegmentReader(store.storage())) {
       List<SetCursor> kept = keptSets(end.base()).stream().map(reader::set).toList();
@@ -96,7 +97,10 @@ public final class ClaimCheck {
    * delete much must be sent whole, so that it meets the same guard as any other snapshot.
    */
   public Verdict ofSnapshot(SegmentFile file, boolean confirmed) {
-    End end = findEnd();
+    return findEnd().map(end -> ofSnapshot(end, file, confirmed)).orElseGet(Verdict.SendAll::new);
+  }
+
+  private Verdict ofSnapshot(End end, SegmentFile file, boolean confirmed) {
     addKept(end.base());
     addPending(end, any -> true);
     Deletions deletions = new Deletions(file);
@@ -125,10 +129,14 @@ public final class ClaimCheck {
         state.segments(Sets.quarantined(input.name())));
   }
 
-  private End findEnd() {
+  /** Returns nothing if too many batches are pending. */
+  private Optional<End> findEnd() {
     Version head = store.head();
     long accepted = store.accepted();
-    recent.forgetUpTo(head.inputVersion());
+    if (accepted - head.inputVersion() > MOST_PENDING_BATCHES) {
+      return Optional.empty();
+    }
+    recent.notePublished(head.inputVersion());
     Rewind pending = Rewind.of(recent.between(head.inputVersion(), accepted));
     State base = store.state(pending.toVersion().orElse(head.number()));
     List<Batch> batches = new ArrayList<>();
@@ -141,7 +149,7 @@ public final class ClaimCheck {
         batches.add(batch);
       }
     }
-    return new End(base, batches, accepted);
+    return Optional.of(new End(base, batches, accepted));
   }
 
   private void addKept(State state) {
@@ -159,7 +167,7 @@ public final class ClaimCheck {
 
   private void addPending(End end, LongPredicate wanted) {
     for (Batch batch : end.batches()) {
-      for (Part part : recent.partsWith(wanted, batch, key).toList()) {
+      for (Part part : recent.partsWith(wanted, batch, key)) {
         try (SegmentReader reader = new SegmentReader(store.storage())) {
           for (Cursor line = reader.cursor(part.index()); line.next(); ) {
             addEvent(line, Parts.HEADER, ++time, wanted);
@@ -191,8 +199,7 @@ public final class ClaimCheck {
       if (events.length() <= handle) {
         current.truncate(0).writeBytes(event, from, events.length());
       } else if (!Arrays.equals(event, from, handle, current.bytes(), 0, current.length())) {
-        HexFormat.of().formatHex(missingText, event, handle, events.length()).append('\n');
-        flushMissingAt(TEXT_BLOCK);
+        missing.add(event, handle);
       }
       mentioned = events.readValue(events).readFixed(Long.BYTES) >= KeyEvents.NEW;
       hadRecord = mentioned ? hadRecord : current.length() > 0;
@@ -200,16 +207,9 @@ public final class ClaimCheck {
     return mentioned;
   }
 
-  private void flushMissingAt(int length) {
-    if (missingText.length() >= length) {
-      missing.add(spool.add(missingText.toString().getBytes(US_ASCII)));
-      missingText.setLength(0);
-    }
-  }
-
   private Verdict missingOr(Supplier<Verdict> otherwise) {
-    flushMissingAt(1);
-    return missing.isEmpty() ? otherwise.get() : new Verdict.Missing(missing);
+    List<Block> handles = missing.finish();
+    return handles.isEmpty() ? otherwise.get() : new Verdict.Missing(handles);
   }
 
   private Verdict confirmed(LongPredicate readKeys, End end, List<Part> deletes) {

@@ -11,37 +11,48 @@ import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.KeyHashes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Gathers what the labels of one upload say, while its chunks are parsed on many threads. A label
  * is a handle in hexadecimal, followed by a tag if the record is omitted.
  */
-public final class Claims {
+public final class Claims implements AutoCloseable {
   /** A batch with at most this many lines lists their keys' hashes in the log. */
   private static final int MOST_LISTED_KEYS = 512;
 
   private static final int EVENTS_PER_LOCK = 1024;
+  private static final int CLAIM_BYTES = Long.BYTES + Tags.HANDLE;
   private static final HexFormat HEX = HexFormat.of();
 
   final KeyEvents events;
-  final KeyFilter claimedKeys = new KeyFilter();
+  final KeyFilter claimedKeys;
 
   private final SecretKeySpec tagKey;
   private final Spool spool;
+  private final AtomicLong budget;
+
+  /** For each omitted record, its key's hash and its handle. */
+  private final List<Block> claimed = new ArrayList<>();
+
   private final List<Long> sentKeys = new ArrayList<>();
   private final NavigableMap<Long, Block> tagsByOffset = new TreeMap<>();
   private long count;
 
-  /** The spool takes all that does not fit in a few megabytes. */
-  public Claims(Store store, String job, String input, Spool spool) {
+  /** Beyond a sort buffer, it takes memory from the shared budget, and then uses local disk. */
+  public Claims(Store store, String job, String input, Spool spool, AtomicLong budget) {
     this.spool = spool;
+    this.budget = budget;
+    claimedKeys = new KeyFilter(budget);
     tagKey = Tags.key(store.secret(), job, input);
     events = new KeyEvents(store.partitions(), spool);
   }
@@ -56,8 +67,10 @@ public final class Claims {
   }
 
   /** Returns the hashes of the keys of the lines that were sent, or null if they are too many. */
-  public synchronized List<Long> sentKeys() {
-    return sentKeys.size() > MOST_LISTED_KEYS ? null : List.copyOf(sentKeys);
+  public synchronized KeyHashes sentKeys() {
+    return sentKeys.size() > MOST_LISTED_KEYS
+        ? null
+        : new KeyHashes(sentKeys.stream().mapToLong(Long::longValue).toArray());
   }
 
   /** Returns a line of text for each line that was sent: its handle, and an upsert's tag. */
@@ -65,18 +78,47 @@ public final class Claims {
     return List.copyOf(tagsByOffset.values());
   }
 
+  /**
+   * Returns lines with the handles of the omitted records whose keys other writers have written.
+   */
+  public List<Block> contested(NoConflict precondition, long logged) {
+    HandleList handles = new HandleList(spool);
+    try (KeyFilter written = new KeyFilter(budget)) {
+      precondition.forEachConflict(logged, written::add);
+      for (Block block : claimed) {
+        ByteBuffer claims = ByteBuffer.allocate(block.size());
+        block.read(0, claims.array(), 0, block.size());
+        for (int at = 0; at < block.size(); at += CLAIM_BYTES) {
+          if (written.test(claims.getLong(at))) {
+            handles.add(claims.array(), at + Long.BYTES);
+          }
+        }
+      }
+    }
+    return handles.finish();
+  }
+
+  @Override
+  public void close() {
+    claimedKeys.close();
+  }
+
   private record Event(ByteBuffer row, long keyHash, boolean isClaim) {}
 
   private synchronized void addAll(List<Event> some) {
+    ByteBuffer claims = ByteBuffer.allocate(some.size() * CLAIM_BYTES);
     for (Event event : some) {
-      events.add(event.row().array(), event.row().limit());
+      byte[] row = event.row().array();
+      events.add(row, row.length);
       if (event.isClaim()) {
         count++;
         claimedKeys.add(event.keyHash());
+        claims.putLong(event.keyHash()).put(row, row.length - Tags.HANDLE, Tags.HANDLE);
       } else if (sentKeys.size() <= MOST_LISTED_KEYS) {
         sentKeys.add(event.keyHash());
       }
     }
+    claimed.add(spool.add(Arrays.copyOf(claims.array(), claims.position())));
   }
 
   private synchronized void addTags(long offset, byte[] text) {

@@ -20,8 +20,8 @@ final class KeyEvents {
 
   private static final long BUFFER_BYTES = 4 << 20;
 
-  private final ExternalSort sort;
   private final int partitions;
+  private ExternalSort sort;
 
   KeyEvents(int partitions, Spool spool) {
     this.partitions = partitions;
@@ -46,7 +46,10 @@ final class KeyEvents {
     sort.add(event, length);
   }
 
+  /** Returns the events once, and lets go of the buffer, as the upload may yet wait for the log. */
   Cursor sorted() {
-    return sort.sorted();
+    Cursor events = sort.sorted();
+    sort = null;
+    return events;
   }
 }

@@ -1,23 +1,33 @@
 package dev.deltaforge.engine.ingest.omit;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
 /**
- * A scalable Bloom filter of key hashes. It starts at 32 KiB and stops growing at 43 MiB. Up to 5
- * million keys it spends 64 bits on each, since one false positive makes a client try again.
+ * A scalable Bloom filter of key hashes. It spends 64 bits on each key, since one false positive
+ * makes a client try again. It starts at 32 KiB, and grows only while a shared budget lasts, after
+ * which it has more false positives.
  */
-final class KeyFilter implements LongPredicate {
+final class KeyFilter implements LongPredicate, AutoCloseable {
   private static final int FIRST_WORDS = 1 << 12;
   private static final int MOST_WORDS = 1 << 22;
   private static final int PROBES = 8;
 
+  private final AtomicLong budget;
+  private long takenBytes;
   private long[][] levels = {new long[FIRST_WORDS]};
   private long keysInLast;
 
+  KeyFilter(AtomicLong budget) {
+    this.budget = budget;
+  }
+
   void add(long hash) {
     long[] words = levels[levels.length - 1];
-    if (++keysInLast > words.length && words.length < MOST_WORDS) {
+    if (++keysInLast > words.length
+        && words.length < MOST_WORDS
+        && tryTake(4L * words.length * Long.BYTES)) {
       words = new long[4 * words.length];
       levels = Arrays.copyOf(levels, levels.length + 1);
       levels[levels.length - 1] = words;
@@ -37,6 +47,18 @@ final class KeyFilter implements LongPredicate {
       }
     }
     return false;
+  }
+
+  @Override
+  public void close() {
+    budget.addAndGet(takenBytes);
+    takenBytes = 0;
+  }
+
+  private boolean tryTake(long bytes) {
+    boolean granted = budget.getAndUpdate(left -> left >= bytes ? left - bytes : left) >= bytes;
+    takenBytes += granted ? bytes : 0;
+    return granted;
   }
 
   private static boolean isIn(long[] words, long hash) {

@@ -6,6 +6,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Precondition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,14 +54,27 @@ public final class NoConflict implements Precondition {
     return true;
   }
 
+  /** Passes on the hash of each key that was read, and that an unexamined batch writes. */
+  synchronized void forEachConflict(long logged, LongConsumer action) {
+    LongPredicate visitAll =
+        hash -> {
+          if (readKeys.test(hash)) {
+            action.accept(hash);
+          }
+          return false;
+        };
+    for (Batch batch : ofThisInput(recent.between(checkedUpTo, logged))) {
+      if (!batch.snapshot()) {
+        recent.writesAny(visitAll, batch, input.keyShape());
+      }
+    }
+  }
+
   private boolean isHarmless(List<Batch> others) {
     Shape key = input.keyShape();
     return others.stream().noneMatch(batch -> batch.kind() == Batch.Kind.ROLLBACK)
         && ofThisInput(others).stream()
-            .noneMatch(
-                batch ->
-                    batch.snapshot()
-                        || recent.partsWith(readKeys, batch, key).findAny().isPresent());
+            .noneMatch(batch -> batch.snapshot() || recent.writesAny(readKeys, batch, key));
   }
 
   private List<Batch> ofThisInput(List<Batch> batches) {

@@ -8,6 +8,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.KeyHashes;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
@@ -18,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Tells which keys the batches near the end of the log write. All uploads of a process share it, so
@@ -31,7 +31,8 @@ public final class RecentWrites {
 
   private final Store store;
   private final NavigableMap<Long, Batch> batches = new TreeMap<>();
-  private final Cache<Segment, long[]> keyHashes;
+  private final Cache<Segment, KeyHashes> keyHashes;
+  private long published;
 
   public RecentWrites(Store store, long cacheBytes) {
     this.store = store;
@@ -39,7 +40,7 @@ public final class RecentWrites {
         Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(cacheBytes)
-            .weigher((Segment index, long[] hashes) -> 256 + Long.BYTES * hashes.length)
+            .weigher((Segment index, KeyHashes hashes) -> 256 + Long.BYTES * hashes.size())
             .build();
   }
 
@@ -57,24 +58,30 @@ public final class RecentWrites {
     return List.copyOf(batches.subMap(after, false, upTo, true).values());
   }
 
-  synchronized void forgetUpTo(long published) {
-    batches.headMap(published, true).clear();
+  /** Forgets batches one version late, because uploads that are under way still ask for them. */
+  synchronized void notePublished(long inputVersion) {
+    if (inputVersion > published) {
+      batches.headMap(published, true).clear();
+      published = inputVersion;
+    }
   }
 
   /** Returns the parts of a batch that may have a line whose key's hash passes the filter. */
-  Stream<Part> partsWith(LongPredicate filter, Batch batch, Shape key) {
-    if (batch.keyHashes() == null) {
-      return batch.parts().stream().filter(part -> hasAny(filter, part.index(), key));
+  List<Part> partsWith(LongPredicate filter, Batch batch, Shape key) {
+    if (batch.keyHashes() != null) {
+      return batch.keyHashes().anyMatch(filter) ? batch.parts() : List.of();
     }
-    for (long hash : batch.keyHashes()) {
-      if (filter.test(hash)) {
-        return batch.parts().stream();
-      }
-    }
-    return Stream.empty();
+    return batch.parts().stream().filter(part -> hasAny(filter, part.index(), key)).toList();
   }
 
-  /** Returns whether {@link #partsWith} would read little for these batches. */
+  /** Offers the hash of each key that a batch writes until one is wanted, and says if one was. */
+  boolean writesAny(LongPredicate wanted, Batch batch, Shape key) {
+    return batch.keyHashes() != null
+        ? batch.keyHashes().anyMatch(wanted)
+        : batch.parts().stream().anyMatch(part -> hasAny(wanted, part.index(), key));
+  }
+
+  /** Returns whether {@link #writesAny} would read little for these batches. */
   boolean isQuickFor(List<Batch> some) {
     List<Part> unread =
         some.stream()
@@ -90,15 +97,10 @@ public final class RecentWrites {
     if (index.entries() > MOST_CACHED_LINES_OF_A_PART) {
       return scan(index, key, filter);
     }
-    for (long hash : keyHashes.get(index, absent -> load(index, key))) {
-      if (filter.test(hash)) {
-        return true;
-      }
-    }
-    return false;
+    return keyHashes.get(index, absent -> load(index, key)).anyMatch(filter);
   }
 
-  private long[] load(Segment index, Shape key) {
+  private KeyHashes load(Segment index, Shape key) {
     LongStream.Builder hashes = LongStream.builder();
     scan(
         index,
@@ -107,7 +109,7 @@ public final class RecentWrites {
           hashes.add(hash);
           return false;
         });
-    return hashes.build().toArray();
+    return new KeyHashes(hashes.build().toArray());
   }
 
   /** Offers the hash of each line's key until one is wanted, and returns whether one was. */

@@ -1,0 +1,209 @@
+package dev.deltaforge.server;
+
+import static dev.deltaforge.server.Crawler.fetch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.client.Accepted;
+import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.server.Crawler.Line;
+import dev.deltaforge.store.error.ErrorCode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OnlyNewTest extends ServerCase {
+  private static final List<Line> PAGES =
+      List.of(new Line("a", "ant"), new Line("b", "bee"), new Line("c", "cat"));
+
+  private Client client;
+  private Client rival;
+  private Path cache;
+
+  @BeforeEach
+  void startServers() {
+    client = Rig.client(rig.start());
+    rival = Rig.client(rig.start());
+    cache = folder.resolve("cache");
+  }
+
+  @Test
+  void omitsRecordsThatArePendingOrPublished() {
+    assertThat(submit(PAGES).omitted()).isZero();
+    assertThat(submit(PAGES).omitted()).isEqualTo(3);
+    client.run("auto");
+
+    assertThat(submit(List.of(new Line("a", "ape"), PAGES.get(1))).omitted()).isEqualTo(1);
+
+    assertThat(published()).containsOnlyKeys("ape", "bee", "cat");
+  }
+
+  @Test
+  void sendsOnlyTheRecordThatARivalChangedBetweenTheCheckAndTheCommit() {
+    submit(PAGES);
+    var raced = beforeTheNextCommit(() -> Rig.submit(rival, "b", "bat"));
+
+    Accepted accepted = submit(PAGES);
+
+    assertThat(raced).isTrue();
+    assertThat(accepted).isEqualTo(new Accepted(3, false, 0, 2));
+    assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
+  }
+
+  @Test
+  void aRivalThatWritesOtherKeysCostsNoResending() {
+    submit(PAGES);
+    var raced = beforeTheNextCommit(() -> Rig.submit(rival, "d", "dog"));
+
+    assertThat(submit(PAGES)).isEqualTo(new Accepted(3, false, 0, 3));
+    assertThat(raced).isTrue();
+  }
+
+  @Test
+  void noticesARollbackBetweenTheCheckAndTheCommit() {
+    submit(PAGES.subList(0, 1));
+    client.run("auto");
+    submit(PAGES);
+    var raced = beforeTheNextCommit(() -> rival.rollBack("back", 1, true));
+
+    assertThat(submit(PAGES)).isEqualTo(new Accepted(4, false, 0, 1));
+    assertThat(raced).isTrue();
+    assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
+  }
+
+  @Test
+  void noticesASnapshotBetweenTheCheckAndTheCommit() {
+    submit(PAGES);
+    NewBatch snapshot = NewBatch.of("documents").withKind(NewBatch.Kind.CONFIRMED_SNAPSHOT);
+    var raced = beforeTheNextCommit(() -> rival.submit(snapshot, Rig.document("d", "dog")));
+
+    assertThat(submit(PAGES)).isEqualTo(new Accepted(3, false, 0, 0));
+    assertThat(raced).isTrue();
+    assertThat(published()).containsOnlyKeys("ant", "bee", "cat", "dog");
+  }
+
+  @Test
+  void aSnapshotDeletesARecordThatArrivedBetweenItsCheckAndItsCommit() {
+    submit(PAGES);
+    var raced = beforeTheNextCommit(() -> Rig.submit(rival, "d", "dog"));
+
+    Accepted accepted =
+        client.submitOnlyNew(Rig.BATCH.withKind(NewBatch.Kind.SNAPSHOT), fetch(PAGES), cache);
+
+    assertThat(raced).isTrue();
+    assertThat(accepted).isEqualTo(new Accepted(3, false, 0, 3));
+    assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
+  }
+
+  /** The batch takes many chunks, spills its sort, and grows the cache and the Bloom filter. */
+  @Test
+  void aLargeBatchIsTheSameBatchWhateverItOmits() {
+    List<Line> first = IntStream.range(0, 90_000).mapToObj(i -> new Line("k" + i, "old")).toList();
+    List<Line> second = new ArrayList<>(first.subList(0, 80_000));
+    IntStream.range(0, 800).forEach(i -> second.set(100 * i, new Line("k" + 100 * i, "new")));
+    NewBatch snapshot = Rig.BATCH.withKind(NewBatch.Kind.SNAPSHOT);
+    submit(first);
+    client.run("auto");
+
+    assertThat(client.submitOnlyNew(snapshot, fetch(second), cache).omitted()).isEqualTo(79_200);
+
+    assertThat(rival.submit(snapshot, fetch(second)).duplicate()).isTrue();
+    assertThat(published()).isEqualTo(Map.of("old", 79_200L, "new", 800L));
+  }
+
+  @Test
+  void aCacheOfAnotherStoreOnlyCostsAnUpload() {
+    try (Rig other = new Rig(folder.resolve("other"))) {
+      Rig.client(other.start()).submitOnlyNew(Rig.BATCH, fetch(PAGES), cache);
+    }
+
+    assertThat(submit(PAGES).omitted()).isZero();
+    assertThat(submit(PAGES).omitted()).isEqualTo(3);
+  }
+
+  @Test
+  void aCacheThatCannotBeOpenedOnlyCostsAnUpload() throws IOException {
+    Files.writeString(cache, "This is no folder.");
+
+    submit(PAGES);
+
+    assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
+  }
+
+  @Test
+  void noticesAChangeInAFieldWhoseNameIsEscaped() {
+    for (String text : List.of("ant", "ape")) {
+      submit("{\"id\": \"a\", \"t\\u0065xt\": \"" + text + "\"}");
+    }
+
+    assertThat(published()).containsOnlyKeys("ape");
+  }
+
+  @Test
+  void refusesABadLineAlthoughItsRecordIsUnchanged() {
+    submit("{\"id\": \"a\", \"text\": \"ant\", \"size\": 1}");
+
+    for (String end : List.of(", \"size\": 1x}", ", \"size\": \"\\q\"}", "} x", ",}", "")) {
+      assertRefused(ErrorCode.BAD_INPUT, () -> submit("{\"id\": \"a\", \"text\": \"ant\"" + end))
+          .hasMessageContaining("line 1");
+    }
+    assertThat(client.status().accepted()).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAnArchiveThatIsCutShort() throws IOException {
+    var packed = new ByteArrayOutputStream();
+    for (Line line : PAGES) {
+      try (OutputStream member = new GZIPOutputStream(packed)) {
+        member.write(fetch(List.of(line)));
+      }
+    }
+    byte[] whole = packed.toByteArray();
+    Path file = Files.write(folder.resolve("pages.jsonl.gz"), whole);
+    client.submitOnlyNew(NewBatch.of("documents"), List.of(file), cache);
+    assertThat(submit(PAGES).omitted()).isEqualTo(3);
+
+    for (int cut = 1; cut < 60; cut += 7) {
+      Files.write(file, Arrays.copyOf(whole, whole.length - cut));
+      assertRefused(
+          ErrorCode.BAD_INPUT, () -> client.submitOnlyNew(Rig.BATCH, List.of(file), cache));
+    }
+  }
+
+  /** Runs the action when a server is about to append to the log, so that the action gets first. */
+  private AtomicBoolean beforeTheNextCommit(Runnable action) {
+    AtomicBoolean fired = new AtomicBoolean();
+    rig.onStorage =
+        method -> {
+          if (method.equals("putIfAbsent") && !fired.getAndSet(true)) {
+            action.run();
+          }
+        };
+    return fired;
+  }
+
+  private Accepted submit(List<Line> lines) {
+    return client.submitOnlyNew(NewBatch.of("documents"), fetch(lines), cache);
+  }
+
+  private void submit(String line) {
+    client.submitOnlyNew(NewBatch.of("documents"), line.getBytes(UTF_8), cache);
+  }
+
+  private Map<String, Long> published() {
+    client.run("auto");
+    return words(client);
+  }
+}
