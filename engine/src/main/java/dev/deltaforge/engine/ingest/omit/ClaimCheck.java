@@ -17,10 +17,8 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
-import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
-import dev.deltaforge.store.sorted.SetCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -76,16 +74,9 @@ public final class ClaimCheck {
 
   private Verdict ofChanges(End end) {
     addPending(end, claims.claimedKeys);
-    try (SegmentReader reader = new SegmentReader(store.storage())) {
-      List<SetCursor> kept = keptSets(end.base()).stream().map(reader::set).toList();
+    try (KeptFingerprints kept = new KeptFingerprints(store, end.base(), input.name())) {
       for (Group events = new Group(claims.events.sorted(), key); events.nextKey(); ) {
-        current.truncate(0);
-        for (SetCursor set : kept) {
-          if (current.length() == 0 && events.in(set).next()) {
-            int keyEnd = events.key().length();
-            current.writeBytes(set.row(), keyEnd, keyEnd + Parts.FINGERPRINT);
-          }
-        }
+        kept.lookUp(events.key(), current);
         replay(events);
       }
     }
@@ -120,15 +111,6 @@ public final class ClaimCheck {
         () -> drastic ? new Verdict.SendAll() : confirmed(any -> true, end, deletions.finish()));
   }
 
-  /** The sets whose rows start with each kept key and its fingerprint. */
-  private List<List<Segment>> keptSets(State state) {
-    // A version whose job did not declare the input has its records, but no fingerprints.
-    List<Segment> live = state.segments(Sets.fingerprints(input.name()));
-    return List.of(
-        live.isEmpty() ? state.segments(Sets.records(input.name())) : live,
-        state.segments(Sets.quarantined(input.name())));
-  }
-
   /** Returns nothing if too many batches are pending. */
   private Optional<End> findEnd() {
     Version head = store.head();
@@ -153,15 +135,8 @@ public final class ClaimCheck {
   }
 
   private void addKept(State state) {
-    try (SegmentReader reader = new SegmentReader(store.storage())) {
-      for (List<Segment> segments : keptSets(state)) {
-        SetCursor set = reader.set(segments);
-        for (int partition = 0; partition < store.partitions(); partition++) {
-          for (set.selectPartition(partition); set.next(); ) {
-            addEvent(set, Partitions.PREFIX, KeyEvents.KEPT, any -> true);
-          }
-        }
-      }
+    try (KeptFingerprints kept = new KeptFingerprints(store, state, input.name())) {
+      kept.forEachRow(record -> addEvent(record, Partitions.PREFIX, KeyEvents.KEPT, any -> true));
     }
   }
 

@@ -5,7 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
 /**
- * A scalable Bloom filter of key hashes. It spends 64 bits on each key, since one false positive
+ * A scalable Bloom filter of key hashes, in which a key sets one bit in each of eight adjacent
+ * words, so that it costs one cache miss. It spends 128 bits on each key, since one false positive
  * makes a client try again. It starts at 32 KiB, and grows only while a shared budget lasts, after
  * which it has more false positives.
  */
@@ -13,6 +14,7 @@ final class KeyFilter implements LongPredicate, AutoCloseable {
   private static final int FIRST_WORDS = 1 << 12;
   private static final int MOST_WORDS = 1 << 22;
   private static final int PROBES = 8;
+  private static final int WORDS_PER_KEY = 2;
 
   private final AtomicLong budget;
   private long takenBytes;
@@ -25,7 +27,7 @@ final class KeyFilter implements LongPredicate, AutoCloseable {
 
   void add(long hash) {
     long[] words = levels[levels.length - 1];
-    if (++keysInLast > words.length
+    if (++keysInLast > words.length / WORDS_PER_KEY
         && words.length < MOST_WORDS
         && tryTake(4L * words.length * Long.BYTES)) {
       words = new long[4 * words.length];
@@ -33,8 +35,9 @@ final class KeyFilter implements LongPredicate, AutoCloseable {
       levels[levels.length - 1] = words;
       keysInLast = 1;
     }
-    for (int i = 0; i < PROBES; i++, hash = next(hash)) {
-      words[wordOf(hash, words)] |= 1L << (hash >>> 58);
+    int block = blockOf(hash, words);
+    for (int i = 0; i < PROBES; i++) {
+      words[block + i] |= bitOf(hash, i);
     }
   }
 
@@ -62,19 +65,21 @@ final class KeyFilter implements LongPredicate, AutoCloseable {
   }
 
   private static boolean isIn(long[] words, long hash) {
-    for (int i = 0; i < PROBES; i++, hash = next(hash)) {
-      if ((words[wordOf(hash, words)] & 1L << (hash >>> 58)) == 0) {
+    int block = blockOf(hash, words);
+    for (int i = 0; i < PROBES; i++) {
+      if ((words[block + i] & bitOf(hash, i)) == 0) {
         return false;
       }
     }
     return true;
   }
 
-  private static int wordOf(long hash, long[] words) {
-    return (int) (hash >>> 32) & (words.length - 1);
+  private static int blockOf(long hash, long[] words) {
+    return (int) (hash * 0x9E3779B97F4A7C15L >>> 32) & (words.length - PROBES);
   }
 
-  private static long next(long hash) {
-    return hash * 0x9E3779B97F4A7C15L + 1;
+  /** A shift uses only the low six bits of its distance. */
+  private static long bitOf(long hash, int probe) {
+    return 1L << (hash >>> 6 * probe);
   }
 }

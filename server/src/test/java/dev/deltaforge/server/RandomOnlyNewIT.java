@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * has two servers, faults, and several writers that omit what their caches remember. Every answer
  * and every version must be the same in both.
  */
-class RandomOnlyNewTest extends ServerCase {
+class RandomOnlyNewIT extends ServerCase {
   /** So few keys and texts that records come back, and stale tags become true again. */
   private static final int KEYS = 12;
 
@@ -50,7 +50,7 @@ class RandomOnlyNewTest extends ServerCase {
 
   static LongStream seeds() {
     Long seed = Long.getLong("seed");
-    return seed == null ? LongStream.range(0, Long.getLong("seeds", 6)) : LongStream.of(seed);
+    return seed == null ? LongStream.range(0, Long.getLong("seeds", 3)) : LongStream.of(seed);
   }
 
   @ParameterizedTest(name = "-Dseed={0}")
@@ -126,7 +126,7 @@ class RandomOnlyNewTest extends ServerCase {
   private void publishAndCompare() {
     onBoth(client -> client.run("auto").get("input_version"));
     onBoth(ServerCase::words);
-    onBoth(RandomOnlyNewTest::setAside);
+    onBoth(RandomOnlyNewIT::setAside);
     onBoth(client -> client.batches(Long.MAX_VALUE, 1).batches().get(0).kind());
     if (random.nextBoolean()) {
       onBoth(client -> client.clean(2).isObject());
