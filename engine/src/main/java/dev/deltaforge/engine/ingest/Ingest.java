@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.ingest;
 
-import dev.deltaforge.engine.ingest.omit.RecentWrites;
+import dev.deltaforge.engine.ingest.omit.CheckCaches;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.part.Recipe;
@@ -28,7 +28,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -48,8 +47,7 @@ public final class Ingest implements AutoCloseable {
   private final Workers workers;
   private final Buffers buffers;
   private final Reception reception;
-  private final RecentWrites recentWrites;
-  private final AtomicLong claimsBudget;
+  private final CheckCaches checkCaches;
   private volatile boolean hasBatches;
 
   /** Checks each batch against the job that the store has at that time. */
@@ -68,8 +66,7 @@ public final class Ingest implements AutoCloseable {
     workers = new Workers(threads);
     buffers = new Buffers(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     reception = new Reception(heap / 5, WAIT_FOR_TURN);
-    recentWrites = new RecentWrites(store, heap / 32);
-    claimsBudget = new AtomicLong(heap / 32);
+    checkCaches = CheckCaches.of(store, BatchFiles.isUrl(store.storage().location()), heap);
   }
 
   /** Accepts local files, and the files under folders, as one batch. */
@@ -123,7 +120,8 @@ public final class Ingest implements AutoCloseable {
   public void submitOnlyNew(
       Submission submission, String format, Packing packing, InputStream sent, Answering answering)
       throws IOException {
-    try (Spool spool = new Spool(Path.of(System.getProperty("java.io.tmpdir")), claimsBudget)) {
+    try (Spool spool =
+        new Spool(Path.of(System.getProperty("java.io.tmpdir")), checkCaches.budget())) {
       receiveOnlyNew(submission, format, packing, sent, spool).writeTo(answering.begin());
     }
   }
@@ -179,7 +177,7 @@ public final class Ingest implements AutoCloseable {
   private OnlyNewAnswer receiveOnlyNew(
       Submission submission, String format, Packing packing, InputStream sent, Spool spool) {
     try (Intake intake = begin(submission);
-        OnlyNewUpload upload = new OnlyNewUpload(intake, recentWrites, spool, claimsBudget)) {
+        OnlyNewUpload upload = new OnlyNewUpload(intake, checkCaches, spool)) {
       if (!format.equals(InputFormat.of(intake.input()))) {
         throw new DeltaForgeException(
             ErrorCode.BAD_INPUT,

@@ -1,9 +1,9 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.engine.ingest.omit.CheckCaches;
 import dev.deltaforge.engine.ingest.omit.ClaimCheck;
 import dev.deltaforge.engine.ingest.omit.Claims;
 import dev.deltaforge.engine.ingest.omit.NoConflict;
-import dev.deltaforge.engine.ingest.omit.RecentWrites;
 import dev.deltaforge.engine.ingest.omit.Verdict;
 import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.source.Source;
@@ -16,7 +16,6 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.SegmentFile;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,18 +27,19 @@ final class OnlyNewUpload implements AutoCloseable {
   private static final int OFFERS = 64;
 
   private final Intake intake;
-  private final RecentWrites recent;
+  private final CheckCaches caches;
   private final Spool spool;
   private final Claims claims;
   private Staged lines;
   private Verdict verdict;
 
-  OnlyNewUpload(Intake intake, RecentWrites recent, Spool spool, AtomicLong budget) {
+  OnlyNewUpload(Intake intake, CheckCaches caches, Spool spool) {
     this.intake = intake;
-    this.recent = recent;
+    this.caches = caches;
     this.spool = spool;
     claims =
-        new Claims(intake.store(), intake.job().identity(), intake.input().name(), spool, budget);
+        new Claims(
+            intake.store(), intake.job().identity(), intake.input().name(), spool, caches.budget());
   }
 
   /** Writes the lines that were sent, and checks the claims of the others. */
@@ -68,7 +68,7 @@ final class OnlyNewUpload implements AutoCloseable {
 
   private Verdict check() {
     Store store = intake.store();
-    ClaimCheck check = new ClaimCheck(store, recent, intake.input(), claims, spool);
+    ClaimCheck check = new ClaimCheck(store, caches, intake.input(), claims, spool);
     Submission.Kind kind = intake.submission().kind();
     try {
       if (kind == Submission.Kind.CHANGES) {

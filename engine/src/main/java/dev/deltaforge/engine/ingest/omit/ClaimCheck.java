@@ -41,6 +41,7 @@ public final class ClaimCheck {
 
   private final Store store;
   private final RecentWrites recent;
+  private final PageCache pages;
   private final Input<?> input;
   private final Shape key;
   private final Claims claims;
@@ -55,9 +56,10 @@ public final class ClaimCheck {
   private long time = KeyEvents.KEPT;
   private boolean hadRecord;
 
-  public ClaimCheck(Store store, RecentWrites recent, Input<?> input, Claims claims, Spool spool) {
+  public ClaimCheck(Store store, CheckCaches caches, Input<?> input, Claims claims, Spool spool) {
     this.store = store;
-    this.recent = recent;
+    recent = caches.recent();
+    pages = caches.pages();
     this.input = input;
     this.key = input.keyShape();
     this.claims = claims;
@@ -74,7 +76,7 @@ public final class ClaimCheck {
 
   private Verdict ofChanges(End end) {
     addPending(end, claims.claimedKeys);
-    try (KeptFingerprints kept = new KeptFingerprints(store, end.base(), input.name())) {
+    try (KeptFingerprints kept = keptIn(end.base())) {
       for (Group events = new Group(claims.events.sorted(), key); events.nextKey(); ) {
         kept.lookUp(events.key(), current);
         replay(events);
@@ -134,8 +136,12 @@ public final class ClaimCheck {
     return Optional.of(new End(base, batches, accepted));
   }
 
+  private KeptFingerprints keptIn(State state) {
+    return new KeptFingerprints(store.partitions(), pages, state, input.name());
+  }
+
   private void addKept(State state) {
-    try (KeptFingerprints kept = new KeptFingerprints(store, state, input.name())) {
+    try (KeptFingerprints kept = keptIn(state)) {
       kept.forEachRow(record -> addEvent(record, Partitions.PREFIX, KeyEvents.KEPT, any -> true));
     }
   }

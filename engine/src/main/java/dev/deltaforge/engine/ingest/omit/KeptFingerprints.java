@@ -3,7 +3,7 @@ package dev.deltaforge.engine.ingest.omit;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.state.Sets;
-import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
@@ -23,20 +23,22 @@ final class KeptFingerprints implements AutoCloseable {
    */
   private static final int PARTITIONS_PER_READER = 32;
 
-  private final Store store;
+  private final int partitions;
+  private final FileSystem files;
   private final List<List<Segment>> sets;
   private SegmentReader reader;
   private List<SetCursor> cursors;
   private int range = -1;
 
-  KeptFingerprints(Store store, State state, String input) {
-    this.store = store;
+  KeptFingerprints(int partitions, PageCache pages, State state, String input) {
+    this.partitions = partitions;
     // A version whose job did not declare the input has its records, but no fingerprints.
     List<Segment> live = state.segments(Sets.fingerprints(input));
     sets =
         List.of(
             live.isEmpty() ? state.segments(Sets.records(input)) : live,
             state.segments(Sets.quarantined(input)));
+    files = pages.viewOf(sets.stream().flatMap(List::stream).toList());
   }
 
   /** Makes {@code out} the key's fingerprint, or empty if it has none. Keys should ascend. */
@@ -52,7 +54,7 @@ final class KeptFingerprints implements AutoCloseable {
   }
 
   void forEachRow(Consumer<Cursor> action) {
-    for (int partition = 0; partition < store.partitions(); partition++) {
+    for (int partition = 0; partition < partitions; partition++) {
       for (SetCursor set : cursorsFor(partition)) {
         for (set.selectPartition(partition); set.next(); ) {
           action.accept(set);
@@ -72,7 +74,7 @@ final class KeptFingerprints implements AutoCloseable {
     if (partition / PARTITIONS_PER_READER != range) {
       close();
       range = partition / PARTITIONS_PER_READER;
-      reader = new SegmentReader(store.storage());
+      reader = new SegmentReader(files);
       cursors = sets.stream().map(reader::set).toList();
     }
     return cursors;
