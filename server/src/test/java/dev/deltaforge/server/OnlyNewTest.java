@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.client.Accepted;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
+import dev.deltaforge.client.RecordSelection;
 import dev.deltaforge.server.Crawler.Line;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.ByteArrayOutputStream;
@@ -48,6 +49,31 @@ class OnlyNewTest extends ServerCase {
     assertThat(submit(List.of(new Line("a", "ape"), PAGES.get(1))).omitted()).isEqualTo(1);
 
     assertThat(published()).containsOnlyKeys("ape", "bee", "cat");
+  }
+
+  @Test
+  void resendsAPublishedRecordThatAPendingBatchReplaces() {
+    submit(PAGES);
+    client.run("auto");
+    Rig.submit(rival, "b", "bat");
+
+    assertThat(submit(PAGES).omitted()).isEqualTo(2);
+    assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
+  }
+
+  @Test
+  void aQuarantinedRecordIsOmittedAndStaysAsideUntilASnapshotLeavesItOut() {
+    submit(PAGES);
+    client.quarantine(RecordSelection.of("documents", "c"), "a test");
+    client.run("auto");
+
+    assertThat(submit(PAGES).omitted()).isEqualTo(3);
+    assertThat(published()).containsOnlyKeys("ant", "bee");
+
+    NewBatch snapshot = Rig.BATCH.withKind(NewBatch.Kind.CONFIRMED_SNAPSHOT);
+    client.submitOnlyNew(snapshot, fetch(PAGES.subList(0, 2)), cache);
+    client.run("auto");
+    assertThat(client.quarantined(null, 1).get("count").asInt()).isZero();
   }
 
   @Test

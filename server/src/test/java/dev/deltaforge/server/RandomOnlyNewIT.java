@@ -33,9 +33,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomOnlyNewIT extends ServerCase {
   /** So few keys and texts that records come back, and stale tags become true again. */
-  private static final int KEYS = 12;
+  private static final int KEYS = 8;
 
-  private static final int TEXTS = 3;
+  private static final int TEXTS = 2;
   private static final int WRITERS = 3;
 
   private record Sent(NewBatch batch, List<Line> lines) {}
@@ -46,6 +46,7 @@ class RandomOnlyNewIT extends ServerCase {
   private Random random;
   private Client plain;
   private List<Client> servers;
+  private int writer;
   private long omitted;
 
   static LongStream seeds() {
@@ -60,8 +61,8 @@ class RandomOnlyNewIT extends ServerCase {
     try (Rig reference = new Rig(folder.resolve("reference"))) {
       plain = Rig.client(reference.start());
       restartServers();
-      for (int round = 0; round < 15; round++) {
-        for (int steps = 1 + random.nextInt(14); steps > 0; steps--) {
+      for (int round = 0; round < 30; round++) {
+        for (int steps = 1 + random.nextInt(6); steps > 0; steps--) {
           takeAnyStep();
         }
         publishAndCompare();
@@ -72,6 +73,7 @@ class RandomOnlyNewIT extends ServerCase {
   }
 
   private void takeAnyStep() throws IOException {
+    writer = random.nextInt(WRITERS);
     String id = "batch " + random.nextLong();
     var record = new RecordSelection("documents", id, List.of(anyKey()), null);
     long version = plain.status().version() - random.nextInt(2);
@@ -92,7 +94,7 @@ class RandomOnlyNewIT extends ServerCase {
 
   private void submit(Sent sent) {
     history.add(sent);
-    assertThat(outcome(anyServer(), client -> place(submitAsAnyWriter(client, sent))))
+    assertThat(outcome(anyServer(), client -> place(submitAsWriter(client, sent))))
         .isEqualTo(
             outcome(plain, client -> place(client.submit(sent.batch(), fetch(sent.lines())))));
   }
@@ -107,18 +109,18 @@ class RandomOnlyNewIT extends ServerCase {
             throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The disk is away.");
           }
         };
-    Accepted accepted = submitAsAnyWriter(anyServer(), sent);
+    Accepted accepted = submitAsWriter(anyServer(), sent);
     rig.onStorage = method -> {};
     history.add(sent);
     assertThat(accepted.inputVersion())
         .isEqualTo(plain.submit(sent.batch(), fetch(sent.lines())).inputVersion());
   }
 
-  private Accepted submitAsAnyWriter(Client client, Sent sent) {
+  private Accepted submitAsWriter(Client client, Sent sent) {
     Accepted accepted =
         random.nextInt(6) == 0
             ? client.submit(sent.batch(), fetch(sent.lines()))
-            : client.submitOnlyNew(sent.batch(), fetch(sent.lines()), anyCache());
+            : client.submitOnlyNew(sent.batch(), fetch(sent.lines()), cache());
     omitted += accepted.omitted();
     return accepted;
   }
@@ -165,7 +167,7 @@ class RandomOnlyNewIT extends ServerCase {
 
   /** Loses a cache, cuts it, flips bits in it, or puts back what it held at the last call. */
   private void spoilACache() throws IOException {
-    try (Stream<Path> files = Files.list(Files.createDirectories(anyCache()))) {
+    try (Stream<Path> files = Files.list(Files.createDirectories(cache()))) {
       for (Path file : files.toList()) {
         byte[] bytes = Files.readAllBytes(file);
         byte[] older = oldCaches.put(file, bytes.clone());
@@ -190,7 +192,7 @@ class RandomOnlyNewIT extends ServerCase {
   private Sent changes(String id) {
     return new Sent(
         Rig.BATCH.withId(id),
-        Stream.generate(() -> anyLine(anyKey())).limit(random.nextInt(10)).toList());
+        Stream.generate(() -> anyLine(anyKey())).limit(random.nextInt(7)).toList());
   }
 
   private Sent snapshot(String id, NewBatch.Kind kind) {
@@ -204,23 +206,27 @@ class RandomOnlyNewIT extends ServerCase {
     return new Sent(Rig.BATCH.withId(id).withKind(kind), lines);
   }
 
-  /** Each text names its key, so the table of words shows the whole input. */
+  /**
+   * A writer mostly sends what it sent before, whatever others have written since. Each text names
+   * its key, so the table of words shows the whole input.
+   */
   private Line anyLine(String key) {
     if (random.nextInt(10) == 0) {
       return new Line(key, null);
     }
-    if (random.nextInt(4) == 0) {
-      lastTexts.remove(key);
+    String page = writer + key;
+    if (random.nextInt(8) == 0) {
+      lastTexts.remove(page);
     }
-    return new Line(key, lastTexts.computeIfAbsent(key, it -> it + "-" + random.nextInt(TEXTS)));
+    return new Line(key, lastTexts.computeIfAbsent(page, it -> key + "-" + random.nextInt(TEXTS)));
   }
 
   private String anyKey() {
     return "key" + random.nextInt(KEYS);
   }
 
-  private Path anyCache() {
-    return folder.resolve("cache" + random.nextInt(WRITERS));
+  private Path cache() {
+    return folder.resolve("cache" + writer);
   }
 
   private Client anyServer() {
