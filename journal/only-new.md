@@ -1,0 +1,79 @@
+# Sending only what is new
+
+**Problem.** A crawler refetches pages of which 98% are unchanged, and release 0.1 unpacks, parses, hashes and writes every one. The upload was
+over a quarter of a tick's cost and half of a recrawl's. We wanted the client to leave those pages out, with exactly the result of sending them.
+[The user's page](../docs/only-new.md) describes the design that we chose.
+
+## Who decides that a record is unchanged
+
+Only the last of these was built. The others lost on reasoning.
+
+| option | verdict |
+| --- | --- |
+| The client drops each line that it has sent before | Wrong as soon as a key has two writers, or after a rollback or a restore. Nobody would notice |
+| The client first asks which records the store has, and then sends the rest | Two requests, and the answer may be stale by the second, so the commit needs a check anyway |
+| The client computes the store's fingerprints, and needs no cache | It would need the store's secret and the engine's encoder. A hash of the raw line does not work, because `fetched_at` differs at each fetch |
+| The log holds the omissions, and the run checks them | The run looks the keys up anyway, on all workers. But a false claim would be found after the batch was accepted, when its body is gone |
+| **The server checks each omission before it accepts the batch** | Chosen. The log holds ordinary lines, so runs, clean-up, rollbacks and backups need no new rule |
+
+[Earlier](ingest.md) we rejected lookups at ingest for two reasons. One was that a version would have to be kept until the batch is published. That does not apply here, because
+a true claim means that the line changes nothing, so nothing refers to the old body. The other was a remote read for each line, and that one came true (below).
+
+An omitted line still counts towards the batch's content hash, through the fingerprint in its tag. That makes a repeat a duplicate, whatever it omits.
+
+## Cost on one machine
+
+The synthetic crawl with 400,000 pages, one gzip file for each batch, and warm servers that took turns on 4 cores of a heavily loaded machine. All tables had the same digests after every batch.
+The figures are core-seconds with compaction included, as means of 36 ticks and of 3 recrawls.
+
+| | tick: server | of that, the upload | client | recrawl: server | of that, the upload | client |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1 | 0.39 | 0.118 | 0.013 | 8.1 (7.1 to 8.6) | 4.4 | 0.25 |
+| only new, `d70d279` | 0.27 | 0.047 | 0.15 | 4.3 (3.9 to 4.7) | 0.80 | 5.6 |
+| 0.1, again | 0.37 | 0.103 | 0.013 | 7.5 (7.4 to 7.8) | 4.0 | 0.24 |
+| only new, `10a032f` | 0.28 | 0.041 | 0.13 | 3.7 (3.3 to 4.4) | 0.69 | 5.7 |
+
+The server costs 0.69 to 0.74 of 0.1 for a tick, and 0.49 to 0.53 for a recrawl. **The targets of 0.4 and 0.35 are missed by this change alone.** What is left is mostly the run, which
+costs 0.24 of the tick's 0.28, so even a free upload would not reach them.
+
+**The work moves more than it shrinks.** The client that sends everything only copies a file that is already compressed. This one unpacks, scans and hashes it, at 14 µs a line, so client and
+server together cost more than before. The client's figure includes gzip, which a crawler that passes its lines from memory does not pay.
+
+## A thousand writers at once
+
+A batch is checked without any lock, and the commit fails only if a batch in between wrote one of the omitted keys. To require that the log has not moved at all would let
+one writer in for each round. Small batches list their keys' hashes in the log, so that a thousand checks do not each open a thousand files.
+
+`OnlyNewCrowdIT` has 1,000 writers on three servers. In one of its tests, each of 200 keys has about ten writers that disagree, and 100 writers send whole lines.
+
+| after a conflict | writers that ended up sending everything, of 900 |
+| --- | --- |
+| the client tries the same again, four times at most (`d70d279`) | 8 |
+| **the answer names the contested records, which the next try sends, eight times at most** | 0 |
+
+The second also commits batches with a precondition ahead of the others that wait with them, and offers a batch more often. We did not measure these apart.
+
+## Lookups on HDFS
+
+We guessed that a lookup would cost far less than a page. On HDFS it cost eight times as much, since each upload read the indexes and blocks for its own keys.
+Here 1,000 clients upload a recrawl of 400,000 pages at once to three servers with heaps of 2 GiB. The store has 256 partitions, and the whole cluster shares 4 loaded cores.
+
+| core-seconds until all are accepted | servers | HDFS | slowest upload |
+| --- | --- | --- | --- |
+| each check reads for itself (`10a032f`), once, with lookups not yet warm | 153 | 226 | 90 s |
+| **checks share a cache of 32 KiB pages**, just after a restart | 41 | 34 | 32 s |
+| the same, twice more | 24 and 17 | 30 and 29 | 17 and 13 s |
+| whole lines as zstd, twice | 17 and 14 | 29 and 27 | 30 and 12 s |
+
+No writer had to send everything, and submitting the same lines whole afterwards changed no record. With 400 small pages for each upload, omitting them saves the cluster no CPU.
+Most of the cost seems to be that of a batch as such.
+
+**This does not scale to a very large store.** The cache has a sixteenth of the heap. Fingerprints beyond that cost remote reads again, which the first row puts at up to 1 ms for each omitted
+record. We did not measure a store of that size. Two designs would avoid those reads, and neither is built: the workers that cache a partition could answer its lookups,
+or tags could carry an input version, to be checked against a saved list of the keys that changed since.
+
+## How it is checked
+
+`RandomOnlyNewIT` gives one history to a store with plain writers and to one with only-new writers, and compares every answer and version. `OnlyNewTest` commits a rival's
+write, snapshot or rollback between a check and its commit. We planted four bugs by hand: no precondition, and a check that ignores pending batches, a pending rollback, or quarantined records.
+The second survived the one seed that we first tried, because all writers agreed on each page's text. Now each writer resends its own last revision, and two of three seeds find that bug.
