@@ -77,6 +77,18 @@ class OnlyNewTest extends ServerCase {
   }
 
   @Test
+  void theGuardOfSnapshotsCountsQuarantinedRecordsThatWereOmitted() {
+    submit(PAGES);
+    client.quarantine(RecordSelection.of("documents", "b"), "a test");
+    client.quarantine(RecordSelection.of("documents", "c"), "a test");
+    client.run("auto");
+    submit(PAGES);
+
+    NewBatch snapshot = Rig.BATCH.withKind(NewBatch.Kind.SNAPSHOT);
+    assertRefused(ErrorCode.BAD_USAGE, () -> client.submit(snapshot, fetch(PAGES.subList(0, 1))));
+  }
+
+  @Test
   void sendsOnlyTheRecordThatARivalChangedBetweenTheCheckAndTheCommit() {
     submit(PAGES);
     var raced = beforeTheNextCommit(() -> Rig.submit(rival, "b", "bat"));

@@ -129,7 +129,9 @@ class RandomOnlyNewIT extends ServerCase {
     onBoth(client -> client.run("auto").get("input_version"));
     onBoth(ServerCase::words);
     onBoth(RandomOnlyNewIT::setAside);
-    onBoth(client -> client.batches(Long.MAX_VALUE, 1).batches().get(0).kind());
+    onBoth(
+        client ->
+            client.batches(Long.MAX_VALUE, 6).batches().stream().map(it -> it.kind()).toList());
     if (random.nextBoolean()) {
       onBoth(client -> client.clean(2).isObject());
     }

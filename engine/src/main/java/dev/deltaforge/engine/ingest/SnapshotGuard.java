@@ -91,6 +91,8 @@ final class SnapshotGuard {
       // The records start with their keys too. They are only dearer to read.
       sample = kept(state.segments(records));
     }
+    // Quarantined records count whether or not a pending batch brings them again, or omits them.
+    sample.addAll(kept(state.segments(Sets.quarantined(input.name()))));
     apply(pending, sample);
     return sample;
   }

@@ -6,7 +6,6 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Group;
-import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.Store;
@@ -97,7 +96,7 @@ public final class ClaimCheck {
     addKept(end.base());
     addPending(end, any -> true);
     Deletions deletions = new Deletions(file);
-    long records = -end.base().digest(Sets.quarantined(input.name())).rows();
+    long records = 0;
     long deleted = 0;
     for (Group events = new Group(claims.events.sorted(), key); events.nextKey(); ) {
       current.truncate(0);
