@@ -78,5 +78,6 @@ or tags could carry an input version, to be checked against a saved list of the 
 write, snapshot or rollback between a check and its commit. We planted four bugs by hand: no precondition, and a check that ignores pending batches, a pending rollback, or quarantined records.
 The second survived the one seed that we first tried, because all writers agreed on each page's text. Now each writer resends its own last revision, and two of three seeds find that bug.
 
-Three of 40 seeds then found a real difference. The guard against a snapshot that deletes most of its input counted a quarantined record only if a pending batch had sent it again,
-so an omission changed its verdict. It now counts all quarantined records, which a snapshot deletes like any others.
+A wider run of seeds then found two real differences, both in the guard against a snapshot that deletes most of its input. The guard counted a quarantined record only if a
+pending batch had sent it again, so an omission changed its verdict. It now counts all quarantined records, which a snapshot deletes like any others.
+And a snapshot with omissions could get past the guard by deleting records with explicit lines, which our check had not counted.

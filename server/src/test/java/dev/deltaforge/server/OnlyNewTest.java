@@ -89,6 +89,15 @@ class OnlyNewTest extends ServerCase {
   }
 
   @Test
+  void aSnapshotWhoseOwnLinesDeleteMostRecordsMustBeConfirmed() {
+    submit(PAGES);
+    byte[] lines = fetch(List.of(PAGES.get(0), new Line("b", null), new Line("c", null)));
+
+    NewBatch snapshot = Rig.BATCH.withKind(NewBatch.Kind.SNAPSHOT);
+    assertRefused(ErrorCode.BAD_USAGE, () -> client.submitOnlyNew(snapshot, lines, cache));
+  }
+
+  @Test
   void sendsOnlyTheRecordThatARivalChangedBetweenTheCheckAndTheCommit() {
     submit(PAGES);
     var raced = beforeTheNextCommit(() -> Rig.submit(rival, "b", "bat"));

@@ -102,8 +102,9 @@ public final class ClaimCheck {
       current.truncate(0);
       boolean mentioned = replay(events);
       records += hadRecord ? 1 : 0;
+      // Like the guard, this counts the snapshot's own delete lines too.
+      deleted += hadRecord && (!mentioned || current.length() == 0) ? 1 : 0;
       if (hadRecord && !mentioned) {
-        deleted++;
         deletions.add(events.key());
       }
     }
