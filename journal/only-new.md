@@ -55,7 +55,7 @@ The second also commits batches with a precondition ahead of the others that wai
 
 ## Lookups on HDFS
 
-We guessed that a lookup would cost far less than a page. On HDFS it cost eight times as much, since each upload read the indexes and blocks for its own keys.
+The first version assumed that a lookup costs far less than a page. On HDFS it cost eight times as much as sending whole lines, since each upload read the indexes and blocks for its own keys.
 Here 1,000 clients upload a recrawl of 400,000 pages at once to three servers with heaps of 2 GiB. The store has 256 partitions, and the whole cluster shares 4 loaded cores.
 
 | core-seconds until all are accepted | servers | HDFS | slowest upload |
