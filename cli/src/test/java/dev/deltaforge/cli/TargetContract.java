@@ -82,12 +82,9 @@ abstract class TargetContract {
         .isTrue();
     json("run", target);
     assertThat(Notebook.counts(run("get", target, "words").lines())).isEqualTo(book.expected());
-    assertThat(
-            run("submit", target, again, "--only-new", cache)
-                .succeeded()
-                .out()
-                .contains("Omitted 3 records"))
-        .isEqualTo(isRemote());
+    var repeated = run("submit", target, again, "--only-new", cache).succeeded();
+    assertThat(repeated.out().contains("Omitted 3 records")).isEqualTo(isRemote());
+    assertThat(repeated.err().contains("--only-new has no effect")).isEqualTo(!isRemote());
     run("submit", target, again, book.file("{"), "--only-new", cache).failed(2, "line 1 of");
   }
 

@@ -74,11 +74,19 @@ final class JsonMembers {
   }
 
   private void skipString() {
-    int i = at + 1;
-    while (i < lineEnd && bytes[i] != '"') {
-      i += bytes[i] == '\\' ? 2 : 1;
+    do {
+      at = ByteSearch.indexOf(bytes, at + 1, lineEnd, '"');
+    } while (at < lineEnd && isEscaped(at));
+    at = Math.min(at + 1, lineEnd);
+  }
+
+  /** Returns whether an odd number of backslashes precede a quote inside a string. */
+  private boolean isEscaped(int quote) {
+    int first = quote;
+    while (bytes[first - 1] == '\\') {
+      first--;
     }
-    at = Math.min(i + 1, lineEnd);
+    return (quote - first) % 2 == 1;
   }
 
   /** Moves to the comma or the brace that follows the value. */

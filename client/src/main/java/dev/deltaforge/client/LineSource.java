@@ -62,15 +62,15 @@ record LineSource(String name, Opener opener) {
       int filled = 0;
       for (int count; (count = in.read(buffer, filled, buffer.length - filled)) >= 0; ) {
         int start = 0;
-        for (int at = filled; at < filled + count; at++) {
-          if (buffer[at] == '\n') {
-            if (at - start == last.length
-                && Arrays.equals(buffer, start, at, last, 0, last.length)) {
-              return;
-            }
-            handler.accept(buffer, start, at);
-            start = at + 1;
+        int end = filled + count;
+        int at = ByteSearch.indexOf(buffer, filled, end, '\n');
+        while (at < end) {
+          if (Arrays.equals(buffer, start, at, last, 0, last.length)) {
+            return;
           }
+          handler.accept(buffer, start, at);
+          start = at + 1;
+          at = ByteSearch.indexOf(buffer, start, end, '\n');
         }
         filled += count - start;
         if (start > 0) {

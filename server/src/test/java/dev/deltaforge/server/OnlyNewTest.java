@@ -3,6 +3,7 @@ package dev.deltaforge.server;
 import static dev.deltaforge.server.Crawler.fetch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.client.Accepted;
 import dev.deltaforge.client.Client;
@@ -59,6 +60,33 @@ class OnlyNewTest extends ServerCase {
 
     assertThat(submit(PAGES).omitted()).isEqualTo(2);
     assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
+  }
+
+  @Test
+  void judgesARepeatedKeyWhereEachOfItsLinesStands() {
+    submit(PAGES);
+    client.run("auto");
+
+    submit(
+        List.of(
+            new Line("a", "ape"),
+            PAGES.get(0),
+            new Line("b", null),
+            PAGES.get(1),
+            PAGES.get(2),
+            new Line("c", "cow")));
+
+    assertThat(published()).containsOnlyKeys("ant", "bee", "cow");
+  }
+
+  @Test
+  void refusesAnIdAgainIfOnlyTheOmittedRecordsDiffer() {
+    submit(PAGES);
+    client.submitOnlyNew(Rig.BATCH, fetch(PAGES.subList(0, 2)), cache);
+
+    assertThatThrownBy(() -> client.submitOnlyNew(Rig.BATCH, fetch(PAGES.subList(1, 3)), cache))
+        .hasMessageContaining(Rig.BATCH.id());
+    assertThat(client.status().accepted()).isEqualTo(2);
   }
 
   @Test

@@ -49,6 +49,11 @@ record ServerTarget(Client client) implements Target {
         submission, locations, (batch, files) -> client.submitOnlyNew(batch, files, cache));
   }
 
+  @Override
+  public boolean uploads(List<String> locations) {
+    return locations.stream().noneMatch(BatchFiles::isUrl);
+  }
+
   private Submitted submit(
       Submission submission,
       List<String> locations,
@@ -57,9 +62,9 @@ record ServerTarget(Client client) implements Target {
     NewBatch.Kind kind = NewBatch.Kind.valueOf(submission.kind().name());
     NewBatch batch = new NewBatch(input, submission.id(), kind);
     Accepted accepted =
-        locations.stream().anyMatch(BatchFiles::isUrl)
-            ? client.takeOver(batch, locations)
-            : upload.apply(batch, BatchFiles.of(locations.stream().map(Path::of).toList()));
+        uploads(locations)
+            ? upload.apply(batch, BatchFiles.of(locations.stream().map(Path::of).toList()))
+            : client.takeOver(batch, locations);
     return submitted(accepted);
   }
 

@@ -51,6 +51,9 @@ public final class SubmitCommand extends WorkCommand {
   @Override
   protected int call(Target target) {
     require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
+    if (cache != null && !target.uploads(paths)) {
+      err().println("--only-new has no effect here, because nothing is uploaded to a server.");
+    }
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
