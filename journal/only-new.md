@@ -39,6 +39,9 @@ costs 0.24 of the tick's 0.28, so even a free upload would not reach them.
 **The work moves more than it shrinks.** The client that sends everything only copies a file that is already compressed. This one unpacks, scans and hashes it, at 14 µs a line, so client and
 server together cost more than before. The client's figure includes gzip, which a crawler that passes its lines from memory does not pay.
 
+An independent review made the client scan eight bytes at a time. On a busy machine, a warm client's batch of 60,000 unchanged pages went from a median of 0.81
+core-seconds (0.70 to 1.13) to 0.70 (0.57 to 0.81), in eight uploads each. We had hoped to halve it, but `zcat` alone takes 0.7 for those files, so gzip seems to be most of what is left.
+
 ## A thousand writers at once
 
 A batch is checked without any lock, and the commit fails only if a batch in between wrote one of the omitted keys. To require that the log has not moved at all would let
@@ -81,3 +84,6 @@ The second survived the one seed that we first tried, because all writers agreed
 A wider run of seeds then found two real differences, both in the guard against a snapshot that deletes most of its input. The guard counted a quarantined record only if a
 pending batch had sent it again, so an omission changed its verdict. It now counts all quarantined records, which a snapshot deletes like any others.
 And a snapshot with omissions could get past the guard by deleting records with explicit lines, which our check had not counted.
+
+The review also wrote requests by hand. A tag with a changed digit, another handle or another key was not accepted. But a delete that carried its record's valid tag was taken for
+an omission, and so was dropped. Our client never sends such a line, and the server now refuses it.

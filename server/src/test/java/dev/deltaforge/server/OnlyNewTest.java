@@ -11,9 +11,16 @@ import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.client.RecordSelection;
 import dev.deltaforge.server.Crawler.Line;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -87,6 +94,24 @@ class OnlyNewTest extends ServerCase {
     assertThatThrownBy(() -> client.submitOnlyNew(Rig.BATCH, fetch(PAGES.subList(1, 3)), cache))
         .hasMessageContaining(Rig.BATCH.id());
     assertThat(client.status().accepted()).isEqualTo(2);
+  }
+
+  /** A client that looks its tags up by key alone would send this. */
+  @Test
+  void refusesADeleteThatCarriesItsRecordsTag() throws Exception {
+    String input = rig.start().url() + "/v1/inputs";
+    String format =
+        Json.WIRE.mapper().readTree(send("GET", input, "")).findValue("format").asText();
+    String url = input + "/documents/batches/%s/only-new?format=%s";
+    String query = URLEncoder.encode(format, UTF_8);
+    String whole = "ab".repeat(24) + " {\"id\": \"a\", \"text\": \"ant\"}";
+    String label = send("PUT", url.formatted("first", query), whole).lines().toList().get(1);
+
+    String answer =
+        send("PUT", url.formatted("second", query), label + " {\"id\": \"a\", \"deleted\": true}");
+
+    assertThat(answer).contains("is a delete");
+    assertThat(client.status().accepted()).isEqualTo(1);
   }
 
   @Test
@@ -267,6 +292,12 @@ class OnlyNewTest extends ServerCase {
           }
         };
     return fired;
+  }
+
+  private static String send(String method, String url, String body) throws Exception {
+    var request =
+        HttpRequest.newBuilder(URI.create(url)).method(method, BodyPublishers.ofString(body));
+    return HttpClient.newHttpClient().send(request.build(), BodyHandlers.ofString()).body();
   }
 
   private Accepted submit(List<Line> lines) {

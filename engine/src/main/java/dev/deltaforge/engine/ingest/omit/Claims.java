@@ -143,6 +143,10 @@ public final class Claims implements AutoCloseable {
       if (line.labelLength() == 2 * Tags.HANDLE) {
         return null;
       }
+      if (line.isDelete()) {
+        // To take this for a claim would drop the delete.
+        throw new BadLineException("is a delete, and so must have no tag");
+      }
       byte[] fingerprint = tags.fingerprint(label);
       long keyHash = begin(line);
       row.writeBytes(fingerprint, 0, Parts.FINGERPRINT);
