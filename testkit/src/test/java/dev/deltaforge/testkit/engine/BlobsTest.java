@@ -417,6 +417,22 @@ class BlobsTest {
     return folder.resolve("store").resolve(blobs().get(0).dictionary().file());
   }
 
+  @Test
+  void largeRecordsReachTheMapsWithoutAFetchStageAndSmallOnesWithOne() {
+    boilerplate = "x".repeat(20_000);
+    assertThat(stageNames(publish(0, PAGES, 1, 0))).doesNotContain("fetch pages");
+    assertThat(stageNames(publish(10, 20, 2, 1))).doesNotContain("fetch pages");
+
+    submit(15, 25, 3, 2);
+    boilerplate = "";
+    assertThat(stageNames(publish(20, 30, 4, 3))).contains("fetch pages");
+    assertExact();
+  }
+
+  private static List<String> stageNames(RunReport report) {
+    return report.stages().stream().map(stage -> stage.name()).toList();
+  }
+
   private RunReport publish(int from, int to, int style, int firstLink) {
     submit(from, to, style, firstLink);
     return driver.run();
