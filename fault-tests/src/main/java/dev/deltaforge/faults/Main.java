@@ -59,13 +59,18 @@ public final class Main {
       @Option(names = "--minutes", paramLabel = "N", defaultValue = "20") double minutes,
       @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
       @Option(names = "--overlap", paramLabel = "N", defaultValue = "1") int overlap,
+      @Option(
+              names = "--repairs",
+              description = "Also roll back, quarantine, cancel and send a poison page.")
+          boolean repairs,
       @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only,
       @Option(names = "--errands", description = "Also send snapshots, pin, back up and deploy.")
           boolean errands)
       throws IOException {
     Duration length = Duration.ofSeconds((long) (minutes * 60));
     LongRun run =
-        new LongRun(Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands);
+        new LongRun(
+            Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands, repairs);
     return verdict(target == Target.CLUSTER ? run.onCluster() : run.onLocalStore());
   }
 

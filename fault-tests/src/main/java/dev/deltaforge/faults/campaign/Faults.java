@@ -1,6 +1,7 @@
 package dev.deltaforge.faults.campaign;
 
 import dev.deltaforge.faults.campaign.Fault.Company;
+import dev.deltaforge.faults.history.Clock;
 import dev.deltaforge.faults.load.Load;
 import dev.deltaforge.faults.product.Daemon;
 import dev.deltaforge.faults.product.Deployment;
@@ -21,6 +22,9 @@ import java.util.Random;
 record Faults(Deployment deployment, Load load, Disks disks, Random random) {
   private static final List<String> SKEWS = List.of("+10m", "-10m", "+2d", "-2d");
   private static final List<String> STEPS = List.of("mkdir", "fsync", "link", "rename", "unlink");
+
+  /** About how long a server takes from the poison page's arrival to the version without it. */
+  private static final int CONTAINMENT_MILLIS = 5000;
 
   List<Fault> ofLocalStore() {
     Aim server = Aim.OTHER_SERVER;
@@ -56,8 +60,25 @@ record Faults(Deployment deployment, Load load, Disks disks, Random random) {
         new Fault("flipped state", Company.NONE, List.of(), none -> flipState()));
   }
 
+  /**
+   * Returns faults that strike a server while it is finding the poison page or setting it aside.
+   */
+  List<Fault> amidPoison(Aim server) {
+    return List.of(
+        Fault.of("kill amid poison", server, hit -> Signals.kill(afterPoison(hit)))
+            .with(Company.FIRST),
+        Fault.of("freeze amid poison", server, hit -> Signals.freeze(afterPoison(hit)))
+            .with(Company.FIRST));
+  }
+
   Fault fullDisk(Aim aim) {
     return Fault.of("full disk", aim, hit -> disks.fill(hit.get(0)));
+  }
+
+  private List<Daemon> afterPoison(List<Daemon> victims) {
+    load.repairers().awaitPoison();
+    Clock.pause(random.nextInt(CONTAINMENT_MILLIS));
+    return victims;
   }
 
   private Cure skew(List<Daemon> victims) {

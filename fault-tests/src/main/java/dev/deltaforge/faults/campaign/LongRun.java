@@ -3,6 +3,7 @@ package dev.deltaforge.faults.campaign;
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.oracle.Poison;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
@@ -13,6 +14,7 @@ import dev.deltaforge.faults.strike.Network;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,9 +27,18 @@ import java.util.regex.Pattern;
  * @param overlap the most faults in one round
  * @param only picks faults by their kind and aims, as in {@code freeze [JOURNAL]}
  * @param errands whether the load has snapshots, pins, backups and deployments too
+ * @param repairs whether it has rollbacks, quarantines, cancellations and a poison page instead,
+ *     with snapshots, backups and deployments
  */
 public record LongRun(
-    Cli cli, Path folder, long seed, Duration length, int overlap, Pattern only, boolean errands) {
+    Cli cli,
+    Path folder,
+    long seed,
+    Duration length,
+    int overlap,
+    Pattern only,
+    boolean errands,
+    boolean repairs) {
   private static final Map<String, Integer> DAEMONS_WITH_DISKS =
       Map.of(
           "zookeeper",
@@ -75,7 +86,11 @@ public record LongRun(
             disks.backUp(daemons.get(random.nextInt(daemons.size())));
             Clock.await("three replicas of each block", cluster::isFullyReplicated);
           };
-      return play(campaign, faults, beforeRound, hand -> hold(campaign, hand));
+      return play(
+          campaign,
+          withPoison(faults, common, Aim.LEADING_SERVER),
+          beforeRound,
+          hand -> hold(campaign, hand));
     }
   }
 
@@ -86,14 +101,32 @@ public record LongRun(
         Campaign campaign = begin(servers)) {
       Faults faults = new Faults(servers, campaign.load(), disks, new Random(seed));
       return play(
-          campaign, faults.ofLocalStore(), () -> {}, hand -> Clock.pause(MANY_VERSIONS_MILLIS));
+          campaign,
+          withPoison(faults.ofLocalStore(), faults, Aim.OTHER_SERVER),
+          () -> {},
+          hand -> Clock.pause(MANY_VERSIONS_MILLIS));
     }
   }
 
+  /** With repairs, about one fault in four is timed to meet an automatic quarantine. */
+  private List<Fault> withPoison(List<Fault> usual, Faults common, Aim server) {
+    List<Fault> faults = new ArrayList<>(usual);
+    while (repairs && faults.size() < usual.size() * 4 / 3) {
+      faults.addAll(common.amidPoison(server));
+    }
+    return faults;
+  }
+
   private Campaign begin(Deployment deployment) throws IOException {
+    if (repairs) {
+      deployment.quarantineAbove(Poison.BUDGET);
+    }
     deployment.start(Map.of());
     Campaign campaign = new Campaign(deployment, seed, folder.resolve("history.jsonl"));
-    if (errands) {
+    if (repairs) {
+      campaign.load().addRepairs();
+      campaign.load().addOperator(deployment.access(), folder);
+    } else if (errands) {
       campaign.addErrands();
     }
     return campaign;
@@ -121,7 +154,10 @@ public record LongRun(
       return campaign.giveUp(stuck.getMessage());
     }
     Report report = campaign.finish();
-    return errands ? report.alsoDue(Promise.values()) : report;
+    if (repairs) {
+      return report.alsoDue(Promise.ofRepairs()).alsoDue(Promise.BACKED_UP, Promise.DEPLOYED);
+    }
+    return errands ? report.alsoDue(Promise.ofErrands()) : report;
   }
 
   private static void hold(Campaign campaign, List<Fault> hand) {

@@ -6,6 +6,8 @@ import static dev.deltaforge.faults.check.Promise.SERVED;
 import static dev.deltaforge.faults.check.Promise.WHOLE;
 
 import dev.deltaforge.faults.history.Event.Acknowledged;
+import dev.deltaforge.faults.history.Event.CancelAsked;
+import dev.deltaforge.faults.history.Event.Declined;
 import dev.deltaforge.faults.history.Event.Described;
 import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Failed;
@@ -40,7 +42,9 @@ public final class Checker {
     checker.checkFailures();
     Errands.check(history, checker.findings);
     Timeline.check(history, checker.findings);
-    Contents.check(history, new InputOrder(history, checker.findings), checker.findings);
+    InputOrder order = new InputOrder(history, checker.findings);
+    Repairs.check(history, order, checker.findings);
+    Contents.check(history, order, checker.findings);
     return checker.findings;
   }
 
@@ -91,7 +95,10 @@ public final class Checker {
           PUBLISHED, ack.inputVersion() <= published, "A batch was never published", ack);
     }
     Set<String> answered =
-        history.all(Acknowledged.class).map(Acknowledged::id).collect(Collectors.toSet());
+        Stream.concat(
+                history.all(Acknowledged.class).map(Acknowledged::id),
+                history.all(Declined.class).map(Declined::id))
+            .collect(Collectors.toSet());
     for (String id : history.all(Sent.class).map(Sent::id).toList()) {
       findings.expect(
           SERVED, answered.contains(id), "A batch was not taken even after the faults", id);
@@ -101,8 +108,12 @@ public final class Checker {
   private void checkFailures() {
     List<Stuck> stuck = history.all(Stuck.class).toList();
     findings.expect(SERVED, stuck.isEmpty(), "The system did not recover", stuck);
+    List<CancelAsked> cancels = history.all(CancelAsked.class).toList();
     for (Failed failure : history.all(Failed.class).toList()) {
-      boolean fair = isPutOff(failure.status()) || failure.status() == EXPIRED;
+      boolean fair =
+          isPutOff(failure.status())
+              || failure.status() == EXPIRED
+              || Repairs.mayHaveBeenCancelled(failure, cancels);
       findings.expect(SERVED, fair, "A sound request was refused", failure);
     }
   }

@@ -11,12 +11,16 @@ import dev.deltaforge.faults.history.Event.Changed;
 import dev.deltaforge.faults.history.Event.Described;
 import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Head;
+import dev.deltaforge.faults.history.Event.KeptInput;
+import dev.deltaforge.faults.history.Event.Operation;
 import dev.deltaforge.faults.history.Event.Read;
 import dev.deltaforge.faults.history.Event.Restored;
 import dev.deltaforge.faults.history.Event.Sent;
+import dev.deltaforge.faults.history.Event.SetAside;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.history.Tally;
 import dev.deltaforge.faults.oracle.Crawl;
+import dev.deltaforge.faults.oracle.Poison;
 import dev.deltaforge.faults.oracle.Tables;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +62,21 @@ final class Contents {
           .distinct()
           .forEach(version -> contents.plan(version.head(), () -> contents.checkSizes(version)));
     }
-    contents.replay(order.batches());
+    history
+        .all(SetAside.class)
+        .forEach(list -> contents.plan(list.head(), () -> contents.checkQuarantine(list)));
+    NavigableMap<Long, Sent> batches = order.batches();
+    history
+        .all(KeptInput.class)
+        .forEach(input -> contents.plan(input.head(), () -> contents.checkInput(input, batches)));
+    contents.replay(batches);
+    if (batches.values().stream().anyMatch(batch -> batch.lines().equals(Poison.LINE))) {
+      history
+          .all(Described.class)
+          .map(seen -> seen.description().head())
+          .distinct()
+          .forEach(contents::checkContained);
+    }
     List.copyOf(contents.checksByInput.values()).parallelStream()
         .forEach(checks -> checks.forEach(Runnable::run));
   }
@@ -70,20 +88,65 @@ final class Contents {
 
   /** Fills in the crawl of each input version that some check needs. */
   private void replay(NavigableMap<Long, Sent> batches) {
+    batches.values().stream()
+        .map(Sent::operation)
+        .filter(operation -> operation != null && operation.to() != null)
+        .forEach(rollback -> crawls.put(rollback.to().inputVersion(), Crawl.EMPTY));
     Crawl crawl = Crawl.EMPTY;
     long reached = 0;
     for (var wanted : crawls.entrySet()) {
-      List<String> lines = new ArrayList<>();
       for (Sent batch : batches.subMap(reached, false, wanted.getKey(), true).values()) {
-        if (batch.snapshot()) {
-          crawl = Crawl.EMPTY;
-          lines.clear();
-        }
-        lines.add(batch.lines());
+        crawl = after(crawl, batch);
       }
-      crawl = crawl.after(String.join("\n", lines));
       reached = wanted.getKey();
       wanted.setValue(crawl);
+    }
+  }
+
+  private Crawl after(Crawl crawl, Sent batch) {
+    Operation operation = batch.operation();
+    if (operation == null) {
+      return batch.snapshot() ? crawl.afterSnapshot(batch.lines()) : crawl.after(batch.lines());
+    }
+    return switch (operation.kind()) {
+      case QUARANTINE -> crawl.withQuarantine(operation.line(), true);
+      case RELEASE -> crawl.withQuarantine(operation.line(), false);
+      case ROLLBACK, UNCONFIRMED_ROLLBACK -> crawls.get(operation.to().inputVersion());
+    };
+  }
+
+  private void checkQuarantine(SetAside list) {
+    List<String> right = crawls.get(list.head().inputVersion()).quarantined();
+    findings.expect(
+        Promise.SET_ASIDE,
+        right.equals(list.urls()),
+        "The quarantine is not the oracle's",
+        list,
+        right);
+  }
+
+  /** Once there has been a rollback, every later input depends on it. */
+  private void checkInput(KeptInput input, NavigableMap<Long, Sent> batches) {
+    boolean rolledBack =
+        batches.headMap(input.head().inputVersion(), true).values().stream()
+            .anyMatch(batch -> batch.operation() != null && batch.operation().to() != null);
+    Tally right = Tally.of(crawls.get(input.head().inputVersion()).records());
+    findings.expect(
+        rolledBack ? Promise.ROLLED_BACK : EXACT,
+        right.equals(input.records()),
+        "The kept input is not the oracle's",
+        input,
+        right);
+  }
+
+  private void checkContained(Head head) {
+    Crawl crawl = crawls.getOrDefault(head.inputVersion(), Crawl.EMPTY);
+    if (crawl.hasLivePoison() || crawl.quarantined().contains(Poison.URL)) {
+      findings.expect(
+          Promise.CONTAINED,
+          !crawl.hasLivePoison(),
+          "A version left out the poison page without a batch that says so",
+          head);
     }
   }
 

@@ -5,10 +5,15 @@ import static dev.deltaforge.faults.check.Promise.ONCE;
 import dev.deltaforge.faults.history.Event.Acknowledged;
 import dev.deltaforge.faults.history.Event.Began;
 import dev.deltaforge.faults.history.Event.Described;
+import dev.deltaforge.faults.history.Event.Kind;
+import dev.deltaforge.faults.history.Event.Listed;
 import dev.deltaforge.faults.history.Event.Misused;
+import dev.deltaforge.faults.history.Event.Operation;
+import dev.deltaforge.faults.history.Event.Place;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.History;
+import dev.deltaforge.faults.oracle.Poison;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +27,11 @@ import java.util.TreeMap;
  * all must tell one story.
  */
 final class InputOrder {
+  /** How the ids begin that a server gives to its own quarantines. */
+  static final String AUTOMATIC = "quarantine-";
+
   private final Findings findings;
+  private final boolean poisoned;
   private final Began began;
   private final Map<String, Sent> sent = new HashMap<>();
   private final Map<Long, String> idAt = new HashMap<>();
@@ -32,6 +41,7 @@ final class InputOrder {
     this.findings = findings;
     began = history.beginning();
     history.all(Sent.class).forEach(batch -> sent.put(batch.id(), batch));
+    poisoned = sent.values().stream().anyMatch(batch -> batch.lines().equals(Poison.LINE));
     Set<String> calledNew = new HashSet<>();
     for (Acknowledged ack : history.all(Acknowledged.class).toList()) {
       place(ack.id(), ack.inputVersion(), ack);
@@ -39,6 +49,12 @@ final class InputOrder {
           ONCE, ack.duplicate() || calledNew.add(ack.id()), "A batch was new twice", ack);
     }
     history.all(Described.class).forEach(this::placeBatchesOf);
+    for (Place listed :
+        history.all(Listed.class).flatMap(list -> list.batches().stream()).toList()) {
+      place(listed.id(), listed.inputVersion(), listed);
+      findings.expect(
+          ONCE, isExpected(listed.id()), "The log has a batch that it must not", listed);
+    }
     for (Misused misuse : history.all(Misused.class).toList()) {
       boolean refused = misuse.status() == misuse.expected() || Checker.isPutOff(misuse.status());
       findings.expect(ONCE, refused, "A bad batch or a reused id was not refused as such", misuse);
@@ -51,13 +67,20 @@ final class InputOrder {
     }
   }
 
-  /** Returns this load's batches, by their places. */
+  /**
+   * Returns this load's batches, by their places. A server's own quarantine is taken to name the
+   * poison page, so one that names any other page shows as a wrong answer.
+   */
   NavigableMap<Long, Sent> batches() {
     NavigableMap<Long, Sent> batches = new TreeMap<>();
     idAt.forEach(
         (place, id) -> {
           if (sent.containsKey(id)) {
             batches.put(place, sent.get(id));
+          } else if (isAutomatic(id)) {
+            batches.put(
+                place,
+                new Sent(0, id, "", false, new Operation(Kind.QUARANTINE, Poison.LINE, null)));
           }
         });
     return batches;
@@ -68,10 +91,17 @@ final class InputOrder {
     long place = version.description().head().inputVersion() - ids.size();
     for (String id : ids) {
       place(id, ++place, version.description().head());
-      boolean foreign = began.shared() && !id.startsWith(began.tag());
-      findings.expect(
-          ONCE, foreign || sent.containsKey(id), "A version has a batch that it must not", id);
+      findings.expect(ONCE, isExpected(id), "A version has a batch that it must not", id);
     }
+  }
+
+  private boolean isExpected(String id) {
+    boolean foreign = began.shared() && !id.startsWith(began.tag());
+    return foreign || sent.containsKey(id) || isAutomatic(id);
+  }
+
+  private boolean isAutomatic(String id) {
+    return poisoned && id.startsWith(AUTOMATIC);
   }
 
   private void place(String id, long place, Object source) {

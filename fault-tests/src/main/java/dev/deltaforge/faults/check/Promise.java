@@ -24,10 +24,31 @@ public enum Promise {
   /** A backup has every batch that was accepted before it began, with its id, and is exact. */
   BACKED_UP,
   /** A run that is asked for after a deployment uses the new code, and the old never returns. */
-  DEPLOYED;
+  DEPLOYED,
+  /**
+   * A rollback restores its version's input, lists what it undoes, keeps that version until it is
+   * published, and undoes no pending batch unless it is confirmed.
+   */
+  ROLLED_BACK,
+  /** A quarantine or a release changes only the revision that it names, and the list says so. */
+  SET_ASIDE,
+  /** The server gets past a poison page, and does so by a visible batch that sets it aside. */
+  CONTAINED,
+  /** A verification that is said to have been cancelled has no result. */
+  CANCELLED;
+
+  /** Returns the promises that need the operations with which an operator repairs a store. */
+  public static Set<Promise> ofRepairs() {
+    return EnumSet.range(ROLLED_BACK, CANCELLED);
+  }
+
+  /** Returns the promises that a load with snapshots, pins, backups and deployments tests. */
+  public static Set<Promise> ofErrands() {
+    return EnumSet.range(EXACT, DEPLOYED);
+  }
 
   /** Returns the promises that every load puts to the test. The others need errands. */
   public static Set<Promise> ofEveryLoad() {
-    return EnumSet.complementOf(EnumSet.of(PINNED, BACKED_UP, DEPLOYED));
+    return EnumSet.range(EXACT, SERVED);
   }
 }

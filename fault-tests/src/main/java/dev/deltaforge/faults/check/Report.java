@@ -49,7 +49,11 @@ public record Report(History history, Findings findings, Set<Promise> due) {
   }
 
   public Report alsoDue(Promise... more) {
-    return new Report(history, findings, Sets.union(due, Set.of(more)));
+    return alsoDue(Set.of(more));
+  }
+
+  public Report alsoDue(Set<Promise> more) {
+    return new Report(history, findings, Sets.union(due, more));
   }
 
   public boolean passed() {
@@ -87,7 +91,7 @@ public record Report(History history, Findings findings, Set<Promise> due) {
       List<Breach> breaches =
           findings.breaches().stream().filter(one -> one.promise() == promise).toList();
       out.format(
-          "%-10s %,9d checks, %d broken%n", promise, findings.checks(promise), breaches.size());
+          "%-11s %,9d checks, %d broken%n", promise, findings.checks(promise), breaches.size());
       for (Breach breach : breaches.subList(0, Math.min(SHOWN_BREACHES, breaches.size()))) {
         out.format(
             "    %s: %s%n",
@@ -166,6 +170,9 @@ public record Report(History history, Findings findings, Set<Promise> due) {
         history.all(Sent.class).filter(Sent::snapshot).count(),
         history.all(Restored.class).count(),
         history.all(Pinned.class).filter(pin -> fences.contains(pin.version())).count());
+    if (history.all(Sent.class).anyMatch(batch -> batch.operation() != null)) {
+      out.format("%s%n", Repairs.summary(history));
+    }
     out.format(
         "Reads: %,d. Failed requests by status, where 0 is no answer: %s.%n",
         history.all(Read.class).count(), count(failures.stream(), Failed::status));

@@ -27,8 +27,17 @@ public sealed interface Event {
    */
   record Began(long atUs, String tag, boolean shared) implements Event {}
 
-  /** A batch, before it was first sent. A snapshot replaces the whole input. */
-  record Sent(long atUs, String id, String lines, boolean snapshot) implements Event {
+  /**
+   * A batch, before it was first sent. A snapshot replaces the whole input.
+   *
+   * @param operation null for a batch that brings lines
+   */
+  record Sent(long atUs, String id, String lines, boolean snapshot, Operation operation)
+      implements Event {
+    public Sent(long atUs, String id, String lines, boolean snapshot) {
+      this(atUs, id, lines, snapshot, null);
+    }
+
     public Sent(long atUs, String id, String lines) {
       this(atUs, id, lines, false);
     }
@@ -83,6 +92,54 @@ public sealed interface Event {
 
   /** A run that was asked for after {@code jar} was deployed led to a version of {@code job}. */
   record Redeployed(String jar, Head head, String job) implements Event {}
+
+  /**
+   * What a batch without lines does.
+   *
+   * @param line the revision of a page that a quarantine or a release names, as it was submitted
+   * @param to the version that a rollback returns to
+   */
+  record Operation(Kind kind, String line, Head to) {}
+
+  enum Kind {
+    QUARANTINE,
+    RELEASE,
+    ROLLBACK,
+    UNCONFIRMED_ROLLBACK
+  }
+
+  /**
+   * An operation was refused for a documented reason, and was not sent again.
+   *
+   * @param certain whether every attempt had an answer, so that none can still be accepted
+   */
+  record Declined(Call call, String id, int status, boolean certain) implements Event {}
+
+  record Place(long inputVersion, String id) {}
+
+  /** The batches that a rollback said it undoes, or the {@code whole} log after the load. */
+  record Listed(List<Place> batches, boolean whole) implements Event {}
+
+  /** The rollback with this id said that it undoes so many batches. */
+  record Undid(String id, long batches) implements Event {}
+
+  /** A clean-up began and ended while a rollback to {@code version} was pending. */
+  record HeldBack(long version, long oldestKept) implements Event {}
+
+  /** A rollback to {@code version} was refused as expired, and then a clean-up ran. */
+  record TooOld(long version, long oldestKept) implements Event {}
+
+  /** The URLs that a version has in quarantine. */
+  record SetAside(Head head, List<String> urls) implements Event {}
+
+  /** A version's input, as it is exported. */
+  record KeptInput(Head head, Tally records) implements Event {}
+
+  /** A cancellation was sent. One without an answer may take effect at any later time. */
+  record CancelAsked(Call call, boolean answered) implements Event {}
+
+  /** A cancellation said that it had stopped a verification, whose client got this status. */
+  record Cancelled(Call verification, int status) implements Event {}
 
   /** A fault struck, and was undone. */
   record Struck(String kind, String victim, long startUs, long endUs) implements Event {}

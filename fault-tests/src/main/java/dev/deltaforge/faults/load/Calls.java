@@ -133,7 +133,13 @@ final class Calls {
     record(new Misused(answer.call(), id, expectedStatus, answer.status()));
   }
 
-  private Acknowledged acknowledge(Sent batch, Answer answer) {
+  /** Returns whatever answer comes, and records nothing. */
+  Answer attempt(String server, String method, String path) {
+    return http.send(
+        server, method, path, new byte[0], method.equals("PUT") ? WRITE_PATIENCE : PATIENCE);
+  }
+
+  Acknowledged acknowledge(Sent batch, Answer answer) {
     JsonNode body = succeeded("PUT " + batch.id(), answer).json();
     long place = body.required("input_version").asLong();
     boolean duplicate = body.required("duplicate").asBoolean();

@@ -9,6 +9,7 @@ import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.Recorder;
+import dev.deltaforge.faults.oracle.Poison;
 import dev.deltaforge.faults.product.Http;
 import dev.deltaforge.faults.product.StoreAccess;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -49,6 +51,9 @@ public final class Load implements AutoCloseable {
   private final Crew errands = new Crew();
   private final Crew writing = new Crew();
   private final Crew reading = new Crew();
+
+  /** Null unless the load has repairs. */
+  private Repairers repairers;
 
   /** Submits a first crawl, and returns once it is published and the clients are at work. */
   public Load(List<String> servers, Http http, long seed, Path historyFile) throws IOException {
@@ -95,12 +100,31 @@ public final class Load implements AutoCloseable {
     errands.hire(RUN_PAUSE_MILLIS, new Pinner(calls, reads, new Random(seeds.nextLong()))::step);
   }
 
+  /**
+   * Adds rollbacks, quarantines, releases, cancellations, snapshots and a poison page, on a store
+   * that has no other load. Its servers must quarantine what exceeds {@link Poison#BUDGET}.
+   */
+  public void addRepairs() {
+    repairers = new Repairers(new Reads(calls, began, calls::anyServer), web, seeds);
+    repairers.joinIn(errands);
+    Random pages = new Random(seeds.nextLong());
+    Supplier<String> lines = () -> web.snapshot(pages) + repairers.quarantinedPages();
+    errands.hire(
+        ERRAND_PAUSE_MILLIS, stager(id -> new Sent(Clock.nowUs(), id, lines.get(), true))::step);
+  }
+
+  /** Returns the clients that {@link #addRepairs} added. */
+  public Repairers repairers() {
+    return repairers;
+  }
+
   /** Adds backups and deployments, on a store that has no other load. */
   public void addOperator(StoreAccess store, Path scratch) {
-    Operator operator = new Operator(calls, store, scratch, firstCrawl);
+    Executor turn = repairers == null ? Runnable::run : repairers.apartFromPoison();
+    Operator operator = new Operator(calls, store, scratch, firstCrawl, turn);
     operators.add(operator);
     errands.hire(ERRAND_PAUSE_MILLIS, operator::backUp);
-    errands.hire(2 * ERRAND_PAUSE_MILLIS, operator::deploy);
+    errands.hire(2 * ERRAND_PAUSE_MILLIS, () -> turn.execute(operator::deploy));
   }
 
   /**
@@ -143,6 +167,9 @@ public final class Load implements AutoCloseable {
   /** Stops writing, and lets the system finish. If it does not, the history shows that. */
   public void finish(Duration patience) {
     errands.stop();
+    if (repairers != null) {
+      repairers.finish(patience);
+    }
     if (!eventually(patience, () -> operators.forEach(Operator::backUp))) {
       calls.record(new Stuck("No backup could be made, even after the faults."));
     }
@@ -158,6 +185,9 @@ public final class Load implements AutoCloseable {
           () -> reads.whole(reads.describe(calls.status(calls.anyServer()).head().version())));
     }
     reading.stop();
+    if (repairers != null) {
+      repairers.listBatches(patience);
+    }
     calls.record(new Ended(stoppedUs));
   }
 
@@ -193,7 +223,7 @@ public final class Load implements AutoCloseable {
     return seen.get(0);
   }
 
-  private static boolean eventually(Duration patience, Runnable step) {
+  static boolean eventually(Duration patience, Runnable step) {
     return Clock.within(patience, () -> Crew.succeeds(step));
   }
 }

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.jar.JarOutputStream;
 import java.util.zip.ZipEntry;
 
@@ -40,9 +41,12 @@ final class Operator {
   private final String store;
   private final Path scratch;
   private final Sent firstCrawl;
+  private final Executor turn;
   private int deployments;
 
-  Operator(Calls calls, StoreAccess access, Path scratch, Sent firstCrawl) {
+  /** {@code turn} makes each copy, on the caller's thread, when the store is fit to be copied. */
+  Operator(Calls calls, StoreAccess access, Path scratch, Sent firstCrawl, Executor turn) {
+    this.turn = turn;
     this.calls = calls;
     this.cli = access.cli();
     this.store = access.location();
@@ -53,18 +57,18 @@ final class Operator {
   /** A backup may fail. One that succeeds must restore, and one that does not is left as it is. */
   void backUp() {
     Path folder = scratch.resolve("backup-" + Clock.nowUs());
-    Call call;
+    List<Call> call = new ArrayList<>();
     try {
-      call = command(List.of("backup", store, folder.resolve("store")));
+      turn.execute(() -> call.add(command(List.of("backup", store, folder.resolve("store")))));
     } catch (Unanswered failure) {
       Shell.run("rm", "-rf", folder);
       throw failure;
     }
     try {
-      calls.record(restore(call, folder));
+      calls.record(restore(call.get(0), folder));
       Shell.run("rm", "-rf", folder);
     } catch (IOException | IllegalStateException e) {
-      calls.record(new Unrestorable(call, e.getMessage()));
+      calls.record(new Unrestorable(call.get(0), e.getMessage()));
     }
   }
 

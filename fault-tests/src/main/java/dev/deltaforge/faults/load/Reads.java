@@ -8,9 +8,13 @@ import dev.deltaforge.faults.history.Event.Changed;
 import dev.deltaforge.faults.history.Event.Described;
 import dev.deltaforge.faults.history.Event.Description;
 import dev.deltaforge.faults.history.Event.Head;
+import dev.deltaforge.faults.history.Event.KeptInput;
 import dev.deltaforge.faults.history.Event.Latest;
+import dev.deltaforge.faults.history.Event.Listed;
+import dev.deltaforge.faults.history.Event.Place;
 import dev.deltaforge.faults.history.Event.Read;
 import dev.deltaforge.faults.history.Event.Run;
+import dev.deltaforge.faults.history.Event.SetAside;
 import dev.deltaforge.faults.history.Event.Table;
 import dev.deltaforge.faults.history.Tally;
 import dev.deltaforge.faults.oracle.Json;
@@ -65,6 +69,48 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
         .forEach(row -> keepIfOurs(Json.parse(row), rows));
     calls.record(
         new Read(answers.get(0).call(), table, null, List.of(version.head()), Tally.of(rows)));
+  }
+
+  /** Reads what the newest version has in quarantine, and returns each URL's fingerprint. */
+  Map<String, String> quarantined() {
+    JsonNode list = calls.get(server.get(), "/v1/quarantined").json();
+    Map<String, String> fingerprints = new TreeMap<>();
+    for (JsonNode entry : list.required("records")) {
+      fingerprints.put(
+          entry.requiredAt("/key/url").asText(), entry.required("fingerprint").asText());
+    }
+    Head head = describe(list.required("version").asLong()).head();
+    calls.record(new SetAside(head, List.copyOf(fingerprints.keySet())));
+    return fingerprints;
+  }
+
+  /** Reads the input of a version, as {@code export --input} does. */
+  void input(Head head) {
+    Answer answer = calls.get(server.get(), "/v1/inputs/crawl/shards/0?version=" + head.version());
+    calls.record(
+        new KeptInput(
+            head, Tally.of(answer.body().lines().map(Json::parse).map(Json::canonical).toList())));
+  }
+
+  /** Reads the whole log of batches. */
+  void batches() {
+    List<Place> all = new ArrayList<>();
+    for (long before = Long.MAX_VALUE; before > 1; ) {
+      List<Place> page =
+          placesIn(calls.get(server.get(), "/v1/batches?limit=5000&before=" + before).json());
+      all.addAll(page);
+      before = page.stream().mapToLong(Place::inputVersion).min().orElse(0);
+    }
+    calls.record(new Listed(all, true));
+  }
+
+  static List<Place> placesIn(JsonNode list) {
+    return list.required("batches")
+        .valueStream()
+        .map(
+            batch ->
+                new Place(batch.required("input_version").asLong(), batch.required("id").asText()))
+        .toList();
   }
 
   void changes(String table, Head from, Head to) {
@@ -130,7 +176,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
     }
   }
 
-  private static String encoded(String text) {
+  static String encoded(String text) {
     return URLEncoder.encode(text, UTF_8);
   }
 }

@@ -37,10 +37,7 @@ final class Web {
     StringBuilder lines = new StringBuilder();
     for (int left = random.nextInt(5); left > 0; left--) {
       int page = anyPage(random);
-      lines.append(
-          random.nextInt(8) == 0
-              ? Json.write(Map.of("url", url(page), "deleted", true)) + "\n"
-              : upsert(page, random.nextInt(CONTENTS)));
+      lines.append(random.nextInt(8) == 0 ? delete(page) : upsert(page, random.nextInt(CONTENTS)));
     }
     return lines.toString();
   }
@@ -70,7 +67,16 @@ final class Web {
     return table.startsWith("domain") ? domain(page) : url(page);
   }
 
-  private String upsert(int page, int content) {
+  /** Returns the number of a page that only the quarantining client writes. */
+  static int reservedPage(int index) {
+    return PAGES + 1 + index;
+  }
+
+  String delete(int page) {
+    return Json.write(Map.of("url", url(page), "deleted", true)) + "\n";
+  }
+
+  String upsert(int page, int content) {
     Random random = new Random(new Random(page).nextLong() + content * 0x9E3779B97F4A7C15L);
     StringBuilder html = new StringBuilder("<p>");
     for (int left = random.nextInt(10); left > 0; left--) {
@@ -91,7 +97,7 @@ final class Web {
     return random.nextInt(random.nextBoolean() ? HOT_PAGES : PAGES);
   }
 
-  private String url(int page) {
+  String url(int page) {
     return "https://www.%s/%s".formatted(domain(page), page);
   }
 

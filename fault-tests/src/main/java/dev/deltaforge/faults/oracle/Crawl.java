@@ -3,13 +3,17 @@ package dev.deltaforge.faults.oracle;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The input table after some batches. Immutable. */
 public final class Crawl {
   public static final Crawl EMPTY = new Crawl(Map.of());
 
-  private final Map<String, Page> pages;
+  private final Map<String, Stored> pages;
+
+  /** The {@code page} is null for {@link Poison}, which the oracle cannot extract either. */
+  private record Stored(String html, Page page, boolean quarantined) {}
 
   /** A line that the definition does not allow. */
   public static final class BadInput extends IllegalArgumentException {
@@ -20,13 +24,13 @@ public final class Crawl {
     }
   }
 
-  private Crawl(Map<String, Page> pages) {
+  private Crawl(Map<String, Stored> pages) {
     this.pages = pages;
   }
 
   /** Returns the table after these JSON Lines. */
   public Crawl after(String lines) {
-    Map<String, Page> next = new HashMap<>(pages);
+    Map<String, Stored> next = new HashMap<>(pages);
     for (String line : lines.split("\n", -1)) {
       if (!line.matches("[ \t\r]*")) {
         apply(line, next);
@@ -35,12 +39,58 @@ public final class Crawl {
     return new Crawl(next);
   }
 
-  /** Computes all four tables from scratch. */
-  public Tables index() {
-    return WebIndex.of(pages.values());
+  /** Returns the table after a snapshot. A page that it repeats stays in quarantine. */
+  public Crawl afterSnapshot(String lines) {
+    Map<String, Stored> next = new HashMap<>(EMPTY.after(lines).pages);
+    next.replaceAll(
+        (url, fresh) ->
+            pages.containsKey(url) && pages.get(url).html().equals(fresh.html())
+                ? pages.get(url)
+                : fresh);
+    return new Crawl(next);
   }
 
-  private static void apply(String line, Map<String, Page> pages) {
+  /** Quarantines or releases the revision that {@code line} brought, if its page still has it. */
+  public Crawl withQuarantine(String line, boolean quarantined) {
+    JsonNode revision = Json.parse(line);
+    Map<String, Stored> next = new HashMap<>(pages);
+    next.computeIfPresent(
+        revision.required("url").asText(),
+        (url, now) ->
+            now.html().equals(revision.required("html").asText())
+                ? new Stored(now.html(), now.page(), quarantined)
+                : now);
+    return new Crawl(next);
+  }
+
+  /** Returns the URLs in quarantine, in order. */
+  public List<String> quarantined() {
+    return pages.keySet().stream().filter(url -> pages.get(url).quarantined()).sorted().toList();
+  }
+
+  /** Returns the records that are not in quarantine, as canonical JSON. */
+  public List<String> records() {
+    return pages.keySet().stream()
+        .filter(url -> !pages.get(url).quarantined())
+        .map(url -> Json.write(Map.of("url", url, "html", pages.get(url).html())))
+        .toList();
+  }
+
+  public boolean hasLivePoison() {
+    Stored stored = pages.get(Poison.URL);
+    return stored != null && stored.page() == null && !stored.quarantined();
+  }
+
+  /** Computes all four tables from scratch. */
+  public Tables index() {
+    return WebIndex.of(
+        pages.values().stream()
+            .filter(stored -> !stored.quarantined() && stored.page() != null)
+            .map(Stored::page)
+            .toList());
+  }
+
+  private static void apply(String line, Map<String, Stored> pages) {
     JsonNode change;
     try {
       change = Json.parse(line);
@@ -54,7 +104,11 @@ public final class Crawl {
     } else if (marker.booleanValue()) {
       pages.remove(url);
     } else if (change.path("html").isTextual()) {
-      pages.put(url, Page.extract(url, change.get("html").asText()));
+      String html = change.get("html").asText();
+      if (!pages.containsKey(url) || !pages.get(url).html().equals(html)) {
+        Page page = html.equals(Poison.HTML) ? null : Page.extract(url, html);
+        pages.put(url, new Stored(html, page, false));
+      }
     } else {
       throw new BadInput(line);
     }

@@ -20,6 +20,7 @@ public final class Cluster implements Deployment {
   private static final Pattern BLOCK = Pattern.compile("blk_\\d+");
   private static final Duration PROBE = Duration.ofSeconds(5);
 
+  private List<String> poisonOptions = List.of();
   private final Cli cli;
   private final Path folder;
   private final Http http = new Http(null);
@@ -37,11 +38,17 @@ public final class Cluster implements Deployment {
   }
 
   @Override
+  public void quarantineAbove(String budget) {
+    poisonOptions = List.of("--on-poison=quarantine", "--record-budget=" + budget);
+  }
+
+  @Override
   public void start(Map<String, String> environment) {
     List<Object> up = new ArrayList<>(List.of("cluster", "up", folder, "--wait", 240));
     up.addAll(List.of("--workers", WORKERS, "--partitions", PARTITIONS, "--every", "now"));
     up.add("--serve-option=--keep=" + KEPT_VERSIONS);
     up.add("--set=spark.deltaforge.faults.fail=" + failingShare);
+    up.addAll(poisonOptions);
     status = cli.with(environment).json(up.toArray());
   }
 

@@ -7,6 +7,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -22,6 +23,8 @@ public final class SharedFolder implements Deployment {
   private final Path folder;
   private final List<Integer> ports;
   private final Process[] processes;
+  private final List<Object> options =
+      new ArrayList<>(List.of("--every", "now", "--keep", KEPT_VERSIONS));
 
   public SharedFolder(Cli cli, Path folder, int servers) {
     this.cli = cli.with(Map.of("DELTAFORGE_JAVA_OPTS", "-Xmx1g -XX:ActiveProcessorCount=3"));
@@ -39,24 +42,20 @@ public final class SharedFolder implements Deployment {
   }
 
   @Override
+  public void quarantineAbove(String budget) {
+    options.addAll(List.of("--on-poison=quarantine", "--record-budget=" + budget));
+  }
+
+  @Override
   public void start(Map<String, String> environment) {
     if (Files.notExists(store())) {
       cli.attempt("init", store(), "--pipeline", "webindex", "--partitions", PARTITIONS).output();
     }
     for (int i = 0; i < processes.length; i++) {
       if (processes[i] == null || !Daemon.runs(processes[i].toHandle())) {
-        processes[i] =
-            cli.with(environment)
-                .start(
-                    log(i),
-                    "serve",
-                    store(),
-                    "--port",
-                    ports.get(i),
-                    "--every",
-                    "now",
-                    "--keep",
-                    KEPT_VERSIONS);
+        List<Object> serve = new ArrayList<>(List.of("serve", store(), "--port", ports.get(i)));
+        serve.addAll(options);
+        processes[i] = cli.with(environment).start(log(i), serve.toArray());
       }
     }
     IntStream.range(0, processes.length).forEach(this::awaitHealth);

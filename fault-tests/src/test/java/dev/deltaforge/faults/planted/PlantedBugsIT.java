@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.deltaforge.faults.campaign.Campaign;
+import dev.deltaforge.faults.check.Findings.Breach;
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.History;
+import dev.deltaforge.faults.oracle.Poison;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.SharedFolder;
 import dev.deltaforge.faults.product.Shell;
@@ -99,7 +101,7 @@ class PlantedBugsIT {
     Report report = run(Campaign::addErrands);
 
     assertThat(brokenIn(report)).isEmpty();
-    assertThat(Promise.values()).allMatch(promise -> report.findings().checks(promise) > 0);
+    assertThat(Promise.ofErrands()).allMatch(promise -> report.findings().checks(promise) > 0);
   }
 
   @Test
@@ -141,6 +143,73 @@ class PlantedBugsIT {
 
     assertThat(brokenIn(report))
         .containsExactlyInAnyOrder(Promise.PINNED, Promise.BACKED_UP, Promise.DEPLOYED);
+  }
+
+  @Test
+  void withNoBugEveryPromiseHoldsThroughTheRepairs() throws IOException {
+    Report report = runRepairs();
+
+    assertThat(brokenIn(report)).isEmpty();
+    assertThat(Promise.ofRepairs()).allMatch(promise -> report.findings().checks(promise) > 0);
+  }
+
+  @Test
+  void aRollbackToTheWrongVersion() throws IOException {
+    String wrong = "store.state(version < head.number() ? version + 1 : version - 1)";
+    Report report = runRepairs(new Bug("engine", "Restorer", "store.state(version)", wrong));
+
+    assertThat(brokenIn(report)).contains(Promise.ROLLED_BACK, Promise.EXACT);
+  }
+
+  /** Each is caught by a check of its own, so one run shows all four. */
+  @Test
+  void repairsThatCutCorners() throws IOException {
+    Report report =
+        runRepairs(
+            new Bug("store", "RollbackRequest", "lastPlace = confirmed ?", "lastPlace = true ?"),
+            new Bug("store", "BatchHistory", "new BatchList(last - after,", "new BatchList(last,"),
+            new Bug(
+                "engine",
+                "KeyHistory",
+                "mark.fingerprint().equals(fingerprint)",
+                "fingerprint != null"),
+            new Bug(
+                "engine",
+                "Cancellations",
+                "operations.forEach(Operation::cancel);",
+                "operations.forEach(operation -> operation.stopped.complete(true));"));
+
+    System.out.print(report);
+    assertThat(report.findings().breaches().stream().map(Breach::what).distinct())
+        .contains(
+            "An unconfirmed rollback undid a pending batch",
+            "A rollback miscounts what it undoes",
+            "The quarantine is not the oracle's",
+            "A cancelled verification had a result");
+  }
+
+  @Test
+  void anAutomaticQuarantineWithoutItsBatch() throws IOException {
+    Bug bug =
+        new Bug(
+            "engine",
+            "AutoQuarantine",
+            "if (attempts.quarantines.isEmpty())",
+            "if (outcome != null)");
+    assertThat(brokenIn(runRepairs(bug))).contains(Promise.CONTAINED);
+  }
+
+  private Report runRepairs(Bug... bugs) throws IOException {
+    try (SharedFolder servers =
+        new SharedFolder(Bug.plant(folder.resolve("product"), bugs), folder, 2)) {
+      servers.quarantineAbove(Poison.BUDGET);
+      servers.start(Map.of());
+      try (Campaign campaign = new Campaign(servers, 1, folder.resolve("history.jsonl"))) {
+        campaign.load().addRepairs();
+        campaign.load().repairers().awaitEach(2);
+        return campaign.finish();
+      }
+    }
   }
 
   private Set<Promise> brokenBy(Bug... bugs) throws IOException {

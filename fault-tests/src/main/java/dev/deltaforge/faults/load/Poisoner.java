@@ -1,0 +1,105 @@
+package dev.deltaforge.faults.load;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.history.Event.Kind;
+import dev.deltaforge.faults.oracle.Json;
+import dev.deltaforge.faults.oracle.Poison;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Submits the {@link Poison} page, or releases it, and leaves it to the servers to get past it. At
+ * times it mends the page while a run is still stuck on it.
+ *
+ * <p>By design, a backup's own run and the rebuild after a deployment set nothing aside. So those
+ * errands take turns with this one.
+ */
+final class Poisoner {
+  private static final Duration TIME_TO_GET_A_TURN = Duration.ofSeconds(20);
+  private static final int LATEST_MENDING_MILLIS = 3000;
+  private static final String MENDED = Json.write(Map.of("url", Poison.URL, "html", "mended"));
+
+  private final Sender sender;
+  private final Reads reads;
+  private final Random random;
+  private final Semaphore turn = new Semaphore(1, true);
+  private final AtomicLong doses = new AtomicLong();
+  private final AtomicLong contained = new AtomicLong();
+  private boolean pending;
+
+  Poisoner(Sender sender, Reads reads, Random random) {
+    this.sender = sender;
+    this.reads = reads;
+    this.random = random;
+  }
+
+  void step() {
+    if (!pending && Uninterruptibles.tryAcquireUninterruptibly(turn, TIME_TO_GET_A_TURN)) {
+      pending = true;
+      poison();
+    }
+    finish();
+  }
+
+  /** Returns once a version is published that is past the last dose. */
+  void finish() {
+    if (pending) {
+      sender.settle();
+      run();
+      pending = false;
+      turn.release();
+      if (reads.quarantined().containsKey(Poison.URL)) {
+        contained.incrementAndGet();
+      }
+    }
+  }
+
+  /** Does an errand while no poison is pending, or throws as if it had no answer. */
+  void inTurn(Runnable errand) {
+    if (!Uninterruptibles.tryAcquireUninterruptibly(turn, TIME_TO_GET_A_TURN)) {
+      throw new Calls.Unanswered(0);
+    }
+    try {
+      errand.run();
+    } finally {
+      turn.release();
+    }
+  }
+
+  /** Returns how often the page was found in quarantine after a dose. */
+  long contained() {
+    return contained.get();
+  }
+
+  /** Returns how often the page has been made live. */
+  long doses() {
+    return doses.get();
+  }
+
+  private void poison() {
+    // A deployment may have ended without its rebuild.
+    run();
+    String fingerprint = reads.quarantined().get(Poison.URL);
+    if (fingerprint != null && random.nextBoolean()) {
+      sender.mark(Kind.RELEASE, Poison.LINE, fingerprint);
+    } else {
+      if (fingerprint != null && random.nextInt(4) > 0) {
+        sender.submit(MENDED);
+      }
+      sender.submit(Poison.LINE);
+    }
+    doses.incrementAndGet();
+    if (random.nextInt(4) == 0) {
+      Clock.pause(random.nextInt(LATEST_MENDING_MILLIS));
+      sender.submit(MENDED);
+    }
+  }
+
+  private void run() {
+    reads.calls().run(reads.server().get(), "auto");
+  }
+}

@@ -1,0 +1,83 @@
+package dev.deltaforge.faults.load;
+
+import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.history.Event.Stuck;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executor;
+
+/** The clients that roll back, quarantine, release and cancel, and the one that sends poison. */
+public final class Repairers {
+  private static final long QUARANTINE_PAUSE_MILLIS = 250;
+  private static final long ROLLBACK_PAUSE_MILLIS = 3000;
+  private static final long POISON_PAUSE_MILLIS = 3000;
+  private static final long CANCEL_PAUSE_MILLIS = 6000;
+
+  private final Reads reads;
+  private final List<Sender> senders = new ArrayList<>();
+  private final Quarantiner quarantiner;
+  private final RollerBack rollerBack;
+  private final Canceller canceller;
+  private final Poisoner poisoner;
+
+  Repairers(Reads reads, Web web, Random seeds) {
+    this.reads = reads;
+    quarantiner = new Quarantiner(sender(), reads, web, new Random(seeds.nextLong()));
+    rollerBack = new RollerBack(sender(), reads, new Random(seeds.nextLong()));
+    canceller = new Canceller(reads.calls(), new Random(seeds.nextLong()));
+    poisoner = new Poisoner(sender(), reads, new Random(seeds.nextLong()));
+  }
+
+  /** Returns just after the poison page has next been submitted or released. */
+  public void awaitPoison() {
+    long before = poisoner.doses();
+    Clock.await("the poison page to be sent", () -> poisoner.doses() > before);
+  }
+
+  /** Returns once there have been this many rollbacks, cancellations and automatic quarantines. */
+  public void awaitEach(int times) {
+    Clock.await("rollbacks", () -> rollerBack.accepted() >= times);
+    Clock.await("cancelled verifications", () -> canceller.stopped() >= times);
+    Clock.await("the poison page to be set aside", () -> poisoner.contained() >= times);
+  }
+
+  void joinIn(Crew crew) {
+    Clock.await("a first quarantine", () -> Crew.succeeds(quarantiner::prepare));
+    crew.hire(QUARANTINE_PAUSE_MILLIS, quarantiner::step);
+    crew.hire(ROLLBACK_PAUSE_MILLIS, rollerBack::step);
+    crew.hire(CANCEL_PAUSE_MILLIS, canceller::step);
+    crew.hire(POISON_PAUSE_MILLIS, poisoner::step);
+  }
+
+  /** Returns the lines that a snapshot needs in order to repeat pages that may be set aside. */
+  String quarantinedPages() {
+    return quarantiner.firstRevisions();
+  }
+
+  Executor apartFromPoison() {
+    return poisoner::inTurn;
+  }
+
+  /** Settles the requests whose outcomes are unknown. Call it once the crew has stopped. */
+  void finish(Duration patience) {
+    Load.eventually(patience, () -> senders.forEach(Sender::settle));
+    if (!Load.eventually(patience, poisoner::finish)) {
+      reads.calls().record(new Stuck("No run got past the poison page, even after the faults."));
+    }
+  }
+
+  /** Reads the log, since a server's own quarantine may be in a version that nobody read. */
+  void listBatches(Duration patience) {
+    if (!Load.eventually(patience, reads::batches)) {
+      reads.calls().record(new Stuck("The batches could not be listed, even after the faults."));
+    }
+  }
+
+  private Sender sender() {
+    Sender sender = new Sender(reads.calls(), reads.began().tag() + "-repair" + senders.size());
+    senders.add(sender);
+    return sender;
+  }
+}
