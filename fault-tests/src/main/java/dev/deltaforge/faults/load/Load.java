@@ -106,11 +106,9 @@ public final class Load implements AutoCloseable {
    */
   public void addRepairs() {
     repairers = new Repairers(new Reads(calls, began, calls::anyServer), web, seeds);
-    repairers.joinIn(errands);
     Random pages = new Random(seeds.nextLong());
     Supplier<String> lines = () -> web.snapshot(pages) + repairers.quarantinedPages();
-    errands.hire(
-        ERRAND_PAUSE_MILLIS, stager(id -> new Sent(Clock.nowUs(), id, lines.get(), true))::step);
+    repairers.joinIn(errands, stager(id -> new Sent(Clock.nowUs(), id, lines.get(), true)));
   }
 
   /** Returns the clients that {@link #addRepairs} added. */

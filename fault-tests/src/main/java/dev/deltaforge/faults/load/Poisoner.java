@@ -30,6 +30,7 @@ final class Poisoner {
   private final AtomicLong doses = new AtomicLong();
   private final AtomicLong contained = new AtomicLong();
   private boolean pending;
+  private volatile boolean undisturbed;
 
   Poisoner(Sender sender, Reads reads, Random random) {
     this.sender = sender;
@@ -40,6 +41,7 @@ final class Poisoner {
   void step() {
     if (!pending && Uninterruptibles.tryAcquireUninterruptibly(turn, TIME_TO_GET_A_TURN)) {
       pending = true;
+      undisturbed = doses.get() % 2 == 0;
       poison();
     }
     finish();
@@ -50,11 +52,12 @@ final class Poisoner {
     if (pending) {
       sender.settle();
       run();
-      pending = false;
-      turn.release();
       if (reads.quarantined().containsKey(Poison.URL)) {
         contained.incrementAndGet();
       }
+      pending = false;
+      undisturbed = false;
+      turn.release();
     }
   }
 
@@ -68,6 +71,18 @@ final class Poisoner {
     } finally {
       turn.release();
     }
+  }
+
+  /**
+   * Returns an errand that is skipped during every other dose. A rollback or a snapshot removes the
+   * page, and on a slow system one of them would nearly always come before the quarantine.
+   */
+  Runnable sparing(Runnable errand) {
+    return () -> {
+      if (!undisturbed) {
+        errand.run();
+      }
+    };
   }
 
   /** Returns how often the page was found in quarantine after a dose. */
@@ -93,7 +108,7 @@ final class Poisoner {
       sender.submit(Poison.LINE);
     }
     doses.incrementAndGet();
-    if (random.nextInt(4) == 0) {
+    if (!undisturbed && random.nextBoolean()) {
       Clock.pause(random.nextInt(LATEST_MENDING_MILLIS));
       sender.submit(MENDED);
     }

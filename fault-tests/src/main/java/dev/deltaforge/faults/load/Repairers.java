@@ -14,6 +14,7 @@ public final class Repairers {
   private static final long ROLLBACK_PAUSE_MILLIS = 3000;
   private static final long POISON_PAUSE_MILLIS = 3000;
   private static final long CANCEL_PAUSE_MILLIS = 6000;
+  private static final long SNAPSHOT_PAUSE_MILLIS = 10_000;
 
   private final Reads reads;
   private final List<Sender> senders = new ArrayList<>();
@@ -43,12 +44,13 @@ public final class Repairers {
     Clock.await("the poison page to be set aside", () -> poisoner.contained() >= times);
   }
 
-  void joinIn(Crew crew) {
+  void joinIn(Crew crew, Stager snapshots) {
     Clock.await("a first quarantine", () -> Crew.succeeds(quarantiner::prepare));
     crew.hire(QUARANTINE_PAUSE_MILLIS, quarantiner::step);
-    crew.hire(ROLLBACK_PAUSE_MILLIS, rollerBack::step);
+    crew.hire(ROLLBACK_PAUSE_MILLIS, poisoner.sparing(rollerBack::step));
     crew.hire(CANCEL_PAUSE_MILLIS, canceller::step);
     crew.hire(POISON_PAUSE_MILLIS, poisoner::step);
+    crew.hire(SNAPSHOT_PAUSE_MILLIS, poisoner.sparing(snapshots::step));
   }
 
   /** Returns the lines that a snapshot needs in order to repeat pages that may be set aside. */
