@@ -30,6 +30,13 @@ We first took it that a stopped task harms only itself. An independent review sh
 published a row made from a half-finished update, and so did the retry after a lack of memory. Now either event taints the job's class loader. The job is
 loaded again, and the tasks that used the old classes are repeated. To end the process instead would be as safe, but would take a server's reads down with it.
 
+A second review found that this covered only `Thread.stop`. A function that passes on many rows is usually stopped by an error from that call instead, and
+that left its classes in use, as did an exit and a stack overflow. After each of them, and after a cancellation, `CutShortTest` published a row too many.
+To taint the classes whenever such a call throws would have cost every executor its compiled code each time that it lost a speculative race. So the engine now avoids
+throwing there: an unwanted task has a second to reach its next key, and a failure behind a function is held until the function has ended. Only a function that
+does not end is cut short, and that taints. We do not taint after a function's own exception, because a server retries those every 30 s, and a job that
+uses a `ThreadLocal` would leak a class loader each time. Neither of these two costs was measured.
+
 ## The heap: retry in isolation
 
 An `OutOfMemoryError` strikes whoever allocates next, so it proves nothing. The task is run again alone, and the record is blamed only if it

@@ -9,16 +9,32 @@ import java.util.function.Supplier;
  * read or a half-sent row would be published as an answer.
  */
 public final class Guard {
+  /** A function that passes on more than this after a failure may never end. */
+  private static final int MOST_DROPPED_ROWS = 100_000;
+
   private final Thread task = Thread.currentThread();
   private final TaskWatch watch = TaskWatch.current();
   private Throwable failure;
+  private int dropped;
 
-  /** Passes a row on for the function. */
+  /**
+   * Passes a row on for the function. If that fails, the function is left to end as usual and its
+   * further rows are dropped, because it may not expect an exception and may have static fields to
+   * tidy up.
+   */
   public <T> void pass(Sink<T> sink, T row, long weight) {
     enter();
+    if (failure != null) {
+      if (++dropped > MOST_DROPPED_ROWS) {
+        cutShort();
+      }
+      return;
+    }
     try {
       sink.accept(row, weight);
-    } catch (RuntimeException | Error e) {
+    } catch (RuntimeException e) {
+      failure = e;
+    } catch (Error e) {
       failure = e;
       throw e;
     }
@@ -27,10 +43,14 @@ public final class Guard {
   /** Reads something for the function. */
   public <T> T read(Supplier<T> source) {
     enter();
+    if (failure != null) {
+      cutShort();
+    }
     try {
       return source.get();
     } catch (RuntimeException | Error e) {
       failure = e;
+      watch.taint();
       throw e;
     }
   }
@@ -48,8 +68,13 @@ public final class Guard {
   private void enter() {
     if (Thread.currentThread() != task) {
       failure = new IllegalStateException("rows were read or passed on in another thread");
+      check();
     }
+    watch.checkWithinFunction();
+  }
+
+  private void cutShort() {
+    watch.taint();
     check();
-    watch.check();
   }
 }

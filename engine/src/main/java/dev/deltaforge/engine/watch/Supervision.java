@@ -112,6 +112,8 @@ public record Supervision(Duration recordBudget, Runnable checkWanted, Witness w
         checkWanted.run();
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "A task was stopped. Nothing was published; run again.");
+      } else if (JobClasses.areTaintedBy(e) || JobClasses.areTaintedBy(e.getCause())) {
+        watch.taint();
       }
       throw e;
     }

@@ -34,6 +34,7 @@ public final class TaskWatch implements AutoCloseable {
 
   private volatile Raised raised;
   private volatile boolean unwanted;
+  private volatile boolean overdue;
   private volatile JobClasses classes;
   private boolean ranOutOfMemory;
   private boolean wasStopped;
@@ -62,6 +63,18 @@ public final class TaskWatch implements AutoCloseable {
   /** Throws {@link ThreadDeath} if the task, or the record under way, is to stop. */
   public void check() {
     if (unwanted || (raised != null && alarmAt(position()) != null)) {
+      throw new ThreadDeath();
+    }
+  }
+
+  /**
+   * As {@link #check}, for a call that a function of the job's makes into the engine. To throw here
+   * cuts that function short, which taints its classes. So a task that is merely unwanted, such as
+   * a speculative attempt that has lost, is first given time to reach its next key.
+   */
+  public void checkWithinFunction() {
+    if (overdue || (raised != null && alarmAt(position()) != null)) {
+      taint();
       throw new ThreadDeath();
     }
   }
@@ -135,7 +148,7 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Sorts and sends the rows of many records, which is no fault of the one under way. */
   public void flush(Runnable flush) {
-    check();
+    checkWithinFunction();
     boolean reported = supervision.witness() != null && position() % 2 == 1;
     if (reported) {
       supervision.witness().outsideRecords();
@@ -184,6 +197,7 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Stops code that will not stop by itself, provided that it is still meant to. */
   synchronized void force(Thread task) {
+    overdue = unwanted;
     if (unwanted || alarmAt(position()) != null) {
       stop(task);
     }
@@ -198,7 +212,8 @@ public final class TaskWatch implements AutoCloseable {
     }
   }
 
-  private void taint() {
+  /** Says that the job's code was cut short, and may have left its static fields half updated. */
+  public void taint() {
     if (classes != null) {
       classes.taint();
     }

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.watch.ClassInitializers;
 import dev.deltaforge.engine.watch.Heap;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.OutOfHeapException;
 import dev.deltaforge.engine.watch.TaskWatch;
@@ -95,7 +96,11 @@ final class FailedRecords {
     } else {
       return false;
     }
-    if (failure.isFull()) {
+    if (JobClasses.areTaintedBy(thrown)) {
+      watch.taint();
+    }
+    // In tainted classes, a later record could fail for what this one left behind.
+    if (failure.isFull() || watch.isTainted()) {
       throw failure;
     }
     return true;
