@@ -117,6 +117,9 @@ public record Quarantines(Store store, JobCode job) {
     if (request.fingerprint().isPresent()) {
       QuarantineRequest.require(keys.size() == 1, "A fingerprint goes with exactly one key.");
       return List.of(new Operation.Revision(keys.get(0).hex(), request.fingerprint().get()));
+    } else if (store.acceptedAs(request.id()).isPresent()) {
+      // The lookup reads every pending batch, and a repeat may come from a client that timed out.
+      return List.of();
     }
     KeyLookup lookup =
         store.atHead(

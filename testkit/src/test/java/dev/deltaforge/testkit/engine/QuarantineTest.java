@@ -256,6 +256,19 @@ class QuarantineTest {
     assertThat(sum()).isEqualTo(21);
   }
 
+  /** Under a long backlog a client can time out, and its repeat must not take as long again. */
+  @Test
+  void aRepeatedRequestReadsNoPendingBatch() {
+    upsert(0, 5, 2);
+    Quarantines quarantines = new Quarantines(store, driver.job());
+    QuarantineRequest request = QuarantineRequest.of("items", List.of("3"));
+    quarantines.quarantine(request);
+    Batch pending = store.batches(1, 2).get(0);
+    store.storage().delete(List.of(pending.parts().get(0).index().file()));
+
+    assertThat(quarantines.quarantine(request).duplicate()).isTrue();
+  }
+
   private void define(Pipeline pipeline) {
     Rows<Item> sum =
         pipeline
