@@ -149,6 +149,15 @@ answers that counted the stray batch, the first record passes. The round was not
 
 One planned freeze of an executor found none, and does not count. In that cluster's first round two JournalNodes were frozen for 25 s, which stopped reads for as long.
 
+## An operator who cancelled every run
+
+The first full campaign with repairs on a cluster **failed** `SERVED`: no version came for 324 s. Its client cancelled every six seconds, and after a change of leader on an overloaded
+machine the run that had to get past the poison page needed longer. Each cancellation was obeyed, the backlog grew, and once they stopped one run of 42 s published it. No system could
+pass that, so the client now waits for a new version before it cancels again. The seed, the limits and the rest of the load are the same.
+
+The stall also showed a weakness of the product. A quarantine without a fingerprint reads every pending batch, which then took longer than the client's 4 s, and so did each repeat of it.
+A repeat of an accepted request now skips that lookup. The first request still reads them all, one after another.
+
 ## Fault tests that changed
 
 Each change was held against the old form by someone who had not made it.

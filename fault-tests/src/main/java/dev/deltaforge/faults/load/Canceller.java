@@ -8,7 +8,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Starts a verification, and cancels it together with whatever run is under way. */
+/**
+ * Starts a verification, and cancels it together with whatever run is under way. It then waits for
+ * a new version, since no system can publish if every run that takes a while is cancelled.
+ */
 final class Canceller {
   private static final int LONGEST_HEAD_START_MILLIS = 150;
 
@@ -19,6 +22,7 @@ final class Canceller {
   private final Random random;
   private final AtomicLong stopped = new AtomicLong();
   private long lingersUntilUs;
+  private long awaitedInput;
 
   Canceller(Calls calls, Random random) {
     this.calls = calls;
@@ -26,6 +30,9 @@ final class Canceller {
   }
 
   void step() {
+    if (calls.newestPublished() < awaitedInput) {
+      return;
+    }
     String server = calls.anyServer();
     String path = "/v1/versions/%d/verifications".formatted(calls.newestVersion());
     boolean isTheOnlyOne = Clock.nowUs() > lingersUntilUs;
@@ -36,6 +43,7 @@ final class Canceller {
     Clock.pause(random.nextInt(LONGEST_HEAD_START_MILLIS));
     Answer cancel = calls.attempt(server, "POST", "/v1/cancellations");
     calls.record(new CancelAsked(cancel.call(), cancel.isOk()));
+    awaitedInput = calls.newestAcknowledged() + 1;
     Answer verified = verifying.join();
     if (verified.status() == 0 || verified.status() == 503) {
       lingersUntilUs = Clock.nowUs() + LINGERING_US;
