@@ -158,6 +158,12 @@ pass that, so the client now waits for a new version before it cancels again. Th
 The stall also showed a weakness of the product. A quarantine without a fingerprint reads every pending batch, which then took longer than the client's 4 s, and so did each repeat of it.
 A repeat of an accepted request now skips that lookup. The first request still reads them all, one after another.
 
+## Backups that chased rollbacks
+
+In the next campaign one backup of the cluster took three and a half minutes. A backup copies the logs again if a rollback arrives while it copies them, but it looked only after it had also
+copied the pending uploads. In a later backup those took about 25 s of each try's 30, and meanwhile the logs grew, so that the next try was likely to meet a rollback too. It now looks first, and copies the uploads
+only for logs that it can use. Rollbacks that come faster than one pass over the logs can still delay it.
+
 ## Fault tests that changed
 
 Each change was held against the old form by someone who had not made it.

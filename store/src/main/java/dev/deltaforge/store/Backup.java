@@ -193,14 +193,16 @@ record Backup(Store store, Ledger ledger, Storage target) {
   /** Copies the logs and the batches, and returns the copy's head if that can be relied on. */
   private Optional<Version> copyLogsOnce(Mirror mirror, BooleanSupplier nothingWasDeleted) {
     boolean whole = Ledger.copy(mirror, ASIDE);
-    List.of(Folders.IDS, Folders.UPLOADS).forEach(it -> mirror.update(it, it));
+    mirror.update(Folders.IDS, Folders.IDS);
     if (whole && nothingWasDeleted.getAsBoolean()) {
       Version head = Ledger.headOfCopy(target, ASIDE);
       // An entry can be seen, and so copied, before it is durable.
       if (head.number() <= store.head().number()
           && head.equals(store.version(head.number()))
           && Ledger.copyHoldsItsRollbacks(target, ASIDE)) {
-        return Optional.of(head);
+        // Only now, since the longer a failed try takes, the more the next one has to catch up.
+        mirror.update(Folders.UPLOADS, Folders.UPLOADS);
+        return Optional.of(head).filter(copied -> nothingWasDeleted.getAsBoolean());
       }
     }
     return Optional.empty();

@@ -12,6 +12,8 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.hostile.Crash;
 import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.io.Mirror;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Upkeep.Hold;
 import dev.deltaforge.store.model.BatchSummary;
@@ -20,6 +22,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -184,6 +187,29 @@ class RollbackTest {
     store.storage().delete(List.of(file));
 
     assertFails(ErrorCode.DAMAGED_FILE, () -> store.copyTo(new Disk(1).connect()));
+  }
+
+  @Test
+  void rollbacksDuringABackupDoNotMakeItWalkTheUploadsAgain() {
+    advance(store, "b", 2);
+    Storage target = new Disk(1).connect();
+    Backup backup = store.backupTo(target);
+    backup.begin();
+    List<String> walked = new ArrayList<>();
+    Predicate<String> rollBackThrice =
+        path -> {
+          walked.add(path);
+          int tries = Collections.frequency(walked, path);
+          if (path.equals("logs/versions") && tries <= 3) {
+            store.rollBack("back-" + tries, 1, true);
+          }
+          return false;
+        };
+
+    backup.copyPinned(new Mirror(store.storage(), target, rollBackThrice));
+
+    assertThat(Collections.frequency(walked, "logs/versions")).isEqualTo(4);
+    assertThat(walked).containsOnlyOnce("uploads");
   }
 
   @Test
