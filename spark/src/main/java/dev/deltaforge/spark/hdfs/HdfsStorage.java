@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.hdfs;
 
+import dev.deltaforge.spark.hdfs.HedgedWrites.Then;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.NewFile;
@@ -74,7 +75,10 @@ final class HdfsStorage implements Storage {
         path,
         false,
         () -> {
-          String staged = hedged.write(HedgedWrites.stagingName(path), content, content.length);
+          String staged =
+              hedged
+                  .write(HedgedWrites.stagingName(path), content, content.length, Then.FINISH)
+                  .path();
           boolean put = rename(staged, path);
           if (!put) {
             hdfs.client().delete(hdfs.resolve(staged), false);
@@ -142,6 +146,11 @@ final class HdfsStorage implements Storage {
   public boolean secure(String path) {
     return hdfs.client().getConf().getBoolean("dfs.datanode.synconclose", false)
         && hdfs.call("look at", path, false, () -> SyncedFile.isSafe(hdfs, path));
+  }
+
+  @Override
+  public void expectReaders(List<String> paths, int machines) {
+    new PopularFiles(hdfs).expectReaders(paths, machines);
   }
 
   @Override

@@ -13,12 +13,15 @@ import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkConf;
 
 /** Runs a store's tasks in one Spark application, and starts another if that one dies. */
 final class SparkRunner implements Runner {
   private final SparkConf conf;
   private final Storage storage;
+  private final Set<String> announcedJars = ConcurrentHashMap.newKeySet();
   private volatile Application application;
   private boolean closed;
 
@@ -51,7 +54,7 @@ final class SparkRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int lanes) {
-    return new SparkWorkflow(application(), job, lanes, Reads.CACHED);
+    return workflow(job, lanes, Reads.CACHED);
   }
 
   @Override
@@ -75,6 +78,16 @@ final class SparkRunner implements Runner {
   public synchronized void close() {
     closed = true;
     application.close();
+  }
+
+  private Workflow workflow(JobCode job, int lanes, Reads reads) {
+    Application current = application();
+    // Every executor reads them at the start of its first task.
+    List<String> jars = List.copyOf(job.jars());
+    if (announcedJars.addAll(jars)) {
+      storage.expectReaders(jars, current.roster().present().size());
+    }
+    return new SparkWorkflow(current, job, lanes, reads);
   }
 
   private synchronized Application application() {
@@ -103,7 +116,7 @@ final class SparkRunner implements Runner {
 
     @Override
     public Workflow open(JobCode job, int lanes) {
-      return new SparkWorkflow(application(), job, lanes, Reads.ORIGINALS);
+      return workflow(job, lanes, Reads.ORIGINALS);
     }
 
     @Override
