@@ -37,6 +37,9 @@ throwing there: an unwanted task has a second to reach its next key, and a failu
 does not end is cut short, and that taints. We do not taint after a function's own exception, because a server retries those every 30 s, and a job that
 uses a `ThreadLocal` would leak a class loader each time. Neither of these two costs was measured.
 
+A third review found two gaps. An `Error` in a later map, such as an `AssertionError`, still ended the function before it without a taint. And a task that had
+tainted the classes itself took its own failure for another task's doing, so it was repeated, and its record was not reported as one that can be set aside. `CutShortTest` now covers both.
+
 ## The heap: retry in isolation
 
 An `OutOfMemoryError` strikes whoever allocates next, so it proves nothing. The task is run again alone, and the record is blamed only if it

@@ -32,10 +32,11 @@ public final class Guard {
     }
     try {
       sink.accept(row, weight);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | AssertionError | LinkageError e) {
       failure = e;
     } catch (Error e) {
       failure = e;
+      watch.noteCutShort();
       throw e;
     }
   }
@@ -50,7 +51,7 @@ public final class Guard {
       return source.get();
     } catch (RuntimeException | Error e) {
       failure = e;
-      watch.taint();
+      watch.noteCutShort();
       throw e;
     }
   }
@@ -74,7 +75,7 @@ public final class Guard {
   }
 
   private void cutShort() {
-    watch.taint();
+    watch.noteCutShort();
     check();
   }
 }

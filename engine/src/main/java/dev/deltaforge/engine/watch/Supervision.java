@@ -106,7 +106,7 @@ public record Supervision(Duration recordBudget, Runnable checkWanted, Witness w
         throw e;
       } else if (e instanceof PoisonRecordException || e instanceof OutOfHeapException) {
         throw e;
-      } else if (watch.isTainted() && !isolated) {
+      } else if (watch.mayHaveMetTaint() && !isolated) {
         throw new Disturbed(watch.ranOutOfMemory());
       } else if (e instanceof ThreadDeath) {
         checkWanted.run();

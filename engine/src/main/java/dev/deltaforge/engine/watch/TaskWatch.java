@@ -37,6 +37,7 @@ public final class TaskWatch implements AutoCloseable {
   private volatile boolean overdue;
   private volatile JobClasses classes;
   private boolean ranOutOfMemory;
+  private boolean causedTaint;
   private boolean wasStopped;
   private boolean closed;
   private Future<?> watchdog;
@@ -87,6 +88,17 @@ public final class TaskWatch implements AutoCloseable {
   /** Returns whether the task's {@link JobClasses} are tainted, by itself or by another task. */
   public boolean isTainted() {
     return classes != null && classes.isTainted();
+  }
+
+  /** Says that a failure of this task's is about to be thrown through a function of the job's. */
+  public void noteCutShort() {
+    causedTaint |= !isTainted();
+    taint();
+  }
+
+  /** Returns whether the task's failure may come from classes that were tainted before it. */
+  public boolean mayHaveMetTaint() {
+    return isTainted() && !causedTaint;
   }
 
   /** Says that the job's code has met a full heap, whether or not it caught the error. */

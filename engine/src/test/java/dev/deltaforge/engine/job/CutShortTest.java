@@ -11,6 +11,7 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,11 @@ class CutShortTest {
 
         static int dive(int depth) { return dive(depth + 1) + 1; }
 
+        static Note check(Note note) {
+          if (note.text().equals("a later map asserts")) throw new AssertionError("unsound");
+          return note;
+        }
+
         static void obey(String stage, Note note, Consumer<Note> out) {
           if (busy) out.accept(new Note("left over", ""));
           busy = true;
@@ -49,6 +55,9 @@ class CutShortTest {
               case " emits" -> {
                 new java.io.File(note.id()).mkdir();
                 while (true) out.accept(new Note("", "dropped"));
+              }
+              case " floods" -> {
+                while (true) out.accept(new Note("", "a later map throws"));
               }
               default -> {}
             }
@@ -61,6 +70,7 @@ class CutShortTest {
           Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"))
               .flatMap(Note.class, (note, out) -> obey("map", note, out))
               .filter(note -> !note.text().equals("dropped"))
+              .map(Note.class, Mine::check)
               .map(Note.class, note -> note.text().equals("a later map throws") ? new Note(null, "" + 1 / 0) : note);
           job.output("out", notes.groupBy(String.class, Note::id)
               .reduceWhole("each", Note.class, (id, group, out) -> obey("reducer", group.iterator().next(), out))
@@ -100,7 +110,8 @@ class CutShortTest {
         "map overflows",
         "reducer exits",
         "reducer overflows",
-        "a later map throws"
+        "a later map throws",
+        "a later map asserts"
       })
   void afterAFailure(String behaviour) throws IOException {
     submit(behaviour);
@@ -137,6 +148,18 @@ class CutShortTest {
     assertThatThrownBy(this::run).hasMessageContaining("by zero");
 
     assertThat(JobClasses.areTainted(job.graph().loader())).isFalse();
+  }
+
+  /** A record can be set aside only if the error names it. */
+  @Test
+  void aRecordIsNamedThoughItsFunctionHadToBeCutShort() throws IOException {
+    submit("map floods");
+    assertThatThrownBy(this::run)
+        .isInstanceOf(PoisonRecordException.class)
+        .hasMessageContaining("by zero")
+        .hasMessageContaining(key.toString());
+
+    assertNextVersionIsSound();
   }
 
   private List<String> cancelOnceEmitting() {

@@ -86,7 +86,7 @@ final class FailedRecords {
       String detail = "it exhausted the heap of %d MiB, with no other task running";
       throw new OutOfHeapException(
           current(Cause.HEAP, detail.formatted(Heap.MAX_BYTES >> 20)), thrown);
-    } else if (watch.isTainted()) {
+    } else if (watch.mayHaveMetTaint()) {
       // It may have met what another record's stop left behind. The task will be run again.
       return false;
     } else if (thrown instanceof JobHooks.ExitError) {
