@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.watch.TaskWatch;
+import java.lang.reflect.UndeclaredThrowableException;
 import java.util.function.Supplier;
 
 /**
@@ -34,6 +35,9 @@ public final class Guard {
       sink.accept(row, weight);
     } catch (RuntimeException | AssertionError | LinkageError e) {
       failure = e;
+    } catch (Exception e) {
+      // Kotlin and Scala throw checked exceptions without declaring them.
+      failure = new UndeclaredThrowableException(e, e.toString());
     } catch (Error e) {
       failure = e;
       watch.noteCutShort();
@@ -53,6 +57,13 @@ public final class Guard {
       failure = e;
       watch.noteCutShort();
       throw e;
+    }
+  }
+
+  /** Says that an error has ended the function, which {@link #check} may be about to hide. */
+  public void noteError() {
+    if (failure != null) {
+      watch.noteCutShort();
     }
   }
 

@@ -36,6 +36,9 @@ final class MapSink<S, T> implements Sink<S>, Consumer<T> {
   private void call(S row) {
     try {
       map.function().accept(row, this);
+    } catch (Error e) {
+      guard.noteError();
+      throw e;
     } finally {
       guard.check();
     }

@@ -40,7 +40,11 @@ class CutShortTest {
 
         static int dive(int depth) { return dive(depth + 1) + 1; }
 
+        @SuppressWarnings("unchecked")
+        static <E extends Exception> void sneak(Exception checked) throws E { throw (E) checked; }
+
         static Note check(Note note) {
+          if (note.text().equals("a later map sneaks")) Mine.<RuntimeException>sneak(new Exception());
           if (note.text().equals("a later map asserts")) throw new AssertionError("unsound");
           return note;
         }
@@ -55,6 +59,10 @@ class CutShortTest {
               case " emits" -> {
                 new java.io.File(note.id()).mkdir();
                 while (true) out.accept(new Note("", "dropped"));
+              }
+              case " overflows after a failure" -> {
+                out.accept(new Note("", "a later map throws"));
+                dive(0);
               }
               case " floods" -> {
                 while (true) out.accept(new Note("", "a later map throws"));
@@ -111,7 +119,9 @@ class CutShortTest {
         "reducer exits",
         "reducer overflows",
         "a later map throws",
-        "a later map asserts"
+        "a later map asserts",
+        "a later map sneaks",
+        "map overflows after a failure"
       })
   void afterAFailure(String behaviour) throws IOException {
     submit(behaviour);

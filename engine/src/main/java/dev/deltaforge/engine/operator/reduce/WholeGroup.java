@@ -77,6 +77,9 @@ public record WholeGroup<K, V, R>(
         Iterable<V> rows = () -> guard.read(() -> new Values(copies));
         try {
           reducer.reduce(keys.read(group.readKey()), rows, row -> guard.pass(sink, row, weight));
+        } catch (Error e) {
+          guard.noteError();
+          throw e;
         } finally {
           guard.check();
         }
