@@ -11,6 +11,7 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -134,6 +135,11 @@ final class LocalWorkflow implements Workflow {
     @Override
     public FileSystem files() {
       return resources.files();
+    }
+
+    @Override
+    public LookupCache lookupCache() {
+      return resources.lookupCache();
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,21 +28,32 @@ public final class ThreadRunner implements Runner {
   private final Resources resources;
 
   /** What the tasks of all workflows draw on. */
-  record Resources(FileSystem files, long taskMemory, AtomicLong blockMemory, Path scratch) {}
+  record Resources(FileSystem files, LookupCache lookupCache, long taskMemory, AtomicLong blockMemory, Path scratch) {}
 
   /** Uses up to so many threads: fewer if the heap is small. */
   public ThreadRunner(FileSystem files, int threads) {
-    this(files, affordable(threads), taskShareOfHeap() / affordable(threads));
+    this(files, threads, new LookupCache(Long.getLong("lc", LookupCache.defaultBudgetBytes())));
+  }
+
+  /** The same, with a lookup cache of the caller's choice. */
+  public ThreadRunner(FileSystem files, int threads, LookupCache cache) {
+    this(files, affordable(threads), taskShareOfHeap() / affordable(threads), cache);
   }
 
   /**
    * Gives each task so much memory, and the blocks between stages about as much again as a third.
    */
   public ThreadRunner(FileSystem files, int threads, long taskMemory) {
+    this(files, threads, taskMemory, new LookupCache(LookupCache.defaultBudgetBytes()));
+  }
+
+  /** The same, with a lookup cache of the caller's choice. */
+  public ThreadRunner(FileSystem files, int threads, long taskMemory, LookupCache cache) {
     this.threads = threads;
     this.resources =
         new Resources(
             files,
+            cache,
             taskMemory,
             new AtomicLong(threads * taskMemory / 3),
             Path.of(System.getProperty("java.io.tmpdir")));

@@ -18,6 +18,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.lang.management.ManagementFactory;
@@ -54,7 +55,7 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     FileSystem target = handsOver ? handovers.holdingFiles() : store;
     long memory = context.memoryBytes();
     try (var unused = ContextLoader.set(graph.loader());
-        SegmentReader reader = new SegmentReader(store);
+        SegmentReader reader = new SegmentReader(store, cacheOf(context));
         TaskFiles files = new TaskFiles(target, destination, lane(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       List<Addition> copies = handovers.saveReceived(files);
@@ -76,6 +77,20 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
       return new TaskResult(
           stage, lane(), steps, sent, handed, copies, reader.bytesRead(), cpu, wall);
     }
+  }
+
+  /**
+   * A full run, as in a repair or a verification, trusts only the files. It also needs the memory
+   * most, and leaves few of the cached segments in use, so it empties the cache.
+   */
+  private LookupCache cacheOf(TaskContext context) {
+    LookupCache cache = context.lookupCache();
+    if (assignment.full()) {
+      cache.clear();
+      return LookupCache.NONE;
+    }
+    cache.beginRun(destination);
+    return cache;
   }
 
   /** Runs the stage's own operators, and any later one whose rows have stayed in this task. */

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.task;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -9,6 +10,9 @@ import java.util.List;
 public interface TaskContext {
   /** Returns the store's files, perhaps through a cache. */
   FileSystem files();
+
+  /** Returns what earlier tasks in this process have kept of the segments that they looked into. */
+  LookupCache lookupCache();
 
   /** Returns the job's pipeline, which other tasks share. */
   Graph graph();

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.spark.exchange.Outbox;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -24,6 +25,11 @@ record Attempt(
   public FileSystem files() {
     return reads == Reads.CACHED ? site.files() : site.storage();
   }
+
+    @Override
+    public LookupCache lookupCache() {
+      return reads == Reads.CACHED ? site.lookupCache() : LookupCache.NONE;
+    }
 
   @Override
   public Graph graph() {

@@ -4,6 +4,7 @@ import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.io.Storage;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -22,6 +23,7 @@ final class Site {
   private final String storeId;
   private final CacheSettings cache;
   private final AtomicLong spoolBudget = new AtomicLong(SPOOLS_BYTES);
+  private final LookupCache lookupCache;
   private Storage storage;
   private volatile FileSystem files;
 
@@ -29,6 +31,7 @@ final class Site {
     this.location = location;
     this.storeId = storeId;
     this.cache = cache;
+    this.lookupCache = new LookupCache(cache.lookupCacheBytes());
   }
 
   /** Sets up this process, which serves one application at a time. */
@@ -52,6 +55,10 @@ final class Site {
   /** Returns the cache, if there is one and the store is open by now. */
   Optional<CachedFiles> cache() {
     return files instanceof CachedFiles cached ? Optional.of(cached) : Optional.empty();
+  }
+
+  LookupCache lookupCache() {
+    return lookupCache;
   }
 
   long cacheBytes() {

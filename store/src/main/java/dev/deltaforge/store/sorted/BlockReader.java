@@ -9,9 +9,14 @@ final class BlockReader {
   /** Few chunks are longer than this: a chunk ends with the block that fills it. */
   static final int LONG_CHUNK = SegmentWriter.CHUNK_BYTES + (40 << 10);
 
+  /** About what the objects of a cached block take, beside its rows. */
+  private static final int CACHED_BLOCK_BYTES = 112;
+
   private final SegmentReader reader;
   private final Segment segment;
   private final int atOnce;
+  private final LookupCache.View<Index> indexes;
+  private final LookupCache.View<RowBlock> rowBlocks;
   private byte[] rows = {};
 
   // The bytes last read from the file.
@@ -21,12 +26,20 @@ final class BlockReader {
 
   /** An index is read together with what it lists, if that takes at most {@code atOnce} bytes. */
   BlockReader(SegmentReader reader, Segment segment, int atOnce) {
+    this(reader, segment, atOnce, LookupCache.NONE);
+  }
+
+  BlockReader(SegmentReader reader, Segment segment, int atOnce, LookupCache cache) {
+    this.indexes = cache.view(segment, LookupCache.Kind.INDEXES);
+    this.rowBlocks = cache.view(segment, LookupCache.Kind.BLOCKS);
     this.atOnce = atOnce;
     this.reader = reader;
     this.segment = segment;
   }
 
   Index readRoot() {
+    // The file is opened even if all is cached, so that a run notices at once when state is lost.
+    file();
     long start = segment.rootOffset() + segment.rootSize() - segment.bytes();
     return readIndex(start, segment.rootOffset(), segment.rootSize());
   }
@@ -56,28 +69,47 @@ final class BlockReader {
 
   /** Reads an index whose blocks probably lie between {@code start} and itself. */
   private Index readIndex(long start, long offset, int size) {
+    Index cached = indexes.get(offset);
+    if (cached != null) {
+      return cached;
+    }
     if (offset - start <= atOnce && !holds(offset, size)) {
       fill(start, (int) (offset - start) + size);
     }
     int at = load(offset, size, size);
     byte[] raw = new byte[Blocks.rawSize(window, at, size)];
     Blocks.unpack(window, at, size, raw);
-    return new Index(raw);
+    Index index = new Index(raw);
+    indexes.put(offset, null, index, index.heapBytes());
+    return index;
   }
 
-  /** Unpacks a block into {@link #rows} and returns its raw size. A read takes in {@code ahead}. */
-  int readRows(long offset, int size, int ahead) {
+  /** Returns a block, which is valid until the next call. A read takes in {@code ahead} bytes. */
+  RowBlock readRows(long offset, int size, int ahead) {
+    RowBlock cached = rowBlocks.get(offset);
+    if (cached != null) {
+      return cached.restarts() == null && rowBlocks.accepts() ? index(offset, cached) : cached;
+    }
     int at = load(offset, size, ahead);
     int rawSize = Blocks.rawSize(window, at, size);
+    if (rowBlocks.accepts()) {
+      RowBlock block = new RowBlock(new byte[rawSize], rawSize, null);
+      Blocks.unpack(window, at, size, block.bytes());
+      rowBlocks.put(offset, null, block, CACHED_BLOCK_BYTES + rawSize);
+      return block;
+    }
     if (rawSize > rows.length) {
       rows = new byte[rawSize + rawSize / 8];
     }
     Blocks.unpack(window, at, size, rows);
-    return rawSize;
+    return new RowBlock(rows, rawSize, null);
   }
 
-  byte[] rows() {
-    return rows;
+  /** Restart points cost a pass over the block, so it gets them when it is used a second time. */
+  private RowBlock index(long offset, RowBlock cached) {
+    RowBlock indexed = cached.withRestarts();
+    rowBlocks.put(offset, cached, indexed, indexed.restarts().heapBytes());
+    return indexed;
   }
 
   /** Brings a sound block into the window, and returns where it starts there. */

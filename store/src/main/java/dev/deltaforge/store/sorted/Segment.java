@@ -31,6 +31,11 @@ public record Segment(
     return segments.stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
   }
 
+  /** Returns its size in a form that can be compared with that of wider and narrower segments. */
+  public double bytesPerPartition() {
+    return (double) bytes / (lastPartition - firstPartition + 1);
+  }
+
   /** Returns whether it may hold rows of a partition from {@code first} to {@code last}. */
   public boolean overlaps(int first, int last) {
     return firstPartition <= last && first <= lastPartition;

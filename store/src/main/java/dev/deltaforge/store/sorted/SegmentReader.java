@@ -11,11 +11,18 @@ public final class SegmentReader implements AutoCloseable {
   private static final int SMALL_SEGMENT = 8 << 10;
 
   private final FileSystem files;
+  private final LookupCache cache;
   private final Map<String, OpenFile> open = new HashMap<>();
   private long bytesRead;
 
   public SegmentReader(FileSystem files) {
+    this(files, LookupCache.NONE);
+  }
+
+  /** Lookups in a {@link #set} use the cache. All other cursors read the files themselves. */
+  public SegmentReader(FileSystem files, LookupCache cache) {
     this.files = files;
+    this.cache = cache;
   }
 
   /** Returns a cursor for a pass over much of a segment, which costs one read for each chunk. */
@@ -46,6 +53,10 @@ public final class SegmentReader implements AutoCloseable {
   /** Returns a cursor for lookups, which reads single blocks of all but the smallest segments. */
   public SegmentCursor probe(Segment segment) {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
+  }
+
+  SegmentCursor cachedProbe(Segment segment) {
+    return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT, cache));
   }
 
   OpenFile file(String path) {

@@ -102,7 +102,7 @@ public final class SetCursor extends Merge {
         continue;
       }
       if (opened[i] == null) {
-        opened[i] = reader.probe(segments.get(i));
+        opened[i] = reader.cachedProbe(segments.get(i));
       }
       inPartition.add(opened[i]);
     }

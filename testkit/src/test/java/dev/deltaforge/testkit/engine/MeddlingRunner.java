@@ -10,6 +10,7 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.io.Spot;
 import java.io.Serializable;
 import java.nio.file.Path;
@@ -26,6 +27,11 @@ record MeddlingRunner(Runner runner, Meddler meddler) implements Runner {
     @Override
     public FileSystem files() {
       return real.files();
+    }
+
+    @Override
+    public LookupCache lookupCache() {
+      return real.lookupCache();
     }
 
     @Override
