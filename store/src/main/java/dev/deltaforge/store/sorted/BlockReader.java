@@ -9,15 +9,15 @@ final class BlockReader {
   /** Few chunks are longer than this: a chunk ends with the block that fills it. */
   static final int LONG_CHUNK = SegmentWriter.CHUNK_BYTES + (40 << 10);
 
-  /** About what the objects of a cached block take, beside its rows. */
-  private static final int CACHED_BLOCK_BYTES = 112;
-
   private final SegmentReader reader;
   private final Segment segment;
   private final int atOnce;
-  private final LookupCache.View<Index> indexes;
-  private final LookupCache.View<RowBlock> rowBlocks;
   private byte[] rows = {};
+
+  // Either is null if the cache has no room for it.
+  private final CachedIndexes cachedIndexes;
+  private final CachedBlocks cachedBlocks;
+  private boolean cacheIsFull;
 
   // The bytes last read from the file.
   private byte[] window = {};
@@ -30,8 +30,8 @@ final class BlockReader {
   }
 
   BlockReader(SegmentReader reader, Segment segment, int atOnce, LookupCache cache) {
-    this.indexes = cache.view(segment, LookupCache.Kind.INDEXES);
-    this.rowBlocks = cache.view(segment, LookupCache.Kind.BLOCKS);
+    this.cachedIndexes = cache.entry(segment, CachedIndexes.class, CachedIndexes::new);
+    this.cachedBlocks = cache.entry(segment, CachedBlocks.class, CachedBlocks::new);
     this.atOnce = atOnce;
     this.reader = reader;
     this.segment = segment;
@@ -69,7 +69,7 @@ final class BlockReader {
 
   /** Reads an index whose blocks probably lie between {@code start} and itself. */
   private Index readIndex(long start, long offset, int size) {
-    Index cached = indexes.get(offset);
+    Index cached = cachedIndexes == null ? null : cachedIndexes.get(offset);
     if (cached != null) {
       return cached;
     }
@@ -80,36 +80,45 @@ final class BlockReader {
     byte[] raw = new byte[Blocks.rawSize(window, at, size)];
     Blocks.unpack(window, at, size, raw);
     Index index = new Index(raw);
-    indexes.put(offset, null, index, index.heapBytes());
+    if (cachedIndexes != null) {
+      cachedIndexes.offer(offset, index);
+    }
     return index;
   }
 
-  /** Returns a block, which is valid until the next call. A read takes in {@code ahead} bytes. */
-  RowBlock readRows(long offset, int size, int ahead) {
-    RowBlock cached = rowBlocks.get(offset);
-    if (cached != null) {
-      return cached.restarts() == null && rowBlocks.accepts() ? index(offset, cached) : cached;
+  /**
+   * Puts a block of the root's n-th chunk into {@link #rows}, and returns its raw size. A read from
+   * the file takes in the blocks up to {@code last}.
+   */
+  int readRows(Index root, int n, Index chunk, int block, int last) {
+    int rawSize = cachedBlocks == null ? 0 : cachedBlocks.copy(n, block, rows);
+    if (rawSize > rows.length) {
+      makeRoom(rawSize);
+      rawSize = cachedBlocks.copy(n, block, rows);
     }
-    int at = load(offset, size, ahead);
-    int rawSize = Blocks.rawSize(window, at, size);
-    if (rowBlocks.accepts()) {
-      RowBlock block = new RowBlock(new byte[rawSize], rawSize, null);
-      Blocks.unpack(window, at, size, block.bytes());
-      rowBlocks.put(offset, null, block, CACHED_BLOCK_BYTES + rawSize);
-      return block;
+    if (rawSize > 0) {
+      return rawSize;
     }
+    int size = chunk.bytes(block);
+    int ahead = (int) (chunk.offset(block) - chunk.offset(last)) + chunk.bytes(last);
+    int at = load(root.offset(n) - chunk.offset(block), size, ahead);
+    rawSize = Blocks.rawSize(window, at, size);
+    makeRoom(rawSize);
+    Blocks.unpack(window, at, size, rows);
+    if (cachedBlocks != null && !cacheIsFull) {
+      cacheIsFull = !cachedBlocks.offer(n, chunk.size(), block, rows, rawSize);
+    }
+    return rawSize;
+  }
+
+  private void makeRoom(int rawSize) {
     if (rawSize > rows.length) {
       rows = new byte[rawSize + rawSize / 8];
     }
-    Blocks.unpack(window, at, size, rows);
-    return new RowBlock(rows, rawSize, null);
   }
 
-  /** Restart points cost a pass over the block, so it gets them when it is used a second time. */
-  private RowBlock index(long offset, RowBlock cached) {
-    RowBlock indexed = cached.withRestarts();
-    rowBlocks.put(offset, cached, indexed, indexed.restarts().heapBytes());
-    return indexed;
+  byte[] rows() {
+    return rows;
   }
 
   /** Brings a sound block into the window, and returns where it starts there. */

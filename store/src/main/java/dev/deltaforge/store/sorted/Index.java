@@ -48,28 +48,15 @@ final class Index {
 
   /** Appends a block that holds an index of those entries, and returns its size. */
   static int pack(List<Entry> entries, Blocks blocks, RowWriter out) {
-    return blocks.pack(encode(entries), Compression.NONE, out);
-  }
-
-  static Index of(List<Entry> entries) {
-    return new Index(encode(entries).toArray());
-  }
-
-  private static RowWriter encode(List<Entry> entries) {
     RowWriter raw = new RowWriter();
     Varints.write(raw, entries.size());
     entries.forEach(entry -> entry.writeTo(raw));
-    return raw;
+    return blocks.pack(raw, Compression.NONE, out);
   }
 
   /** Returns about how much of the heap it takes. */
   int heapBytes() {
     return OBJECT_BYTES + raw.length + size() * (3 * Integer.BYTES + Long.BYTES);
-  }
-
-  /** Returns how many leading bytes the target shares with all but the last of a separator's. */
-  int commonBefore(int entry, byte[] target, int length) {
-    return Cursor.common(raw, separatorStarts[entry], separatorEnds[entry] - 1, target, 0, length);
   }
 
   int size() {

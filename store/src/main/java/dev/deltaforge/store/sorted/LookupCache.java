@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * Keeps the parsed indexes and the decompressed blocks of segments in memory from one run to the
@@ -25,61 +26,44 @@ public final class LookupCache {
   public static final LookupCache NONE = new LookupCache(0);
 
   /** A segment that this many runs in a row did not use has probably been compacted away. */
-  private static final int IDLE_RUNS = 2;
+  private static final int IDLE_RUNS = Integer.getInteger("idle", 2);
 
-  /** About what the objects of an empty {@link Region} take, with its key. */
-  private static final int REGION_BYTES = 512;
+  /** About what the objects of an empty {@link Entry} take, with its key. */
+  private static final int ENTRY_BYTES = 512;
 
   private static final int DEFAULT_HEAP_SHARE = 8;
 
   private final long budgetBytes;
-  private final Map<Key, Region> regions = new ConcurrentHashMap<>();
+  private final PagePool pages = new PagePool();
+  private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
 
-  // These are guarded by this.
-  private final NavigableSet<Region> bySize =
+  // These are guarded by this, which is locked before any entry and never after one.
+  private final NavigableSet<Entry> bySize =
       new TreeSet<>(
-          Comparator.<Region>comparingDouble(region -> region.size)
-              .thenComparingLong(region -> region.serial));
-  private final Queue<Region> idle = new ArrayDeque<>();
+          Comparator.<Entry>comparingDouble(entry -> entry.size)
+              .thenComparingLong(entry -> entry.serial));
+  private final Queue<Entry> idle = new ArrayDeque<>();
   private long usedBytes;
   private long serials;
   private Object lastRun;
 
   private volatile long run;
 
-  /** What is kept of a segment. Each kind competes for room by its own size. */
-  enum Kind {
-    INDEXES(1.0 / 64),
-    BLOCKS(1);
+  private record Key(Segment segment, Class<?> kind) {}
 
-    private final double shareOfSegment;
+  /** One kind of data of one segment. It grows as lookups need more, and is evicted as a whole. */
+  abstract static class Entry {
+    private Key key;
+    private double size;
+    private long serial;
+    private long bytes;
+    private volatile long lastUsed;
 
-    Kind(double shareOfSegment) {
-      this.shareOfSegment = shareOfSegment;
-    }
-  }
+    /** Returns about how large all of this kind of data is, as a share of its segment. */
+    abstract double shareOfSegment();
 
-  private record Key(Segment segment, Kind kind) {
-    /** Returns about how many bytes it would take to keep all of it, for each partition. */
-    double size() {
-      return kind.shareOfSegment * segment.bytesPerPartition();
-    }
-  }
-
-  /** All that is kept under one key, by offset in the file. It is evicted as a whole. */
-  private static final class Region {
-    final Key key;
-    final double size;
-    final long serial;
-    final Map<Long, Object> byOffset = new ConcurrentHashMap<>();
-    long bytes;
-    volatile long lastUsed;
-
-    Region(Key key, long serial) {
-      this.key = key;
-      this.size = key.size();
-      this.serial = serial;
-    }
+    /** Lets go of its data. Cursors may still use it, and must then find nothing. */
+    abstract void drop();
   }
 
   public LookupCache(long budgetBytes) {
@@ -113,82 +97,72 @@ public final class LookupCache {
     idle.clear();
   }
 
-  /** Returns about how much of the heap it takes, which is never more than its budget. */
+  /** Returns about how much it holds, which is never more than its budget. */
   public synchronized long usedBytes() {
     return usedBytes;
   }
 
-  <T> View<T> view(Segment segment, Kind kind) {
-    return new View<>(new Key(segment, kind));
+  PagePool pages() {
+    return pages;
   }
 
-  /** One cursor's access to one kind of data of its segment. For one thread. */
-  final class View<T> {
-    private final Key key;
-    private Region region;
-    private boolean refused = budgetBytes == 0;
-
-    private View(Key key) {
-      this.key = key;
-      region = refused ? null : regions.get(key);
-      if (region != null && region.lastUsed != run) {
-        region.lastUsed = run;
-      }
+  /** Returns the segment's entry of that kind, which may be new; or null if it has no room. */
+  <T extends Entry> T entry(Segment segment, Class<T> kind, Function<LookupCache, T> create) {
+    if (budgetBytes == 0) {
+      return null;
     }
-
-    /** Returns what is kept for that offset in the file, or null. */
-    @SuppressWarnings("unchecked") // Each kind has one type of value.
-    T get(long offset) {
-      return region == null ? null : (T) region.byOffset.get(offset);
+    Key key = new Key(segment, kind);
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      entry = admit(key, create.apply(this));
+    } else if (entry.lastUsed != run) {
+      entry.lastUsed = run;
     }
-
-    /** Returns whether it is worth making a value to {@link #put}. */
-    boolean accepts() {
-      return !refused;
-    }
-
-    /**
-     * Keeps a value that takes so many bytes, if there is room and the offset still holds {@code
-     * old}, which may be null. After one refusal this view does not ask again.
-     */
-    void put(long offset, T old, T value, int moreBytes) {
-      if (refused) {
-        return;
-      }
-      synchronized (LookupCache.this) {
-        region = regions.get(key);
-        if (get(offset) != old) {
-          return;
-        }
-        long needed = moreBytes + (region == null ? REGION_BYTES : 0);
-        refused = !makeRoom(needed, key);
-        if (!refused) {
-          region = region == null ? newRegion(key) : region;
-          region.byOffset.put(offset, value);
-          region.bytes += needed;
-          usedBytes += needed;
-        }
-      }
-    }
+    return kind.cast(entry);
   }
 
-  private Region newRegion(Key key) {
-    Region region = new Region(key, serials++);
-    region.lastUsed = run;
-    regions.put(key, region);
-    bySize.add(region);
-    return region;
+  /**
+   * Runs {@code growth}, which adds so many bytes to the entry, if room can be made for them.
+   * Nothing is evicted meanwhile.
+   */
+  synchronized boolean grow(Entry entry, long bytes, Runnable growth) {
+    if (entries.get(entry.key) != entry || !makeRoom(entry, bytes)) {
+      return false;
+    }
+    entry.bytes += bytes;
+    usedBytes += bytes;
+    growth.run();
+    return true;
   }
 
-  /** Evicts what is worth less than {@code wanted} until the bytes fit, but never its own region. */
-  private boolean makeRoom(long bytes, Key wanted) {
+  private synchronized Entry admit(Key key, Entry entry) {
+    Entry earlier = entries.get(key);
+    if (earlier != null) {
+      return earlier;
+    }
+    entry.key = key;
+    entry.size = entry.shareOfSegment() * key.segment().bytesPerPartition();
+    entry.serial = serials++;
+    entry.lastUsed = run;
+    if (!makeRoom(entry, ENTRY_BYTES)) {
+      return null;
+    }
+    entry.bytes = ENTRY_BYTES;
+    usedBytes += ENTRY_BYTES;
+    entries.put(key, entry);
+    bySize.add(entry);
+    return entry;
+  }
+
+  /** Evicts entries that are worth less than {@code wanted} until the bytes fit. */
+  private boolean makeRoom(Entry wanted, long bytes) {
     while (bytes > budgetBytes - usedBytes) {
-      Region unused = idle.poll();
+      Entry unused = idle.poll();
       if (unused != null) {
-        if (isIdle(unused) && !unused.key.equals(wanted)) {
+        if (isIdle(unused) && unused != wanted) {
           evict(unused);
         }
-      } else if (!bySize.isEmpty() && bySize.last().size > wanted.size()) {
+      } else if (!bySize.isEmpty() && bySize.last().size > wanted.size) {
         evict(bySize.last());
       } else {
         return false;
@@ -197,15 +171,15 @@ public final class LookupCache {
     return true;
   }
 
-  private boolean isIdle(Region region) {
-    return run - region.lastUsed > IDLE_RUNS;
+  private boolean isIdle(Entry entry) {
+    return run - entry.lastUsed > IDLE_RUNS;
   }
 
-  private void evict(Region region) {
-    if (bySize.remove(region)) {
-      regions.remove(region.key);
-      region.byOffset.clear();
-      usedBytes -= region.bytes;
+  private void evict(Entry entry) {
+    if (bySize.remove(entry)) {
+      entries.remove(entry.key);
+      entry.drop();
+      usedBytes -= entry.bytes;
     }
   }
 }

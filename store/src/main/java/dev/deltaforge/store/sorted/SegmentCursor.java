@@ -10,8 +10,6 @@ public final class SegmentCursor extends Cursor {
   private int blockNumber = -1;
   private int blocksInARow;
   private int blockEnd;
-  private Index restarts;
-  private int restart;
   private State state = State.BEFORE;
 
   private enum State {
@@ -62,13 +60,6 @@ public final class SegmentCursor extends Cursor {
     }
     if (loadBlockOf(target, targetLength)) {
       matched = 0;
-    }
-    if (restarts != null) {
-      restart = restarts.find(target, targetLength, restart);
-      if (restarts.offset(restart) > in.position) {
-        in.position = (int) restarts.offset(restart);
-        matched = restarts.commonBefore(restart, target, targetLength);
-      }
     }
     // Invariant: the last row passed is below the target, and agrees with it in `matched` bytes.
     while (skipRowsBelow(matched, target, targetLength)) {
@@ -185,19 +176,11 @@ public final class SegmentCursor extends Cursor {
     if (number != blockNumber) {
       blocksInARow = number == blockNumber + 1 ? blocksInARow + 1 : 0;
       int last = Math.min(chunk.size() - 1, number + blocksInARow / 2);
-      long chunkEnd = root.offset(chunkNumber);
-      RowBlock block =
-          blocks.readRows(
-              chunkEnd - chunk.offset(number),
-              chunk.bytes(number),
-              (int) (chunk.offset(number) - chunk.offset(last)) + chunk.bytes(last));
-      in.bytes = block.bytes();
-      blockEnd = block.size();
-      restarts = block.restarts();
+      blockEnd = blocks.readRows(root, chunkNumber, chunk, number, last);
+      in.bytes = blocks.rows();
       blockNumber = number;
     }
     in.position = 0;
-    restart = 0;
     state = State.ON_ROW;
   }
 }
