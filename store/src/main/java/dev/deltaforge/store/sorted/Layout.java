@@ -3,7 +3,7 @@ package dev.deltaforge.store.sorted;
 /** How a segment trades the cost of a lookup against its size. */
 public enum Layout {
   /** Small blocks, lightly compressed, for short rows that are looked up often. */
-  PROBED(4 << 10, Compression.LZ4, Boolean.getBoolean("plain") ? Compression.NONE : Compression.LZ4),
+  PROBED(4 << 10, Compression.LZ4, Compression.LZ4),
   /** Larger blocks, well compressed if they will last, for long rows that are seldom read. */
   BULKY(16 << 10, Compression.ZSTD, Compression.LZ4),
   /** Small blocks as they are, for long rows that are mostly never read, and soon deleted. */

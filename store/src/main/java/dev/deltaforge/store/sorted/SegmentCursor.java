@@ -4,7 +4,6 @@ package dev.deltaforge.store.sorted;
 public final class SegmentCursor extends Cursor {
   private final BlockReader blocks;
   private final Varints in = new Varints();
-  long[] filter;
   private Index root;
   private Index chunk;
   private int chunkNumber = -1;

@@ -32,7 +32,7 @@ public final class SegmentReader implements AutoCloseable {
 
   /** Returns a cursor for lookups in the sum of {@code segments}. */
   public SetCursor set(List<Segment> segments) {
-    return new SetCursor(this, YoungSums.ON ? YoungSums.replace(segments, this) : segments);
+    return new SetCursor(this, segments);
   }
 
   public FileSystem files() {
@@ -56,16 +56,7 @@ public final class SegmentReader implements AutoCloseable {
   }
 
   SegmentCursor cachedProbe(Segment segment) {
-    SegmentCursor summed = YoungSums.ON ? YoungSums.cursor(segment) : null;
-    if (summed != null) {
-      return summed;
-    }
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT, cache));
-  }
-
-  long[] filter(Segment segment) {
-    PrefixFilter filter = cache.entry(segment, PrefixFilter.class, PrefixFilter::new);
-    return filter == null ? null : filter.words(segment, this);
   }
 
   OpenFile file(String path) {

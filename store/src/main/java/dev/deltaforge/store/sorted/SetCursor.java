@@ -52,18 +52,9 @@ public final class SetCursor extends Merge {
       kept = BACK;
     }
     int count = 0;
-    long hash = 0;
     for (int i = 0; i < inPartition.size(); i++) {
       // A row that rose above the last prefix where this one is the same is above this one too.
       if (agreed[i] >= kept) {
-        long[] filter = inPartition.get(i).filter;
-        if (filter != null) {
-          hash = hash == 0 ? PrefixFilter.hash(from, prefixLength) : hash;
-          if (PrefixFilter.lacks(filter, hash)) {
-            agreed[i] = Integer.MAX_VALUE;
-            continue;
-          }
-        }
         agreed[i] = inPartition.get(i).seek(from, fromLength);
       }
       if (agreed[i] >= prefixLength) {
@@ -112,10 +103,6 @@ public final class SetCursor extends Merge {
       }
       if (opened[i] == null) {
         opened[i] = reader.cachedProbe(segments.get(i));
-        double own = segments.get(i).bytesPerPartition();
-        if (PrefixFilter.ON && segments.stream().anyMatch(s -> s.bytesPerPartition() > 3 * own)) {
-          opened[i].filter = reader.filter(segments.get(i));
-        }
       }
       inPartition.add(opened[i]);
     }
