@@ -14,10 +14,17 @@ final class Timetable {
   private static final Duration FIRST_BACK_OFF = Duration.ofMillis(500);
   private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(30);
 
+  /** The schedule "now" has no period, and a failure may be mended without a batch: by a deploy. */
+  private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
+
   private final Schedule schedule;
   private final Burst burst = new Burst();
   private Instant nextTick;
   private Instant retry;
+  private Instant heldSince;
+
+  /** While runs are held back, how many batches were pending when that began; otherwise -1. */
+  private long pendingWhenHeld = -1;
 
   /** The first period counts from {@code start}. */
   Timetable(Schedule schedule, Instant start) {
@@ -27,10 +34,23 @@ final class Timetable {
 
   /** Asks {@code pending} only if its answer matters. */
   boolean isDue(Instant now, LongSupplier pending) {
+    nextTick = schedule.period().map(now::plus).filter(nextTick::isAfter).orElse(nextTick);
+    if (pendingWhenHeld >= 0) {
+      boolean wantsNews = retry != null || schedule.equals(Schedule.NOW);
+      boolean overdue =
+          retry != null
+              && schedule.equals(Schedule.NOW)
+              && Duration.between(heldSince, now).abs().compareTo(LONGEST_HOLD) >= 0;
+      if (!overdue
+          && now.isBefore(nextTick)
+          && !(wantsNews && pending.getAsLong() != pendingWhenHeld)) {
+        return false;
+      }
+      pendingWhenHeld = -1;
+    }
     if (retry != null && !schedule.equals(Schedule.OFF)) {
       return !now.isBefore(retry) || retry.isAfter(now.plus(LONGEST_BACK_OFF));
     }
-    nextTick = schedule.period().map(now::plus).filter(nextTick::isAfter).orElse(nextTick);
     if (now.isBefore(nextTick)) {
       return schedule.equals(Schedule.NOW) && burst.isOver(now, pending.getAsLong());
     }
@@ -49,9 +69,24 @@ final class Timetable {
   void succeeded(Duration took) {
     burst.runTook(took);
     retry = null;
+    pendingWhenHeld = -1;
+  }
+
+  /** Starts no run before the next period; or on the schedule "now", before the next batch. */
+  void cancelled(Instant now, long pending) {
+    retry = null;
+    hold(now, pending);
+  }
+
+  /** Puts off the retry of a failure until the next period, or until another batch has come. */
+  void hold(Instant now, long pending) {
+    pendingWhenHeld = pending;
+    heldSince = now;
+    nextTick = nextTick.isAfter(now) ? nextTick : schedule.period().map(now::plus).orElseThrow();
   }
 
   void failed(Instant now, int attempts) {
+    pendingWhenHeld = -1;
     Duration backOff = FIRST_BACK_OFF.multipliedBy(1L << Math.min(attempts - 1, 16));
     retry = now.plus(backOff.compareTo(LONGEST_BACK_OFF) < 0 ? backOff : LONGEST_BACK_OFF);
   }

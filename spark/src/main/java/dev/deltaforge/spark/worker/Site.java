@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.api.plugin.PluginContext;
 
 /** What the tasks in one executor share, for as long as it lives. Thread-safe. */
 final class Site {
@@ -22,12 +23,14 @@ final class Site {
   private final String location;
   private final String storeId;
   private final CacheSettings cache;
+  private final PluginContext driver;
   private final AtomicLong spoolBudget = new AtomicLong(SPOOLS_BYTES);
   private final LookupCache lookupCache;
   private Storage storage;
   private volatile FileSystem files;
 
-  private Site(String location, String storeId, CacheSettings cache) {
+  private Site(String location, String storeId, CacheSettings cache, PluginContext driver) {
+    this.driver = driver;
     this.location = location;
     this.storeId = storeId;
     this.cache = cache;
@@ -35,8 +38,8 @@ final class Site {
   }
 
   /** Sets up this process, which serves one application at a time. */
-  static Site open(String location, String storeId, CacheSettings cache) {
-    current = new Site(location, storeId, cache);
+  static Site open(String location, String storeId, CacheSettings cache, PluginContext driver) {
+    current = new Site(location, storeId, cache, driver);
     return current;
   }
 
@@ -59,6 +62,10 @@ final class Site {
 
   LookupCache lookupCache() {
     return lookupCache;
+  }
+
+  PluginContext driver() {
+    return driver;
   }
 
   long cacheBytes() {
