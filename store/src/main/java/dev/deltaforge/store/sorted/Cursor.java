@@ -1,16 +1,9 @@
 package dev.deltaforge.store.sorted;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Walks different rows in the order of their unsigned bytes. Starts before the first. */
 public abstract class Cursor {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final int SHORT_ROW = 64;
-
   protected byte[] row = new byte[64];
   protected int length;
   protected int shared;
@@ -57,20 +50,7 @@ public abstract class Cursor {
 
   /** Returns how many leading bytes two ranges have in common. */
   public static int common(byte[] a, int aFrom, int aTo, byte[] b, int bFrom, int bTo) {
-    int most = Math.min(aTo - aFrom, bTo - bFrom);
-    // Most rows differ early, where a word at a time is quicker than the JDK's call.
-    int words = Math.min(SHORT_ROW, Math.min(a.length - aFrom, b.length - bFrom) - Long.BYTES);
-    int at = 0;
-    for (; at < most && at <= words; at += Long.BYTES) {
-      long difference = (long) WORDS.get(a, aFrom + at) ^ (long) WORDS.get(b, bFrom + at);
-      if (difference != 0) {
-        return Math.min(most, at + (Long.numberOfTrailingZeros(difference) >>> 3));
-      }
-    }
-    if (at >= most) {
-      return most;
-    }
-    int mismatch = Arrays.mismatch(a, aFrom + at, aFrom + most, b, bFrom + at, bFrom + most);
-    return mismatch < 0 ? most : at + mismatch;
+    int mismatch = Arrays.mismatch(a, aFrom, aTo, b, bFrom, bTo);
+    return mismatch < 0 ? aTo - aFrom : mismatch;
   }
 }

@@ -96,9 +96,7 @@ final class Index {
   }
 
   private int compare(int entry, byte[] target, int length) {
-    int start = separatorStarts[entry];
-    int size = separatorEnds[entry] - start;
-    int at = Cursor.common(raw, start, start + size, target, 0, length);
-    return at == size || at == length ? size - length : Byte.compareUnsigned(raw[start + at], target[at]);
+    return Arrays.compareUnsigned(
+        raw, separatorStarts[entry], separatorEnds[entry], target, 0, length);
   }
 }
