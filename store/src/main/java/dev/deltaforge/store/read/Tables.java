@@ -10,6 +10,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
@@ -23,6 +24,7 @@ public final class Tables implements AutoCloseable {
   private final Store store;
   private final SharedFiles files;
   private final RecentReads recent;
+  private final LookupCache lookups = new LookupCache(Long.getLong("rc", Runtime.getRuntime().maxMemory() / HEAP_SHARE));
   private final Cache<Long, VersionTables> versions =
       Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).executor(Runnable::run).build();
 
@@ -49,7 +51,7 @@ public final class Tables implements AutoCloseable {
     Optional<Bookmark> after = query.after().map(token -> Bookmark.decode(token, query));
     VersionTables tables = at(versionOf(query, after));
     Pager pager = new Pager(tables.version(), tables.table(query.table()), query);
-    try (SegmentReader reader = new SegmentReader(recent)) {
+    try (SegmentReader reader = new SegmentReader(recent, lookups)) {
       return pager.read(reader, after);
     } catch (DeltaForgeException failure) {
       tables.requireKept();
@@ -78,7 +80,10 @@ public final class Tables implements AutoCloseable {
   }
 
   private VersionTables at(Version version) {
-    return versions.get(version.number(), number -> new VersionTables(store, version));
+    return versions.get(version.number(), number -> {
+      lookups.beginRun(number);
+      return new VersionTables(store, version);
+    });
   }
 
   private SegmentReader reader() {

@@ -97,11 +97,12 @@ final class CachedBlocks extends LookupCache.Entry {
     } else if (end + size > (long) pages.size() * PAGE_BYTES) {
       return false;
     }
-    slots[block] = end << SIZE_BITS | size;
+    long start = end;
     for (int done = 0, part; done < size; done += part, end += part) {
       part = Math.min(size - done, PAGE_BYTES - inPage(end));
       pageAt(end).put(inPage(end), rows, done, part);
     }
+    slots[block] = start << SIZE_BITS | size;
     return true;
   }
 

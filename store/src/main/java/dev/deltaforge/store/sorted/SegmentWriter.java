@@ -97,11 +97,13 @@ public final class SegmentWriter {
 
   private void endBlock() {
     int offset = chunk.length();
-    blocksOfChunk.add(
-        new Index.Entry(
-            separator,
-            offset,
-            blocks.pack(block, blockRetracts ? layout.interim : layout.compression, chunk)));
+    // A block with a retraction will soon be compacted. Unless compression halves it, it costs more
+    // to pack it, and to unpack it for each lookup, than to write and read it as it is.
+    int size =
+        blockRetracts
+            ? blocks.pack(block, layout.interim, block.length() * Integer.getInteger("keep", 50) / 100, chunk)
+            : blocks.pack(block, layout.compression, chunk);
+    blocksOfChunk.add(new Index.Entry(separator, offset, size));
     blockRetracts = false;
     block.truncate(0);
   }
