@@ -1,5 +1,6 @@
 package dev.deltaforge.cli.command.cluster;
 
+import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cluster.description.Description;
 import dev.deltaforge.server.schedule.Schedule;
@@ -29,6 +30,8 @@ final class DescriptionOptions {
       paramLabel = "30m|now|off",
       description = "When to run, as for serve. Default: 30m.")
   String every;
+
+  @Mixin PoisonOptions poison;
 
   @Option(names = "--cores", paramLabel = "N", description = "Of each worker. Default: 1.")
   Integer cores;
@@ -64,6 +67,8 @@ final class DescriptionOptions {
         jarPaths,
         partitions,
         schedule,
+        poison.givenAction(),
+        poison.givenLimit(),
         serveOptions,
         cores,
         null,

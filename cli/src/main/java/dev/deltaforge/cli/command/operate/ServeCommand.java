@@ -1,6 +1,7 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.KeepOption;
+import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.engine.ingest.Ingest;
@@ -63,6 +64,8 @@ public final class ServeCommand extends Subcommand {
 
   @Mixin KeepOption keep;
 
+  @Mixin PoisonOptions poison;
+
   @Mixin RecordBudgetOption recordBudget;
 
   @Option(names = "--spark", paramLabel = "URL", description = "Run on this Spark master.")
@@ -99,7 +102,8 @@ public final class ServeCommand extends Subcommand {
     String password = environment.getOrDefault("DELTAFORGE_TLS_PASSWORD", "");
     Optional<Address.Tls> tls = keystore.map(file -> new Address.Tls(file, password));
     var address = new Address(host, port, new Tokens(environment), tls);
-    var settings = new Settings(address, Schedule.parse(every), keep.versions(), exportRoot);
+    var settings =
+        new Settings(address, Schedule.parse(every), keep.versions(), exportRoot, poison.policy());
 
     Optional<Duration> budget = recordBudget.budget();
 
