@@ -11,6 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class SegmentWriter {
   static final int CHUNK_BYTES = 256 << 10;
 
+  private static final int KEEP = Integer.getInteger("keep", 75);
   private final SegmentFile file;
   private final Layout layout;
   private final int id = ThreadLocalRandom.current().nextInt();
@@ -101,7 +102,7 @@ public final class SegmentWriter {
     // to pack it, and to unpack it for each lookup, than to write and read it as it is.
     int size =
         blockRetracts
-            ? blocks.pack(block, layout.interim, block.length() * Integer.getInteger("keep", 50) / 100, chunk)
+            ? blocks.pack(block, layout.interim, block.length() * (layout == Layout.PROBED ? KEEP : 75) / 100, chunk)
             : blocks.pack(block, layout.compression, chunk);
     blocksOfChunk.add(new Index.Entry(separator, offset, size));
     blockRetracts = false;

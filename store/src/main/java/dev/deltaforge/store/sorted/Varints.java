@@ -18,10 +18,23 @@ public final class Varints {
   /** Appends a row that shares its first bytes with the row before it. */
   public static void writeRow(
       RowWriter out, byte[] bytes, int offset, int length, int shared, long weight) {
+    int size = length - shared;
+    long zigzag = weight << 1 ^ weight >> 63;
+    byte[] into = out.bytes();
+    int at = out.length();
+    // For most rows each of the three numbers takes one byte, so one check for room is enough.
+    if ((shared | size | zigzag) >>> 7 == 0 && size + 3 <= into.length - at) {
+      into[at] = (byte) shared;
+      into[at + 1] = (byte) size;
+      System.arraycopy(bytes, offset + shared, into, at + 2, size);
+      into[at + 2 + size] = (byte) zigzag;
+      out.truncate(at + size + 3);
+      return;
+    }
     write(out, shared);
-    write(out, length - shared);
+    write(out, size);
     out.writeBytes(bytes, offset + shared, offset + length);
-    write(out, weight << 1 ^ weight >> 63);
+    write(out, zigzag);
   }
 
   public int readInt() {
