@@ -22,11 +22,6 @@ final class Blocks {
 
   /** Appends {@code raw} as a block, compressed if that saves a quarter, and returns its size. */
   int pack(RowWriter raw, Compression wanted, RowWriter out) {
-    return pack(raw, wanted, raw.length() - raw.length() / 4, out);
-  }
-
-  /** The same, but compressed only if that takes at most {@code mostBytes}. */
-  int pack(RowWriter raw, Compression wanted, int mostBytes, RowWriter out) {
     int start = out.length();
     Compression used = Compression.NONE;
     if (wanted != Compression.NONE && --respite < 0) {
@@ -34,7 +29,7 @@ final class Blocks {
         packed = new byte[Compression.bound(raw.length() + raw.length() / 8)];
       }
       int size = wanted.compress(raw.bytes(), raw.length(), packed);
-      if (size <= mostBytes) {
+      if (size <= raw.length() - raw.length() / 4) {
         out.writeBytes(packed, 0, size);
         used = wanted;
       }

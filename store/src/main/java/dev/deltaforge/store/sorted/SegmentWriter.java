@@ -11,7 +11,6 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class SegmentWriter {
   static final int CHUNK_BYTES = 256 << 10;
 
-  private static final int KEEP = Integer.getInteger("keep", 75);
   private final SegmentFile file;
   private final Layout layout;
   private final int id = ThreadLocalRandom.current().nextInt();
@@ -98,13 +97,11 @@ public final class SegmentWriter {
 
   private void endBlock() {
     int offset = chunk.length();
-    // A block with a retraction will soon be compacted. Unless compression halves it, it costs more
-    // to pack it, and to unpack it for each lookup, than to write and read it as it is.
-    int size =
-        blockRetracts
-            ? blocks.pack(block, layout.interim, block.length() * (layout == Layout.PROBED ? KEEP : 75) / 100, chunk)
-            : blocks.pack(block, layout.compression, chunk);
-    blocksOfChunk.add(new Index.Entry(separator, offset, size));
+    blocksOfChunk.add(
+        new Index.Entry(
+            separator,
+            offset,
+            blocks.pack(block, blockRetracts ? layout.interim : layout.compression, chunk)));
     blockRetracts = false;
     block.truncate(0);
   }
