@@ -45,6 +45,13 @@ class MistakesTest {
   }
 
   @Test
+  void aLookupCacheBudgetThatCannotApplyIsRefused() {
+    run("serve", book.store, "--lookup-cache-mib=-1").failed(2, "at least 0");
+    run("serve", book.store, "--lookup-cache-mib=64", "--spark", "spark://nowhere:7077")
+        .failed(2, "spark.deltaforge.lookupCache.size");
+  }
+
+  @Test
   void aClusterWithAWrongScheduleIsNotDescribed() {
     Path conf = folder.resolve("conf");
 

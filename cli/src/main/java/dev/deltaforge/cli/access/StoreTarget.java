@@ -41,6 +41,7 @@ import dev.deltaforge.store.model.RolledBack;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -235,7 +236,8 @@ final class StoreTarget implements Target {
         .map(url -> RunnerProvider.find().connect(url, store, recordBudget))
         .orElseGet(
             () ->
-                new ThreadRunner(store.storage(), THREADS)
+                // A command makes one run, so there is no later one to keep lookups warm for.
+                new ThreadRunner(store.storage(), THREADS, LookupCache.NONE)
                     .withRecordBudget(recordBudget.orElse(Supervision.DEFAULT_RECORD_BUDGET)));
   }
 

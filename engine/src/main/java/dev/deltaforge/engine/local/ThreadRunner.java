@@ -31,11 +31,16 @@ public final class ThreadRunner implements Runner {
   private volatile Duration recordBudget = Supervision.DEFAULT_RECORD_BUDGET;
 
   /** What the tasks of all workflows draw on. */
-  record Resources(FileSystem files, LookupCache lookupCache, long taskMemory, AtomicLong blockMemory, Path scratch) {}
+  record Resources(
+      FileSystem files,
+      LookupCache lookupCache,
+      long taskMemory,
+      AtomicLong blockMemory,
+      Path scratch) {}
 
   /** Uses up to so many threads: fewer if the heap is small. */
   public ThreadRunner(FileSystem files, int threads) {
-    this(files, threads, new LookupCache(Long.getLong("lc", LookupCache.defaultBudgetBytes())));
+    this(files, threads, new LookupCache(LookupCache.defaultBudgetBytes()));
   }
 
   /** The same, with a lookup cache of the caller's choice. */

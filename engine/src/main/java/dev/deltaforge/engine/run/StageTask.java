@@ -82,8 +82,8 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
   }
 
   /**
-   * A full run, as in a repair or a verification, trusts only the files. It also needs the memory
-   * most, and leaves few of the cached segments in use, so it empties the cache.
+   * A full run, as in a repair or a verification, trusts only the files. It also empties the cache,
+   * which gives the indexes' heap back and lets the next run see any damage that is left.
    */
   private LookupCache cacheOf(TaskContext context) {
     LookupCache cache = context.lookupCache();

@@ -105,6 +105,6 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       double overdueDeadShare)
       implements Serializable {
     public static final Compaction DEFAULT =
-        new Compaction(16 << 20, Integer.getInteger("fan", 6), Integer.getInteger("fan", 6) + 14, 32 << 20, 32 << 20, Integer.getInteger("waste", 40) / 100.0, 0.1, 0.5);
+        new Compaction(16 << 20, 6, 20, 32 << 20, 32 << 20, 0.7, 0.1, 0.5);
   }
 }

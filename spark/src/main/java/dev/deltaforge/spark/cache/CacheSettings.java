@@ -1,9 +1,9 @@
 package dev.deltaforge.spark.cache;
 
 import dev.deltaforge.store.io.FileSystem;
-import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.spark.SparkConf;
@@ -14,14 +14,17 @@ import org.apache.spark.SparkConf;
  * @param chosenFolder if there is none, only remote stores are cached, in the temporary folder
  * @param lookupCacheBytes the budget of an executor's {@link LookupCache}, which is in memory
  */
-public record CacheSettings(Optional<Path> chosenFolder, long capacityBytes, long lookupCacheBytes) {
+public record CacheSettings(
+    Optional<Path> chosenFolder, long capacityBytes, long lookupCacheBytes) {
   /** Reads them from the process's environment, or else from the application's settings. */
   public static CacheSettings of(SparkConf conf) {
     Optional<String> folder =
         Optional.ofNullable(System.getenv("DELTAFORGE_CACHE_DIR"))
             .or(() -> Optional.ofNullable(conf.get("spark.deltaforge.cache.dir", null)));
     return new CacheSettings(
-        folder.map(Path::of), conf.getSizeAsBytes("spark.deltaforge.cache.size"), conf.getSizeAsBytes("spark.deltaforge.lookupCache.size", LookupCache.defaultBudgetBytes()));
+        folder.map(Path::of),
+        conf.getSizeAsBytes("spark.deltaforge.cache.size"),
+        conf.getSizeAsBytes("spark.deltaforge.lookupCache.size", LookupCache.defaultBudgetBytes()));
   }
 
   public Path folder() {

@@ -26,10 +26,10 @@ record Attempt(
     return reads == Reads.CACHED ? site.files() : site.storage();
   }
 
-    @Override
-    public LookupCache lookupCache() {
-      return reads == Reads.CACHED ? site.lookupCache() : LookupCache.NONE;
-    }
+  @Override
+  public LookupCache lookupCache() {
+    return reads == Reads.CACHED ? site.lookupCache() : LookupCache.NONE;
+  }
 
   @Override
   public Graph graph() {

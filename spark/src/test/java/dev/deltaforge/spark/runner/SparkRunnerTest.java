@@ -17,8 +17,14 @@ import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.sorted.Layout;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SegmentWriter;
 import java.io.Serializable;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -198,6 +204,29 @@ class SparkRunnerTest {
     }
   }
 
+  @ParameterizedTest(name = "lookupCache.size={0}")
+  @CsvSource({"1m, true", "0, false"})
+  void anExecutorKeepsLookupsWarmFromOneWorkflowToTheNext(String size, boolean warm) {
+    start("lookupCache.size=" + size);
+    LookUp lookUp;
+    try (SegmentFile file = new SegmentFile(store.storage(), "segment")) {
+      SegmentWriter writer = file.segment(Layout.PROBED);
+      writer.add(LookUp.ROW, LookUp.ROW.length, 7);
+      lookUp = new LookUp(writer.finish().orElseThrow());
+      file.finish();
+    }
+
+    List<Long> bytesRead = new ArrayList<>();
+    for (int run = 0; run < 3; run++) {
+      try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+        bytesRead.addAll(workflow.run(new Stage<>(0, "look up", List.of(), List.of(lookUp))));
+      }
+    }
+
+    assertThat(bytesRead.get(0)).isPositive();
+    assertThat(bytesRead.get(2)).isEqualTo(warm ? 0 : bytesRead.get(0));
+  }
+
   private void start(String... settings) {
     store = Store.create(new LocalStorage(folder.resolve("store")), 64);
     runner =
@@ -234,6 +263,24 @@ class SparkRunnerTest {
     @Override
     public String run(TaskContext context) {
       throw failure.get();
+    }
+  }
+
+  /** Returns how many bytes it read from the file to find the segment's row. */
+  private record LookUp(Segment segment) implements Task<Long> {
+    static final byte[] ROW = {0, 0, 1};
+
+    @Override
+    public int lane() {
+      return 0;
+    }
+
+    @Override
+    public Long run(TaskContext context) {
+      try (SegmentReader reader = new SegmentReader(context.files(), context.lookupCache())) {
+        assertThat(reader.set(List.of(segment)).weightOf(ROW, ROW.length)).isEqualTo(7);
+        return reader.bytesRead();
+      }
     }
   }
 

@@ -24,7 +24,8 @@ public final class Tables implements AutoCloseable {
   private final Store store;
   private final SharedFiles files;
   private final RecentReads recent;
-  private final LookupCache lookups = new LookupCache(Long.getLong("rc", Runtime.getRuntime().maxMemory() / HEAP_SHARE));
+  private final LookupCache lookups =
+      new LookupCache(Long.getLong("rc", Runtime.getRuntime().maxMemory() / HEAP_SHARE));
   private final Cache<Long, VersionTables> versions =
       Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).executor(Runnable::run).build();
 
@@ -80,10 +81,12 @@ public final class Tables implements AutoCloseable {
   }
 
   private VersionTables at(Version version) {
-    return versions.get(version.number(), number -> {
-      lookups.beginRun(number);
-      return new VersionTables(store, version);
-    });
+    return versions.get(
+        version.number(),
+        number -> {
+          lookups.beginRun(number);
+          return new VersionTables(store, version);
+        });
   }
 
   private SegmentReader reader() {

@@ -17,7 +17,7 @@ import java.util.Map;
  */
 final class CachedBlocks extends LookupCache.Entry {
   private static final int SIZE_BITS = 16;
-  private static final int LARGEST_BLOCK = Integer.getInteger("largest", (1 << SIZE_BITS) - 1);
+  private static final int LARGEST_BLOCK = (1 << SIZE_BITS) - 1;
   private static final int CHUNK_OBJECT_BYTES = 80;
 
   // A block's slot holds one of these, or else its position on the pages and its size.

@@ -13,8 +13,9 @@ import java.util.function.Function;
  * Keeps the parsed indexes and the decompressed blocks of segments in memory from one run to the
  * next, within a budget. Thread-safe.
  *
- * <p>It is keyed by {@link Segment}, which names immutable bytes, and it takes only blocks that
- * passed their checksum. So nothing in it can go stale, and any of it may be dropped at any time.
+ * <p>It is keyed by the whole {@link Segment}, whose random id and digest tell it from any other
+ * under the same file name, and it takes only blocks that passed their checksum. So nothing in it
+ * can go stale, and any of it may be dropped at any time.
  *
  * <p>Every run looks up keys all over the same sets, which is the worst case for LRU. So when the
  * budget is full, segments that recent runs did not use go first, and after them the largest. A
@@ -25,8 +26,14 @@ public final class LookupCache {
   /** Keeps nothing. */
   public static final LookupCache NONE = new LookupCache(0);
 
-  /** A segment that this many runs in a row did not use has probably been compacted away. */
-  private static final int IDLE_RUNS = Integer.getInteger("idle", 2);
+  /** A segment that this many runs in a row did not use is the first to go from a full cache. */
+  private static final int IDLE_RUNS = 2;
+
+  /**
+   * After this many it has probably been compacted away, and goes even if there is room. Otherwise
+   * the cache of a small store would grow to its whole budget with segments that no longer exist.
+   */
+  private static final int FORGOTTEN_RUNS = 8;
 
   /** About what the objects of an empty {@link Entry} take, with its key. */
   private static final int ENTRY_BYTES = 512;
@@ -66,8 +73,16 @@ public final class LookupCache {
     abstract void drop();
   }
 
+  /**
+   * Starts an empty cache. Its budget is cut to half of the direct memory that the JVM allows,
+   * because the network libraries fail if they find none left.
+   */
   public LookupCache(long budgetBytes) {
-    this.budgetBytes = budgetBytes;
+    if (budgetBytes < 0) {
+      throw new IllegalArgumentException(
+          "A lookup cache cannot have %d bytes.".formatted(budgetBytes));
+    }
+    this.budgetBytes = budgetBytes == 0 ? 0 : Math.min(budgetBytes, PagePool.limitBytes() / 2);
   }
 
   /** Returns the budget of a process that runs tasks, unless its operator sets another. */
@@ -86,10 +101,16 @@ public final class LookupCache {
     lastRun = name;
     run++;
     idle.clear();
-    bySize.descendingSet().stream().filter(this::isIdle).forEach(idle::add);
+    for (Entry entry : bySize.descendingSet().stream().filter(this::isIdle).toList()) {
+      if (run - entry.lastUsed > FORGOTTEN_RUNS) {
+        evict(entry);
+      } else {
+        idle.add(entry);
+      }
+    }
   }
 
-  /** Drops everything. Cursors that are open go on from the files. */
+  /** Drops everything, but keeps the pages for reuse. Open cursors go on from the files. */
   public synchronized void clear() {
     while (!bySize.isEmpty()) {
       evict(bySize.last());
@@ -100,6 +121,10 @@ public final class LookupCache {
   /** Returns about how much it holds, which is never more than its budget. */
   public synchronized long usedBytes() {
     return usedBytes;
+  }
+
+  public long budgetBytes() {
+    return budgetBytes;
   }
 
   PagePool pages() {

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
 import java.util.Random;
@@ -13,6 +14,9 @@ import java.util.stream.LongStream;
 
 /** Sets up the engine's seeded tests. */
 final class Drivers {
+  /** From no lookup cache, through ones that evict all the time, to one that holds everything. */
+  private static final long[] CACHE_BUDGETS = {0, 4 << 10, 32 << 10, 256 << 10, 32 << 20};
+
   private Drivers() {}
 
   /**
@@ -49,7 +53,9 @@ final class Drivers {
 
   private static JobDriver start(
       Job job, Store store, long memory, Random random, UnaryOperator<Runner> wrap) {
-    Runner threads = new ThreadRunner(store.storage(), 3, memory);
-    return new JobDriver(job, store, wrap.apply(new AnyLanes(threads, random.nextLong())));
+    long seed = random.nextLong();
+    LookupCache cache = new LookupCache(CACHE_BUDGETS[Math.floorMod(seed, CACHE_BUDGETS.length)]);
+    Runner threads = new ThreadRunner(store.storage(), 3, memory, cache);
+    return new JobDriver(job, store, wrap.apply(new AnyLanes(threads, seed)));
   }
 }

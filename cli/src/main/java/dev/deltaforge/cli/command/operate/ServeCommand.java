@@ -21,6 +21,7 @@ import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.sorted.NativeCode;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -78,6 +79,14 @@ public final class ServeCommand extends Subcommand {
   int threads = Runtime.getRuntime().availableProcessors();
 
   @Option(
+      names = "--lookup-cache-mib",
+      paramLabel = "N",
+      description =
+          "Memory, mostly outside the heap, that keeps saved state warm between runs without"
+              + " Spark. 0 turns it off. Default: an eighth of the heap.")
+  Optional<Integer> lookupCacheMib;
+
+  @Option(
       names = "--zookeeper",
       paramLabel = "HOST:PORT,…",
       description = "Elect one leader among the store's servers. Without it, this one leads.")
@@ -106,6 +115,8 @@ public final class ServeCommand extends Subcommand {
         new Settings(address, Schedule.parse(every), keep.versions(), exportRoot, poison.policy());
 
     Optional<Duration> budget = recordBudget.budget();
+    // One for the process, so that a server which leads again does not allocate a second.
+    LookupCache cache = lookupCache();
 
     NativeCode.load();
     // The store is left open: the end of the process is a safe way to stop at any moment.
@@ -116,7 +127,7 @@ public final class ServeCommand extends Subcommand {
             files(store),
             new Ingest(store, threads),
             () -> Jobs.current(store),
-            () -> runner(store, budget));
+            () -> runner(store, budget, cache));
     // Not a shutdown hook, which would race with those by which Spark and HDFS shut down.
     var stop = new CountDownLatch(1);
     List.of("TERM", "INT")
@@ -129,16 +140,25 @@ public final class ServeCommand extends Subcommand {
     return DONE;
   }
 
+  private LookupCache lookupCache() {
+    require(lookupCacheMib.orElse(0) >= 0, "--lookup-cache-mib must be at least 0.");
+    require(
+        lookupCacheMib.isEmpty() || spark.isEmpty(),
+        "With --spark, set spark.deltaforge.lookupCache.size instead of --lookup-cache-mib.");
+    return new LookupCache(
+        lookupCacheMib.map(mib -> (long) mib << 20).orElseGet(LookupCache::defaultBudgetBytes));
+  }
+
   private FileSystem files(Store store) {
     return location.startsWith("hdfs://") ? RunnerProvider.find().cached(store) : store.storage();
   }
 
   /** Is called as the server begins to lead, so a follower never changes the leader's job. */
-  private Runner runner(Store store, Optional<Duration> budget) {
+  private Runner runner(Store store, Optional<Duration> budget, LookupCache cache) {
     Jobs.followUpgrade(store);
     return spark.isPresent()
         ? RunnerProvider.find().connect(spark.get(), store, budget)
-        : new ThreadRunner(store.storage(), threads)
+        : new ThreadRunner(store.storage(), threads, cache)
             .withRecordBudget(budget.orElse(Supervision.DEFAULT_RECORD_BUDGET));
   }
 
