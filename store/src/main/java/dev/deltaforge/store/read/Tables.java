@@ -25,7 +25,7 @@ public final class Tables implements AutoCloseable {
   private final SharedFiles files;
   private final RecentReads recent;
   private final LookupCache lookups =
-      new LookupCache(Long.getLong("rc", Runtime.getRuntime().maxMemory() / HEAP_SHARE));
+      new LookupCache(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
   private final Cache<Long, VersionTables> versions =
       Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).executor(Runnable::run).build();
 
@@ -84,6 +84,7 @@ public final class Tables implements AutoCloseable {
     return versions.get(
         version.number(),
         number -> {
+          // For readers, the cache counts how long a segment was idle in versions, not in runs.
           lookups.beginRun(number);
           return new VersionTables(store, version);
         });
