@@ -95,3 +95,18 @@ Each row that a table retracts is still looked up before the commit, in all its 
 a tick in that build. We found no cheaper complete check. A digest cannot show that a weight is negative, and a filter cannot show that a row is present.
 
 ## The result
+
+Commit `0b5204f` against 0.1, on 200,000 pages, without blob files and bags. The days are two copies of each, side by side, over 30 days. The ticks are two
+rounds of 300, after 24 to warm up, in which the servers took turns.
+
+| | 0.1 | `0b5204f` |
+| --- | --- | --- |
+| day, core-seconds | 1.78, 1.82 | 1.72, 1.67 |
+| day, MB written | 103, 108 | 74, 77 |
+| tick, core-seconds | 0.195, 0.192 | 0.188, 0.187 |
+| tick, MB read | 45 | 11 |
+| the p99 tick against the median, in core-seconds | 1.7, 1.7 | 2.0, 2.04 |
+| the same for the tasks alone, slowest against median | 1.8, 1.5 | 1.6, 1.6 |
+
+So this work takes about 6% off a day and 3% off a tick, far less than we planned. The p99 is at its limit of 2, and just over it in one round. The excess is outside
+the tasks, and we have not traced it. In the first 48 ticks of a new JVM a tick costs 5% to 9% more than in 0.1, also outside the tasks.
