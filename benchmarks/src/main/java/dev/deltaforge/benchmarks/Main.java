@@ -1,8 +1,10 @@
 package dev.deltaforge.benchmarks;
 
 import dev.deltaforge.benchmarks.baseline.BaselineCommand;
+import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
+import dev.deltaforge.benchmarks.compare.ReadsCommand;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.ParseResult;
@@ -15,8 +17,10 @@ public final class Main {
     System.exit(
         new CommandLine(new CompareCommand())
             .addSubcommand(new BaselineCommand())
+            .addSubcommand(new DuckDbCommand())
             .addSubcommand(new GrowthCommand())
             .addSubcommand(new ChurnCommand())
+            .addSubcommand(new ReadsCommand())
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setUsageHelpWidth(100)
             .setExecutionExceptionHandler(Main::explain)
