@@ -70,7 +70,7 @@ public final class Server implements AutoCloseable {
                 new QuarantineRoutes(store, backend.job(), council::arrived).routes(gates),
                 new OrderRoutes(council, store.storage().location(), settings.exportRoot())
                     .routes(gates),
-                new VersionRoutes(store, settings.keepVersions()).routes(gates),
+                new VersionRoutes(store, settings.retention()).routes(gates),
                 new StatusRoutes(head, council, settings.schedule(), metrics).routes(gates),
                 tables.routes(gates),
                 new RecoveryRoutes(store, backend.job(), tables, council::arrived).routes(gates),
@@ -86,7 +86,7 @@ public final class Server implements AutoCloseable {
                     store,
                     backend.job(),
                     backend.runners(),
-                    settings.keepVersions(),
+                    settings.retention(),
                     settings.poison(),
                     metrics,
                     news),

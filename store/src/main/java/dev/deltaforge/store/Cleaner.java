@@ -16,8 +16,8 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * One clean-up, in four steps: commit which versions have expired, delete the files that nothing
- * needs any more, record that progress, and shorten the logs.
+ * One clean-up, in four steps: commit which versions have expired and which are checkpoints, delete
+ * the files that nothing needs any more, record that progress, and shorten the logs.
  */
 final class Cleaner {
   /** An upload that is not accepted within this time is taken for abandoned. */
@@ -34,24 +34,62 @@ final class Cleaner {
     this.now = now;
   }
 
-  CleanUp clean(int keepVersions) {
-    return new Reserve(storage).spendIfNeeded(() -> expire(keepVersions));
+  CleanUp clean(Retention retention) {
+    return new Reserve(storage).spendIfNeeded(() -> expire(retention));
   }
 
-  private CleanUp expire(int keepVersions) {
+  private CleanUp expire(Retention retention) {
     Upkeep before = ledger.upkeep().get();
     before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.
     long keptBefore = Math.max(1, before.oldestKept());
     Version head = ledger.versions().head();
-    long wanted = head.number() - keepVersions + 1;
+    long wanted = oldestWanted(retention, before.oldestKept(), head.number());
     Upkeep fenced =
-        ledger.upkeep().update(upkeep -> upkeep.expiringBefore(wanted, now, head.inputVersion()));
+        ledger
+            .upkeep()
+            .update(
+                upkeep ->
+                    upkeep
+                        .expiringBefore(wanted, now, head.inputVersion())
+                        .sparingCheckpoints(head.number(), this::hasDelta));
     if (!fenced.haltsCleanUp()) {
-      sweep(fenced.done(), new Progress(fenced.oldestKept(), head.number(), head.inputVersion()));
+      // Another cleaner may have known a later head. Its record counts as done only if the drafts
+      // up to that one are swept too.
+      long newest =
+          Math.max(
+              head.number(), Math.max(fenced.oldestKept(), fenced.checkpointsOrAll().allFrom()));
+      sweep(
+          fenced.done(),
+          new Progress(fenced.oldestKept(), newest, head.inputVersion(), fenced.checkpoints()));
     }
     long expired = Math.max(0, fenced.oldestKept() - keptBefore);
     return new CleanUp(fenced.oldestKept(), expired, deleted);
+  }
+
+  /** A version's age counts from when the next one replaced it. */
+  private long oldestWanted(Retention retention, long oldestKept, long head) {
+    long byCount = head - retention.versions() + 1;
+    if (retention.age().isZero()) {
+      return byCount;
+    }
+    long oldest = oldestKept;
+    while (oldest < byCount && isOlderThan(retention.age(), oldest + 1)) {
+      oldest++;
+    }
+    return oldest;
+  }
+
+  private boolean isOlderThan(Duration age, long version) {
+    return ledger
+        .versions()
+        .version(version)
+        .map(it -> Duration.between(it.published(), now).compareTo(age) > 0)
+        .orElse(true);
+  }
+
+  private boolean hasDelta(long version) {
+    return ledger.versions().delta(version).isPresent();
   }
 
   /**
@@ -70,7 +108,9 @@ final class Cleaner {
   }
 
   private void sweep(Progress done, Progress goal) {
-    delete(new DraftSweep(storage, ledger.versions(), done, goal).garbage());
+    DraftSweep drafts = new DraftSweep(storage, ledger.versions(), done, goal);
+    delete(drafts.garbage());
+    drafts.syncFolders();
     delete(new UploadSweep(storage, ledger.batches(), done, goal).garbage(now.minus(PATIENCE)));
     Upkeep swept = ledger.upkeep().update(upkeep -> upkeep.having(goal));
     ledger.versions().dropBefore(swept.done().oldestKept());

@@ -10,12 +10,18 @@ import java.io.Serializable;
  * the code that otherwise takes millions. They may differ from one run of a store to the next,
  * except for the {@link Layout}.
  */
-public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Compaction compaction)
+public record Thresholds(
+    Layout layout, Skew skew, TopK topK, Spills spills, Compaction compaction, Blobs blobs)
     implements Serializable {
 
   public static final Thresholds DEFAULT =
       new Thresholds(
-          Layout.DEFAULT, Skew.DEFAULT, TopK.DEFAULT, Spills.DEFAULT, Compaction.DEFAULT);
+          Layout.DEFAULT,
+          Skew.DEFAULT,
+          TopK.DEFAULT,
+          Spills.DEFAULT,
+          Compaction.DEFAULT,
+          Blobs.DEFAULT);
 
   /**
    * The sizes that saved state depends on, which must stay the same until the next full run.
@@ -67,6 +73,8 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
    * @param handoverBytes the largest file that is handed to the last stage instead of the store
    * @param smallRunBytes files are handed over only in a run that maps at most this much for each
    *     lane, because handing over keeps all else that a stage sent on disk until the run ends
+   * @param trialRows after this many rows, a sender decides whether it pays to go on combining
+   *     equal rows as they come, or packing them into bags
    */
   public record Spills(
       int heldRows,
@@ -75,10 +83,32 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       int blockBytes,
       int smallBlocks,
       int handoverBytes,
-      long smallRunBytes)
+      long smallRunBytes,
+      int trialRows,
+      Bags bags)
       implements Serializable {
     public static final Spills DEFAULT =
-        new Spills(1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20);
+        new Spills(
+            1 << 13, 256 << 10, 24 << 20, 1 << 20, 2048, 2 << 20, 4 << 20, 1 << 12, Bags.DEFAULT);
+
+    /** A run that maps more than this for each lane writes its tables to files of their own. */
+    public long ownTableFileBytes() {
+      return smallRunBytes / 4;
+    }
+  }
+
+  /**
+   * How the rows of one record that share a first field travel together.
+   *
+   * @param bagBytes a bag that has reached this size takes no more rows
+   * @param usefulRows packing pauses unless at least half of the rows are in bags of this many
+   * @param bagsPerPrefix how many bags with one first field leave a sort buffer as they are. The
+   *     sender sums the rows of any more, because these are likely to repeat
+   * @param tableBytes the size at which the hash table that sums such rows is sorted and spilled
+   */
+  public record Bags(int bagBytes, int usefulRows, int bagsPerPrefix, long tableBytes)
+      implements Serializable {
+    public static final Bags DEFAULT = new Bags(16 << 10, 8, 64, 16 << 20);
   }
 
   /**
@@ -106,5 +136,25 @@ public record Thresholds(Layout layout, Skew skew, TopK topK, Spills spills, Com
       implements Serializable {
     public static final Compaction DEFAULT =
         new Compaction(16 << 20, 6, 20, 32 << 20, 32 << 20, 0.7, 0.1, 0.5);
+  }
+
+  /**
+   * When a record's body goes to a blob file, and when such files are rewritten.
+   *
+   * @param leastBytes a smaller body stays inline, where it is compressed with its neighbours
+   * @param sampleBytes a dictionary is trained on so much, once an input brings that at one time
+   * @param fanIn fewer small files over a partition are not worth joining; at least 2
+   * @param idleLiveShare a file is emptied while no batch waits if less of it than this is live
+   * @param overdueLiveShare and below this share even though a batch has to wait
+   */
+  public record Blobs(
+      int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
+      implements Serializable {
+    public static final Blobs DEFAULT = new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33);
+
+    /** The maps read a batch's records where they lie if these are this large on average. */
+    public long inPlaceBytes() {
+      return 16L * leastBytes;
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.deltaforge.faults.campaign;
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
 import dev.deltaforge.faults.history.Clock;
+import dev.deltaforge.faults.load.Pages;
 import dev.deltaforge.faults.product.Cli;
 import dev.deltaforge.faults.product.Cluster;
 import dev.deltaforge.faults.product.Daemon;
@@ -27,7 +28,14 @@ import java.util.regex.Pattern;
  * @param errands whether the load has snapshots, pins, backups and deployments too
  */
 public record LongRun(
-    Cli cli, Path folder, long seed, Duration length, int overlap, Pattern only, boolean errands) {
+    Cli cli,
+    Path folder,
+    long seed,
+    Duration length,
+    int overlap,
+    Pattern only,
+    boolean errands,
+    Pages pages) {
   private static final Map<String, Integer> DAEMONS_WITH_DISKS =
       Map.of(
           "zookeeper",
@@ -52,7 +60,8 @@ public record LongRun(
   /** A fault that is alone stays until the system has got round it, or plainly will not. */
   private static final Duration TIME_TO_GET_ROUND = Duration.ofSeconds(70);
 
-  public Report onCluster() throws IOException {
+  /** Takes further settings of the cluster, as {@code NAME=VALUE}. */
+  public Report onCluster(List<String> settings) throws IOException {
     Disks disks = new Disks(folder);
     Path site = folder.resolve("cluster");
     DAEMONS_WITH_DISKS.forEach(
@@ -61,7 +70,7 @@ public record LongRun(
             disks.add(site.resolve(role + "-" + number));
           }
         });
-    try (Cluster cluster = new Cluster(cli, site);
+    try (Cluster cluster = new Cluster(cli, site, settings.toArray(String[]::new));
         Campaign campaign = begin(cluster)) {
       Random random = new Random(seed);
       Faults common = new Faults(cluster, campaign.load(), disks, random);
@@ -92,7 +101,7 @@ public record LongRun(
 
   private Campaign begin(Deployment deployment) throws IOException {
     deployment.start(Map.of());
-    Campaign campaign = new Campaign(deployment, seed, folder.resolve("history.jsonl"));
+    Campaign campaign = new Campaign(deployment, seed, pages, folder.resolve("history.jsonl"));
     if (errands) {
       campaign.addErrands();
     }

@@ -18,17 +18,18 @@ public final class Output {
 
   private boolean kept = true;
 
-  Output(LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources) {
+  Output(LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources, Replication replication) {
     this.sources = sources;
     shuffle =
         new ShuffleDependency<>(
             tasks,
             partitioner,
-            new ParcelSerializer(),
+            // It is never used: parcels are written and read as they are.
+            tasks.context().env().closureSerializer(),
             Option.empty(),
             Option.empty(),
             false,
-            new ParcelWriter(),
+            new ParcelWriter(replication),
             ClassTag.apply(byte[].class),
             ClassTag.Object(),
             ClassTag.Object());
@@ -36,11 +37,6 @@ public final class Output {
 
   public ShuffleDependency<byte[], Object, Object> shuffle() {
     return shuffle;
-  }
-
-  /** Returns whether its tasks fetch anything from other executors. */
-  public boolean fetches() {
-    return !sources.isEmpty();
   }
 
   /** Returns whether all that its tasks read is there, or can be made again from what is. */

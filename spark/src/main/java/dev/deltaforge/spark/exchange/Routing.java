@@ -6,7 +6,7 @@ package dev.deltaforge.spark.exchange;
  * @param driverBytes the most that one stage may send to another through the driver
  * @param directPeers the most senders that the average lane fetches small pieces from directly
  */
-public record Routing(long driverBytes, int directPeers) {
+public record Routing(long driverBytes, int directPeers, Replication replication) {
   private static final long DRIVER_BYTES_OF_A_TASK = 256 << 10;
 
   /** A piece this big takes longer to pass on than to ask for. */

@@ -102,7 +102,7 @@ final class SparkWorkflow implements Workflow {
           throwFailure(outcomes, false);
         });
     throwFailure(outcomes, true);
-    jobs += running.submissions();
+    jobs++;
     finished.add(outcomes);
 
     Map<Integer, Outcome.Done<R>> firsts = new HashMap<>();

@@ -50,6 +50,14 @@ public final class SegmentReader implements AutoCloseable {
     open.clear();
   }
 
+  /** Closes one file, if it is open. A cursor that still needs it opens it again. */
+  public void close(String path) {
+    OpenFile file = open.remove(path);
+    if (file != null) {
+      file.close();
+    }
+  }
+
   /** Returns a cursor for lookups, which reads single blocks of all but the smallest segments. */
   public SegmentCursor probe(Segment segment) {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT));
@@ -59,11 +67,13 @@ public final class SegmentReader implements AutoCloseable {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT, cache));
   }
 
-  OpenFile file(String path) {
+  /** Returns a file, which stays open until this reader is closed. */
+  public OpenFile file(String path) {
     return open.computeIfAbsent(path, files::open);
   }
 
-  void count(int bytes) {
+  /** Adds to {@link #bytesRead}. */
+  public void count(int bytes) {
     bytesRead += bytes;
   }
 }
