@@ -16,6 +16,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -166,6 +167,11 @@ final class LocalWorkflow implements Workflow {
     @Override
     public FileSystem files() {
       return resources.files();
+    }
+
+    @Override
+    public LookupCache lookupCache() {
+      return resources.lookupCache();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +25,7 @@ final class Site {
   private final CacheSettings cache;
   private final PluginContext driver;
   private final AtomicLong spoolBudget = new AtomicLong(SPOOLS_BYTES);
+  private final LookupCache lookupCache;
   private Storage storage;
   private volatile FileSystem files;
 
@@ -32,6 +34,7 @@ final class Site {
     this.location = location;
     this.storeId = storeId;
     this.cache = cache;
+    this.lookupCache = new LookupCache(cache.lookupCacheBytes());
   }
 
   /** Sets up this process, which serves one application at a time. */
@@ -55,6 +58,10 @@ final class Site {
   /** Returns the cache, if there is one and the store is open by now. */
   Optional<CachedFiles> cache() {
     return files instanceof CachedFiles cached ? Optional.of(cached) : Optional.empty();
+  }
+
+  LookupCache lookupCache() {
+    return lookupCache;
   }
 
   PluginContext driver() {

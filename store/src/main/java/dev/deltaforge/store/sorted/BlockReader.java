@@ -14,6 +14,11 @@ final class BlockReader {
   private final int atOnce;
   private byte[] rows = {};
 
+  // Either is null if the cache has no room for it.
+  private final CachedIndexes cachedIndexes;
+  private final CachedBlocks cachedBlocks;
+  private boolean cacheIsFull;
+
   // The bytes last read from the file.
   private byte[] window = {};
   private long windowOffset;
@@ -21,12 +26,20 @@ final class BlockReader {
 
   /** An index is read together with what it lists, if that takes at most {@code atOnce} bytes. */
   BlockReader(SegmentReader reader, Segment segment, int atOnce) {
+    this(reader, segment, atOnce, LookupCache.NONE);
+  }
+
+  BlockReader(SegmentReader reader, Segment segment, int atOnce, LookupCache cache) {
+    this.cachedIndexes = cache.entry(segment, CachedIndexes.class, CachedIndexes::new);
+    this.cachedBlocks = cache.entry(segment, CachedBlocks.class, CachedBlocks::new);
     this.atOnce = atOnce;
     this.reader = reader;
     this.segment = segment;
   }
 
   Index readRoot() {
+    // The file is opened even if all is cached, so that a run notices at once when state is lost.
+    file();
     long start = segment.rootOffset() + segment.rootSize() - segment.bytes();
     return readIndex(start, segment.rootOffset(), segment.rootSize());
   }
@@ -56,24 +69,52 @@ final class BlockReader {
 
   /** Reads an index whose blocks probably lie between {@code start} and itself. */
   private Index readIndex(long start, long offset, int size) {
+    Index cached = cachedIndexes == null ? null : cachedIndexes.get(offset);
+    if (cached != null) {
+      return cached;
+    }
     if (offset - start <= atOnce && !holds(offset, size)) {
       fill(start, (int) (offset - start) + size);
     }
     int at = load(offset, size, size);
     byte[] raw = new byte[Blocks.rawSize(window, at, size)];
     Blocks.unpack(window, at, size, raw);
-    return new Index(raw);
+    Index index = new Index(raw);
+    if (cachedIndexes != null) {
+      cachedIndexes.offer(offset, index);
+    }
+    return index;
   }
 
-  /** Unpacks a block into {@link #rows} and returns its raw size. A read takes in {@code ahead}. */
-  int readRows(long offset, int size, int ahead) {
-    int at = load(offset, size, ahead);
-    int rawSize = Blocks.rawSize(window, at, size);
+  /**
+   * Puts a block of the root's n-th chunk into {@link #rows}, and returns its raw size. A read from
+   * the file takes in the blocks up to {@code last}.
+   */
+  int readRows(Index root, int n, Index chunk, int block, int last) {
+    int rawSize = cachedBlocks == null ? 0 : cachedBlocks.copy(n, block, rows);
+    if (rawSize > rows.length) {
+      makeRoom(rawSize);
+      rawSize = cachedBlocks.copy(n, block, rows);
+    }
+    if (rawSize > 0) {
+      return rawSize;
+    }
+    int size = chunk.bytes(block);
+    int ahead = (int) (chunk.offset(block) - chunk.offset(last)) + chunk.bytes(last);
+    int at = load(root.offset(n) - chunk.offset(block), size, ahead);
+    rawSize = Blocks.rawSize(window, at, size);
+    makeRoom(rawSize);
+    Blocks.unpack(window, at, size, rows);
+    if (cachedBlocks != null && !cacheIsFull) {
+      cacheIsFull = !cachedBlocks.offer(n, chunk.size(), block, rows, rawSize);
+    }
+    return rawSize;
+  }
+
+  private void makeRoom(int rawSize) {
     if (rawSize > rows.length) {
       rows = new byte[rawSize + rawSize / 8];
     }
-    Blocks.unpack(window, at, size, rows);
-    return rawSize;
   }
 
   byte[] rows() {

@@ -9,6 +9,8 @@ import java.util.List;
  * before it, and at most its own first. A chunk's index gives offsets backwards from itself.
  */
 final class Index {
+  private static final int OBJECT_BYTES = 192;
+
   private final byte[] raw;
   private final int[] separatorStarts;
   private final int[] separatorEnds;
@@ -50,6 +52,11 @@ final class Index {
     Varints.write(raw, entries.size());
     entries.forEach(entry -> entry.writeTo(raw));
     return blocks.pack(raw, Compression.NONE, out);
+  }
+
+  /** Returns about how much of the heap it takes. */
+  int heapBytes() {
+    return OBJECT_BYTES + raw.length + size() * (3 * Integer.BYTES + Long.BYTES);
   }
 
   int size() {

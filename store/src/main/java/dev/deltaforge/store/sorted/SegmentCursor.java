@@ -176,12 +176,7 @@ public final class SegmentCursor extends Cursor {
     if (number != blockNumber) {
       blocksInARow = number == blockNumber + 1 ? blocksInARow + 1 : 0;
       int last = Math.min(chunk.size() - 1, number + blocksInARow / 2);
-      long chunkEnd = root.offset(chunkNumber);
-      blockEnd =
-          blocks.readRows(
-              chunkEnd - chunk.offset(number),
-              chunk.bytes(number),
-              (int) (chunk.offset(number) - chunk.offset(last)) + chunk.bytes(last));
+      blockEnd = blocks.readRows(root, chunkNumber, chunk, number, last);
       in.bytes = blocks.rows();
       blockNumber = number;
     }
