@@ -23,6 +23,7 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.store.CleanUp;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.BatchList;
@@ -80,7 +81,7 @@ record ServerTarget(Client client) implements Target {
   }
 
   @Override
-  public void tidy(int keepVersions) {}
+  public void tidy(Retention retention) {}
 
   @Override
   public Status status() {
@@ -149,8 +150,10 @@ record ServerTarget(Client client) implements Target {
   }
 
   @Override
-  public CleanUp clean(int keepVersions) {
-    return WIRE.read(client.clean(keepVersions), CleanUp.class);
+  public CleanUp clean(int keepVersions, Optional<Duration> age) {
+    return WIRE.read(
+        age.isPresent() ? client.clean(keepVersions, age.get()) : client.clean(keepVersions),
+        CleanUp.class);
   }
 
   @Override

@@ -1,9 +1,12 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.job.Identity;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.State;
@@ -38,7 +41,7 @@ public record Verifier(Store store, Run run) {
             .state();
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
-    List<String> damage = damageIn(state);
+    List<String> damage = damageIn(version, state);
     boolean ok = damage.isEmpty() && tables.stream().allMatch(Verification.Comparison::ok);
     return new Verification(version.number(), version.inputVersion(), ok, tables, damage);
   }
@@ -51,15 +54,37 @@ public record Verifier(Store store, Run run) {
         table.name(), ok, saved.rows(), saved.hex(), right.rows(), right.hex());
   }
 
-  private List<String> damageIn(State state) {
+  private List<String> damageIn(Version version, State state) {
     try {
-      run.merger().check(state);
-      return List.of();
+      return checkFiles(version, state);
     } catch (DeltaForgeException e) {
       if (e.code().blame() != ErrorCode.Blame.DATA) {
         throw e;
       }
       return List.of(e.getMessage());
     }
+  }
+
+  /** Reads the files that the version has now. Only a checkpoint has its operators' state. */
+  private List<String> checkFiles(Version version, State state) {
+    if (isCheckpoint(version)) {
+      try {
+        run.merger().check(state);
+        return List.of();
+      } catch (DamagedFileException e) {
+        if (isCheckpoint(version)) {
+          throw e;
+        }
+      }
+    }
+    run.merger().check(StateEdit.inputOf(state));
+    return new Exporter(store, run.runner(), run.job())
+        .tablesThatDiffer(version).stream()
+            .map(table -> "The rows of table '%s' do not add up to its digest.".formatted(table))
+            .toList();
+  }
+
+  private boolean isCheckpoint(Version version) {
+    return store.kept().baseOf(version.number()) == version.number();
   }
 }

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
  */
 final class AnyThresholds implements Supplier<Thresholds> {
   private final Random random;
+  private final Random forBlobs;
   private final Thresholds.Layout layout;
 
   /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
@@ -20,7 +21,8 @@ final class AnyThresholds implements Supplier<Thresholds> {
 
   AnyThresholds(long seed) {
     this.random = new Random(seed);
-    this.forExchange = new Random(~seed);
+    this.forBlobs = new Random(~seed);
+    this.forExchange = new Random(31 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -56,7 +58,17 @@ final class AnyThresholds implements Supplier<Thresholds> {
             256L * upTo(1 << 10),
             0.05 + random.nextDouble(),
             random.nextDouble() / 2,
-            random.nextDouble()));
+            random.nextDouble()),
+        blobs());
+  }
+
+  Thresholds.Blobs blobs() {
+    return new Thresholds.Blobs(
+        forBlobs.nextBoolean() ? 0 : forBlobs.nextInt(24),
+        16 << forBlobs.nextInt(8),
+        2 + forBlobs.nextInt(4),
+        forBlobs.nextDouble(),
+        forBlobs.nextDouble());
   }
 
   private Thresholds.Bags anyBags() {

@@ -27,7 +27,15 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             0,
             usual.trialRows(),
             usual.bags()),
-        Thresholds.Compaction.DEFAULT);
+        Thresholds.Compaction.DEFAULT,
+        Thresholds.Blobs.DEFAULT);
+  }
+
+  /** Returns these thresholds, and the usual others. */
+  static Thresholds of(Thresholds.Blobs blobs) {
+    Thresholds usual = Thresholds.DEFAULT;
+    return new Thresholds(
+        usual.layout(), usual.skew(), usual.topK(), usual.spills(), usual.compaction(), blobs);
   }
 
   @Override
