@@ -11,6 +11,8 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
+import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
@@ -25,6 +27,7 @@ import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
 import java.io.Serializable;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -44,6 +47,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Totals whose records each make many rows with one first field, which then travel in bags. */
 class BagsTest {
+  /** {@link OnlyBags} throws on an item of this amount, while its bag is still open. */
+  private static final long POISON = 13;
+
   record Word(String tag, String text) {}
 
   record WordCount(String tag, String text, long count) {}
@@ -53,6 +59,10 @@ class BagsTest {
   record WordSum(@Descending String tag, @Descending String text, long count, long sum) {}
 
   record Commonest(String tag, long count) {}
+
+  record Price(BigDecimal amount, BigDecimal discount) {}
+
+  record PriceCount(BigDecimal amount, BigDecimal discount, long count) {}
 
   record ManyWords() implements Job {
     @Override
@@ -94,9 +104,13 @@ class BagsTest {
               .input(Input.of("left", Item.class, "id"))
               .flatMap(
                   Word.class,
-                  (item, out) ->
-                      LongStream.range(0, item.amount())
-                          .forEach(i -> out.accept(new Word(item.tag(), "w" + (item.id() + i)))));
+                  (item, out) -> {
+                    LongStream.range(0, item.amount())
+                        .forEach(i -> out.accept(new Word(item.tag(), "w" + (item.id() + i))));
+                    if (item.amount() == POISON) {
+                      throw new IllegalStateException("poison");
+                    }
+                  });
       pipeline.output(
           "counts",
           words.groupBy(Word.class, word -> word).totals("counts", WordCount.class),
@@ -182,6 +196,64 @@ class BagsTest {
       driver.run(Mode.FULL);
       driver.checkAgainstRerun();
     }
+  }
+
+  @Test
+  void aRecordThatThrowsInTheMiddleOfItsBagLeavesNoRows(@TempDir Path folder) {
+    Store store = Drivers.newStore(folder, 8);
+    try (JobDriver driver =
+        new JobDriver(new OnlyBags(), store, new ThreadRunner(store.storage(), 2))) {
+      driver.submit("left", items(20, id -> "tag"));
+      driver.submit("left", List.of(Change.upsert(new Item(1000, "tag", POISON))));
+      assertThatThrownBy(driver::run).hasMessageContaining("poison");
+
+      new Quarantines(store, driver.job())
+          .quarantine(QuarantineRequest.of("left", List.of("1000")));
+      driver.run();
+
+      assertThat(driver.rows("counts", WordCount.class))
+          .hasSize(49)
+          .matches(rows -> rows.stream().mapToLong(WordCount::count).sum() == 20 * 30);
+    }
+  }
+
+  @Test
+  void decimalsKeepTheirScalesInABag() {
+    try (JobDriver driver = JobDriver.of(BagsTest::countPrices)) {
+      driver.submit("left", items(50, id -> "tag"));
+      driver.run(Mode.FULL);
+      driver.submit("left", List.of(Change.upsert(new Item(7, "tag", 15))));
+      driver.run(Mode.INCREMENTAL);
+
+      assertThat(driver.rows("prices", PriceCount.class))
+          .hasSize(30)
+          .contains(
+              new PriceCount(new BigDecimal("1.50"), new BigDecimal("1.0"), 50),
+              new PriceCount(new BigDecimal("1.50"), new BigDecimal("1"), 49));
+      driver.checkAgainstRerun();
+    }
+  }
+
+  /** Gives one amount three scales, and five discounts two. Each scale is a key of its own. */
+  private static void countPrices(Pipeline pipeline) {
+    Rows<Price> prices =
+        pipeline
+            .input(Input.of("left", Item.class, "id"))
+            .flatMap(
+                Price.class,
+                (item, out) -> {
+                  for (int i = 0; i < item.amount(); i++) {
+                    out.accept(
+                        new Price(
+                            new BigDecimal("1.5").setScale(1 + i / 10),
+                            BigDecimal.valueOf(i % 5).setScale(i % 2)));
+                  }
+                });
+    pipeline.output(
+        "prices",
+        prices.groupBy(Price.class, price -> price).totals("prices", PriceCount.class),
+        "amount",
+        "discount");
   }
 
   private static List<Change> items(int count, IntFunction<String> tag) {
