@@ -1,6 +1,7 @@
 package dev.deltaforge.examples.webindex;
 
 import com.google.common.net.InternetDomainName;
+import java.util.Optional;
 
 /** Finds registrable domains by the Public Suffix List. */
 public final class Domains {
@@ -17,7 +18,8 @@ public final class Domains {
   /** Returns the domain of {@code url}, or its host where that has none. */
   public static String of(String url) {
     // A normal form can itself lack a host: that of "http://::/" is "http://:/".
-    String host = Url.parse(url).map(Url::host).orElse("");
+    Optional<Url> parsed = Url.parse(url);
+    String host = parsed.isPresent() ? parsed.get().host() : "";
     int slot = Math.floorMod(host.hashCode(), REMEMBERED_HOSTS);
     Known known = RECENT[slot];
     if (known == null || !known.host().equals(host)) {

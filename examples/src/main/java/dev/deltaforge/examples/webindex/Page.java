@@ -21,7 +21,11 @@ public record Page(String domain, List<String> terms, List<Link> links) {
     String source = Surrogates.mend(url);
     Html read = Html.read(html, source);
     String domain = Domains.of(source);
-    Map<String, String> anchors = anchorsByTarget(read, source);
+    String self = Url.parse(source).orElseThrow().normalForm();
+    Map<String, String> anchors = anchorsByTarget(read, source, self);
+    // A target that starts like the page up to its path has the same host, and needs no lookup.
+    String origin = self.substring(0, self.indexOf('/', self.indexOf("//") + 2) + 1);
+    String domainOfOrigin = self.equals(source) ? domain : Domains.of(self);
     List<Link> links = new ArrayList<>(anchors.size());
     anchors.forEach(
         (target, anchor) ->
@@ -30,14 +34,13 @@ public record Page(String domain, List<String> terms, List<Link> links) {
                     source,
                     domain,
                     target,
-                    Domains.of(target),
+                    target.startsWith(origin) ? domainOfOrigin : Domains.of(target),
                     anchor,
                     PAGE_WEIGHT / anchors.size())));
     return new Page(domain, Terms.of(read.text()), links);
   }
 
-  private static Map<String, String> anchorsByTarget(Html html, String source) {
-    String self = Url.parse(source).orElseThrow().normalForm();
+  private static Map<String, String> anchorsByTarget(Html html, String source, String self) {
     Map<String, String> anchors = new LinkedHashMap<>();
     Targets targets = new Targets(source);
     for (Anchor link : html.anchors()) {
