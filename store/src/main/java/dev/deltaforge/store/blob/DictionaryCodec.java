@@ -4,14 +4,14 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdDictCompress;
 import com.github.luben.zstd.ZstdDictDecompress;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import dev.deltaforge.store.sorted.ContextPool;
 
 /** Packs and unpacks bodies with a {@link BlobDictionary}. For one thread. */
 public final class DictionaryCodec {
-  // Contexts hold native memory and are dear to make, so idle ones wait here.
-  private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
-  private static final Queue<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedQueue<>();
+  private static final ContextPool<ZstdCompressCtx> COMPRESSORS =
+      new ContextPool<>(ZstdCompressCtx::new);
+  private static final ContextPool<ZstdDecompressCtx> DECOMPRESSORS =
+      new ContextPool<>(ZstdDecompressCtx::new);
 
   /** In a zstd frame, the low two bits of this byte give the size of its dictionary's id. */
   private static final int FRAME_DESCRIPTOR = 4;
@@ -39,11 +39,10 @@ public final class DictionaryCodec {
     if (forPacking == null) {
       forPacking = new ZstdDictCompress(bytes, 1);
     }
-    ZstdCompressCtx idle = COMPRESSORS.poll();
-    ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx();
+    ZstdCompressCtx context = COMPRESSORS.take();
     int packed =
         context.loadDict(forPacking).compressByteArray(into, 0, into.length, raw, offset, size);
-    COMPRESSORS.add(context);
+    COMPRESSORS.giveBack(context);
     return packed;
   }
 
@@ -51,9 +50,8 @@ public final class DictionaryCodec {
     if (forUnpacking == null) {
       forUnpacking = new ZstdDictDecompress(bytes);
     }
-    ZstdDecompressCtx idle = DECOMPRESSORS.poll();
-    ZstdDecompressCtx context = idle != null ? idle : new ZstdDecompressCtx();
+    ZstdDecompressCtx context = DECOMPRESSORS.take();
     context.loadDict(forUnpacking).decompressByteArray(into, 0, rawSize, packed, offset, size);
-    DECOMPRESSORS.add(context);
+    DECOMPRESSORS.giveBack(context);
   }
 }

@@ -2,8 +2,6 @@ package dev.deltaforge.store.sorted;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import net.jpountz.lz4.LZ4Factory;
 
 /** The ways to pack a block. A block names its way by the position in this list. */
@@ -34,25 +32,24 @@ public enum Compression {
   },
 
   ZSTD {
-    // Contexts hold native memory and are dear to make, so idle ones wait here.
-    private final Queue<ZstdCompressCtx> compressors = new ConcurrentLinkedQueue<>();
-    private final Queue<ZstdDecompressCtx> decompressors = new ConcurrentLinkedQueue<>();
+    private final ContextPool<ZstdCompressCtx> compressors =
+        new ContextPool<>(() -> new ZstdCompressCtx().setLevel(1));
+    private final ContextPool<ZstdDecompressCtx> decompressors =
+        new ContextPool<>(ZstdDecompressCtx::new);
 
     @Override
     public int compress(byte[] raw, int offset, int size, byte[] into) {
-      ZstdCompressCtx idle = compressors.poll();
-      ZstdCompressCtx context = idle != null ? idle : new ZstdCompressCtx().setLevel(1);
+      ZstdCompressCtx context = compressors.take();
       int packedSize = context.compressByteArray(into, 0, into.length, raw, offset, size);
-      compressors.add(context);
+      compressors.giveBack(context);
       return packedSize;
     }
 
     @Override
     public void decompress(byte[] packed, int offset, int size, byte[] into, int rawSize) {
-      ZstdDecompressCtx idle = decompressors.poll();
-      ZstdDecompressCtx context = idle != null ? idle : new ZstdDecompressCtx();
+      ZstdDecompressCtx context = decompressors.take();
       context.decompressByteArray(into, 0, rawSize, packed, offset, size);
-      decompressors.add(context);
+      decompressors.giveBack(context);
     }
   };
 
