@@ -77,3 +77,55 @@ These are profile samples of a build of 200,000 pages, out of about 10,800, in o
 | Compare and copy short rows eight bytes at a time (`c7af79b`) | no difference beyond the noise | no |
 | Ship 4, 64 or all bags of a first field before the sender sums them | the shuffle cost 0.98, 0.87 and 0.92 times the upload and parsing of the same run. Other settings differed too, so this is rough | 64 |
 | The JVM's usual limits on inlining | 64.5 core-seconds against 46.3, mostly for compiling | no |
+
+## A second search for a fifth of the build
+
+With bags and [blob files](blob-files.md) together, we looked again for a build that costs 20% less than in 0.1. **We did not find it.**
+All figures are for 400,000 synthetic pages on 4 cores, through a server, with gzip uploads. Every run gave the same digests.
+
+Each row below is one round, in core-seconds, whose variants ran at the same time on the same cores. Only figures within a row can be compared, and differences of up to about 4% may be noise.
+
+| 0.1 | bags and blob files | with the shortcut for domains | that, never packing bags | the shortcut and the striped pool |
+| --- | --- | --- | --- | --- |
+| 80.0 | 79.8 | | | |
+| 76.8 | 81.0 | 78.4 | 80.8 | |
+| 85.7 | 84.8 | | | 86.4 |
+
+So a build costs what it did in 0.1. Bags saved 3% in the second round. In one pair of runs that each had the cores to itself they saved 15% (72.7 against 85.5),
+but a third of that was in garbage collection and zstd, which vary that much between equal runs.
+
+The profile (`async-profiler`, 16,479 samples, kernel time counted to its caller) is flat. No design that replaces one of these parts can save a fifth:
+
+| part | share |
+| --- | --- |
+| `term counts` at the receiver: merging and summing 8.5, decoding and ranking 5.8, writing 1.9 | 18% |
+| parsing pages | 12% |
+| the terms' rows at the sender: encoding 2.3, the trace's hash 1.5, packing and routing 5.5 | 12% |
+| the links' rows at the sender | 11% |
+| the JIT compiler, whose share should fall in a larger build | 10% |
+| keeping the records, of which zstd takes 5.5 | 7% |
+| the upload | 6% |
+| garbage collection, mostly copying blocks that wait for the next stage | 2 to 6% |
+| scanning, sieving and fetching | 4% |
+
+The audit's digest of the rows in bags takes 1.2% at the sender. Taking it once for each bag would no longer cover unpacking, so we left it.
+
+Two changes stayed. Each shows in the profile, but neither shows in the totals above.
+
+- **A thread gets back the zstd context that it used last** (`ContextPool`). The one shared queue passed each context from thread to thread, and so its tables from cache to cache.
+  Writing bodies took 1,021, 1,651 and 1,764 samples with the queue, and 1,111 and 1,067 with the striped pool. The cause is our inference: we did not count cache misses.
+- **A link that stays on its page's host looks up no domain.** `Domains.of` took 473, 524 and 590 samples before, and 310, 319, 446 and 511 after.
+
+These trials failed. They were switches of one line or JVM options, run once each, and were not committed.
+
+| trial | result |
+| --- | --- |
+| Promote survivors at once (`AlwaysTenure`); the same with a young generation of 256 MB | 76.7 and 74.5 core-seconds against 74.2 |
+| Hold at most 32 MB of a stage's blocks in the heap, and spill the rest | 76.7 against 76.4 |
+| Let the maps read bodies of 2 KB where the batch has them, as they do large ones | 76.9 against 76.4. The reads took 1,234 samples, and the fetch that they replace 356 |
+| zstd at levels -1 and -5 for the first write of bodies | 1,410 and 974 samples, against 1,021 to 1,764. The store grew from 790 MB to 874 and 932 |
+| Encode strings in a loop without an early exit | 833 and 853 samples against 804 |
+| No AVX-512; no uncommon traps; fewer loop optimizations | 82.5, 84.9 and 80.1 against 81.8 |
+
+We did not try summing across pages before the sort buffer, saving a family's terms and counts as columns, or ranking counts without decoding their rows.
+The last two aim at the 8% for decoding, ranking and writing.
