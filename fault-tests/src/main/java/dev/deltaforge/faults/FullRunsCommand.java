@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -126,7 +127,7 @@ final class FullRunsCommand implements Callable<Integer> {
         result
             .path("stages")
             .valueStream()
-            .map(stage -> "%.1f".formatted(stage.path("wall_s").asDouble()))
+            .map(stage -> String.format(Locale.ROOT, "%.1f", stage.path("wall_s").asDouble()))
             .toList());
     return result;
   }
