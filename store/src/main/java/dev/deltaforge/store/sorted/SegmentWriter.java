@@ -49,6 +49,13 @@ public final class SegmentWriter {
     if (entries++ == 0) {
       firstPartition = Partitions.of(row);
     }
+    // A lookup reads a whole block, so small rows share none with a large one, unless that helps
+    // to compress them.
+    if (length >= layout.blockBytes
+        && layout.compression == Compression.NONE
+        && block.length() > 0) {
+      endBlock();
+    }
     boolean startsBlock = block.length() == 0;
     if (startsBlock) {
       separator = Arrays.copyOf(row, shared + 1);
