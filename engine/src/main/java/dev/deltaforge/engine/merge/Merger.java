@@ -104,12 +104,7 @@ public final class Merger {
     if (jobs.isEmpty()) {
       return state;
     }
-    // Only a check writes nothing that a later run will look up.
-    int count =
-        destination.equals(Destination.NOWHERE)
-            ? runner.lanes(bytesOf(jobs), partitions)
-            : runner.homeLanes(bytesOf(jobs), partitions);
-    Lanes lanes = new Lanes(count, partitions);
+    Lanes lanes = lanesFor(bytesOf(jobs), destination);
     Lanes finest = finestLanes(state);
     List<MergeTask> tasks = new ArrayList<>();
     jobs.stream()
@@ -136,7 +131,7 @@ public final class Merger {
     if (jobs.isEmpty()) {
       return state;
     }
-    Lanes lanes = new Lanes(runner.lanes(BlobJob.bytesOf(jobs), partitions), partitions);
+    Lanes lanes = lanesFor(BlobJob.bytesOf(jobs), destination);
     BlobCompaction compaction = new BlobCompaction(state, jobs);
     List<BlobTask> tasks = compaction.tasks(lanes, destination, thresholds.segmentBytes());
     return tasks.isEmpty()
@@ -152,6 +147,14 @@ public final class Merger {
       }
       return workflow.run(stage);
     }
+  }
+
+  /** Compaction stays on the homes, which will read what it writes. A check writes nothing. */
+  private Lanes lanesFor(long bytes, Destination destination) {
+    boolean isCheck = destination.equals(Destination.NOWHERE);
+    return new Lanes(
+        isCheck ? runner.lanes(bytes, partitions) : runner.homeLanes(bytes, partitions),
+        partitions);
   }
 
   private Lanes finestLanes(State state) {

@@ -23,11 +23,14 @@ record Width(Runner runner, Lanes lanes, long expectedBytes) {
     if (wish.isFull()) {
       return of(runner, partitions, wish, bytes);
     }
-    int count =
+    int toCompare =
         Math.max(
             runner.homeLanes(bytes, partitions), runner.lanes(bytes / COMPARING_SHARE, partitions));
-    boolean expectsFewChanges = count < runner.lanes(bytes, partitions);
-    return new Width(runner, new Lanes(count, partitions), expectsFewChanges ? 0 : bytes);
+    // This may be the smaller number, because a big run has no lanes for workers that are away.
+    int toMapAll = runner.lanes(bytes, partitions);
+    return toCompare < toMapAll
+        ? new Width(runner, new Lanes(toCompare, partitions), 0)
+        : new Width(runner, new Lanes(toMapAll, partitions), bytes);
   }
 
   /** Returns a greater width, if mapping so many bytes is worth starting again. */

@@ -13,10 +13,13 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.Pages.Page;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -24,7 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A run's width follows what changed, and not what was sent. The batches here are equally big. */
+/** A run's width follows what changed, and not what was sent. */
 class WidthTest {
   private static final int PAGES = 1000;
   private static final int HOMES = 2;
@@ -65,6 +68,40 @@ class WidthTest {
     assertThat(fetchTasks).as("one task for the batch's one part").hasValue(1);
   }
 
+  @Test
+  void aBigRecrawlHasNoLaneForAWorkerThatIsAway(@TempDir Path folder) {
+    Store store = Drivers.newStore(folder, 16);
+    Runner oneAway = new OneAway(new ThreadRunner(store.storage(), 4), widths);
+    try (JobDriver other = new JobDriver(new Pages(new AtomicLong()), store, oneAway)) {
+      other.submit("pages", Pages.range(0, PAGES, Change::upsert));
+      other.run(Mode.FULL);
+      other.submit("pages", Pages.range(0, PAGES, page -> Change.upsert(page.relinked())));
+      other.run(Mode.INCREMENTAL);
+    }
+
+    assertThat(widths).containsExactly(ALL - 1, ALL - 1);
+  }
+
+  @Test
+  void blobFilesAreCompactedOnTheHomes() {
+    driver.submit("pages", Pages.range(0, PAGES, WidthTest::withLargeBody));
+    driver.run(Mode.INCREMENTAL);
+    driver.submit("pages", Pages.range(0, PAGES * 6 / 10, Change::delete));
+    driver.run(Mode.INCREMENTAL);
+    widths.clear();
+
+    driver.engine().prepare(driver.job());
+
+    assertThat(widths).containsOnly(HOMES);
+  }
+
+  private static Change withLargeBody(Page page) {
+    byte[] noise = new byte[1000];
+    new Random(page.id()).nextBytes(noise);
+    return Change.upsert(
+        new Page(page.id(), page.first(), page.links(), HexFormat.of().formatHex(noise)));
+  }
+
   private void recrawl(int changed) {
     List<Change> lines =
         new ArrayList<>(Pages.range(0, changed, page -> Change.upsert(page.relinked())));
@@ -91,6 +128,25 @@ class WidthTest {
     @Override
     public int homeLanes(long inputBytes, int partitions) {
       return HOMES;
+    }
+
+    @Override
+    public Workflow open(JobCode job, int lanes) {
+      widths.add(lanes);
+      return runner.open(job, lanes);
+    }
+
+    @Override
+    public void close() {
+      runner.close();
+    }
+  }
+
+  /** A small cluster of homes. Only a run of up to 64 KiB has a stand-in for the absent worker. */
+  private record OneAway(Runner runner, List<Integer> widths) implements Runner {
+    @Override
+    public int lanes(long inputBytes, int partitions) {
+      return inputBytes > 64 << 10 ? ALL - 1 : ALL;
     }
 
     @Override
