@@ -84,4 +84,7 @@ A profile of a web build (22,000 generated pages, 3.5 GB) had a fifth of its sam
 compressed, and one of 100 KB costs a single read. So for parts whose records average 16 KiB or more, the sieve now sends the map task a reference, and
 there is no fetch stage. After that change the profile shows under 2% for reading the bodies.
 
+At first a small record could share a block with the large one after it, and every read of a small one then read that too. An independent review built from a batch of 160 MB
+in which each record of 800 KB followed 45 tiny ones, and the run read 3.7 GB. Now a large record starts a block of its own, and the run reads 183 MB.
+
 On HDFS the bodies still go through the exchange. There, reading in place would be a remote call for each record, and we have not measured that.

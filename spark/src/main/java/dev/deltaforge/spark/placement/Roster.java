@@ -40,8 +40,9 @@ public final class Roster extends SparkListener {
   }
 
   /**
-   * Keeps the saved state on at most so many workers, and also the runs that map at most so many
-   * bytes on each of their cores. Until this is called, every worker is a home.
+   * Keeps the saved state on as many cores as so many of the largest workers have, and also the
+   * runs that map at most so many bytes on each of those cores. The cores may belong to any
+   * workers. Until this is called, every worker is a home.
    */
   public synchronized void limitHomes(int workers, long smallRunBytes) {
     this.smallRunBytes = smallRunBytes;
