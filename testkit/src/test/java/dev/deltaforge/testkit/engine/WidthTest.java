@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,7 @@ class WidthTest {
   private static final int PAGES = 1000;
   private static final int HOMES = 2;
   private static final int ALL = 8;
+  private static final int SMALL_RUN = 64 << 10;
 
   private final List<Integer> widths = new ArrayList<>();
   private final AtomicInteger fetchTasks = new AtomicInteger();
@@ -41,7 +43,9 @@ class WidthTest {
   void build(@TempDir Path folder) {
     Store store = Drivers.newStore(folder, 16);
     Runner threads = new MeddlingRunner(new ThreadRunner(store.storage(), 4), this::countFetches);
-    driver = new JobDriver(new Pages(new AtomicLong()), store, new TwoHomes(threads, widths));
+    Runner twoHomes =
+        new Cluster(threads, bytes -> bytes > SMALL_RUN ? ALL : HOMES, bytes -> HOMES, widths);
+    driver = new JobDriver(new Pages(new AtomicLong()), store, twoHomes);
     driver.submit("pages", Pages.range(0, PAGES, Change::upsert));
     driver.run(Mode.FULL);
     widths.clear();
@@ -71,7 +75,8 @@ class WidthTest {
   @Test
   void aBigRecrawlHasNoLaneForAWorkerThatIsAway(@TempDir Path folder) {
     Store store = Drivers.newStore(folder, 16);
-    Runner oneAway = new OneAway(new ThreadRunner(store.storage(), 4), widths);
+    LongToIntFunction lanes = bytes -> bytes > SMALL_RUN ? ALL - 1 : ALL;
+    Runner oneAway = new Cluster(new ThreadRunner(store.storage(), 4), lanes, lanes, widths);
     try (JobDriver other = new JobDriver(new Pages(new AtomicLong()), store, oneAway)) {
       other.submit("pages", Pages.range(0, PAGES, Change::upsert));
       other.run(Mode.FULL);
@@ -118,35 +123,18 @@ class WidthTest {
     return task.run(context);
   }
 
-  /** Leaves its homes for over 64 KiB of work, and notes the width of each workflow. */
-  private record TwoHomes(Runner runner, List<Integer> widths) implements Runner {
+  /** Chooses lanes by the bytes of work, and notes the width of each workflow. */
+  private record Cluster(
+      Runner runner, LongToIntFunction anywhere, LongToIntFunction atHome, List<Integer> widths)
+      implements Runner {
     @Override
     public int lanes(long inputBytes, int partitions) {
-      return inputBytes > 64 << 10 ? ALL : HOMES;
+      return anywhere.applyAsInt(inputBytes);
     }
 
     @Override
     public int homeLanes(long inputBytes, int partitions) {
-      return HOMES;
-    }
-
-    @Override
-    public Workflow open(JobCode job, int lanes) {
-      widths.add(lanes);
-      return runner.open(job, lanes);
-    }
-
-    @Override
-    public void close() {
-      runner.close();
-    }
-  }
-
-  /** A small cluster of homes. Only a run of up to 64 KiB has a stand-in for the absent worker. */
-  private record OneAway(Runner runner, List<Integer> widths) implements Runner {
-    @Override
-    public int lanes(long inputBytes, int partitions) {
-      return inputBytes > 64 << 10 ? ALL - 1 : ALL;
+      return atHome.applyAsInt(inputBytes);
     }
 
     @Override
