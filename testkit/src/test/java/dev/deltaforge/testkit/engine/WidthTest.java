@@ -13,22 +13,27 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.Pages.Page;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongToIntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A run's width follows what changed, and not what was sent. The batches here are equally big. */
+/** A run's width follows what changed, and not what was sent. */
 class WidthTest {
   private static final int PAGES = 1000;
   private static final int HOMES = 2;
   private static final int ALL = 8;
+  private static final int SMALL_RUN = 64 << 10;
 
   private final List<Integer> widths = new ArrayList<>();
   private final AtomicInteger fetchTasks = new AtomicInteger();
@@ -38,7 +43,9 @@ class WidthTest {
   void build(@TempDir Path folder) {
     Store store = Drivers.newStore(folder, 16);
     Runner threads = new MeddlingRunner(new ThreadRunner(store.storage(), 4), this::countFetches);
-    driver = new JobDriver(new Pages(new AtomicLong()), store, new TwoHomes(threads, widths));
+    Runner twoHomes =
+        new Cluster(threads, bytes -> bytes > SMALL_RUN ? ALL : HOMES, bytes -> HOMES, widths);
+    driver = new JobDriver(new Pages(new AtomicLong()), store, twoHomes);
     driver.submit("pages", Pages.range(0, PAGES, Change::upsert));
     driver.run(Mode.FULL);
     widths.clear();
@@ -65,6 +72,41 @@ class WidthTest {
     assertThat(fetchTasks).as("one task for the batch's one part").hasValue(1);
   }
 
+  @Test
+  void aBigRecrawlHasNoLaneForAWorkerThatIsAway(@TempDir Path folder) {
+    Store store = Drivers.newStore(folder, 16);
+    LongToIntFunction lanes = bytes -> bytes > SMALL_RUN ? ALL - 1 : ALL;
+    Runner oneAway = new Cluster(new ThreadRunner(store.storage(), 4), lanes, lanes, widths);
+    try (JobDriver other = new JobDriver(new Pages(new AtomicLong()), store, oneAway)) {
+      other.submit("pages", Pages.range(0, PAGES, Change::upsert));
+      other.run(Mode.FULL);
+      other.submit("pages", Pages.range(0, PAGES, page -> Change.upsert(page.relinked())));
+      other.run(Mode.INCREMENTAL);
+    }
+
+    assertThat(widths).containsExactly(ALL - 1, ALL - 1);
+  }
+
+  @Test
+  void blobFilesAreCompactedOnTheHomes() {
+    driver.submit("pages", Pages.range(0, PAGES, WidthTest::withLargeBody));
+    driver.run(Mode.INCREMENTAL);
+    driver.submit("pages", Pages.range(0, PAGES * 6 / 10, Change::delete));
+    driver.run(Mode.INCREMENTAL);
+    widths.clear();
+
+    driver.engine().prepare(driver.job());
+
+    assertThat(widths).containsOnly(HOMES);
+  }
+
+  private static Change withLargeBody(Page page) {
+    byte[] noise = new byte[1000];
+    new Random(page.id()).nextBytes(noise);
+    return Change.upsert(
+        new Page(page.id(), page.first(), page.links(), HexFormat.of().formatHex(noise)));
+  }
+
   private void recrawl(int changed) {
     List<Change> lines =
         new ArrayList<>(Pages.range(0, changed, page -> Change.upsert(page.relinked())));
@@ -81,16 +123,18 @@ class WidthTest {
     return task.run(context);
   }
 
-  /** Leaves its homes for over 64 KiB of work, and notes the width of each workflow. */
-  private record TwoHomes(Runner runner, List<Integer> widths) implements Runner {
+  /** Chooses lanes by the bytes of work, and notes the width of each workflow. */
+  private record Cluster(
+      Runner runner, LongToIntFunction anywhere, LongToIntFunction atHome, List<Integer> widths)
+      implements Runner {
     @Override
     public int lanes(long inputBytes, int partitions) {
-      return inputBytes > 64 << 10 ? ALL : HOMES;
+      return anywhere.applyAsInt(inputBytes);
     }
 
     @Override
     public int homeLanes(long inputBytes, int partitions) {
-      return HOMES;
+      return atHome.applyAsInt(inputBytes);
     }
 
     @Override
