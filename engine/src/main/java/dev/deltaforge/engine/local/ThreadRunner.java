@@ -67,8 +67,8 @@ public final class ThreadRunner implements Runner {
             Path.of(System.getProperty("java.io.tmpdir")));
     this.pool =
         new ThreadPoolExecutor(
-            Integer.getInteger("x.pool", threads),
-            Integer.getInteger("x.pool", threads),
+            threads,
+            threads,
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),

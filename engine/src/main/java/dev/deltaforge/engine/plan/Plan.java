@@ -41,17 +41,7 @@ public record Plan(List<Station> stations) {
     }
   }
 
-  private static volatile java.util.Map.Entry<Graph, Plan> last;
-
   public static Plan of(Graph graph) {
-    var known = last;
-    if (known == null || known.getKey() != graph || !Boolean.getBoolean("x.plan")) {
-      last = known = java.util.Map.entry(graph, make(graph));
-    }
-    return known.getValue();
-  }
-
-  private static Plan make(Graph graph) {
     // The planner asks a job's own reducers for their codecs, limits and zeros.
     try (var unused = ContextLoader.set(graph.loader())) {
       return new Planner().plan(graph);

@@ -24,7 +24,6 @@ final class CachedBlocks extends LookupCache.Entry {
   private static final long NEVER_READ = 0;
   private static final long READ_ONCE = -1;
 
-  private static final boolean FIRST = Boolean.getBoolean("x.first");
   private final LookupCache cache;
   private final Map<Integer, long[]> slotsByChunk = new HashMap<>();
   private final List<ByteBuffer> pages = new ArrayList<>();
@@ -92,7 +91,7 @@ final class CachedBlocks extends LookupCache.Entry {
     if (slots == null || slots[block] > 0) {
       // The entry was dropped, or another thread came first.
       return true;
-    } else if (slots[block] == NEVER_READ && !FIRST) {
+    } else if (slots[block] == NEVER_READ) {
       slots[block] = READ_ONCE;
       return true;
     } else if (end + size > (long) pages.size() * PAGE_BYTES) {
