@@ -47,7 +47,7 @@ record BlobJob(
     double rows = 0;
     for (Segment segment : segments) {
       BitSet scanned = partitions.get(segment.firstPartition(), segment.lastPartition() + 1);
-      rows += Stack.density(segment) * scanned.cardinality();
+      rows += segment.bytesPerPartition() * scanned.cardinality();
     }
     return (long) rows + BlobFile.usageOf(files.stream().filter(this::empties).toList()).bytes();
   }

@@ -52,7 +52,7 @@ final class BlobPolicy {
     for (Segment segment : state.segments(set)) {
       int last = Math.min(segment.lastPartition(), rowBytes.length - 1);
       for (int at = segment.firstPartition(); at <= last; at++) {
-        rowBytes[at] += Stack.density(segment);
+        rowBytes[at] += segment.bytesPerPartition();
       }
     }
   }

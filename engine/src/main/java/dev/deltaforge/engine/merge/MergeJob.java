@@ -38,7 +38,7 @@ record MergeJob(String set, List<Segment> segments, boolean moves) implements Se
     double[] density = new double[last + 1];
     for (Segment segment : segments) {
       for (int at = segment.firstPartition(); at <= segment.lastPartition(); at++) {
-        density[at] += Stack.density(segment);
+        density[at] += segment.bytesPerPartition();
       }
     }
     BitSet steps = new BitSet();

@@ -41,13 +41,13 @@ final class Selection {
     }
     int first = chosen.stream().mapToInt(Segment::firstPartition).min().orElseThrow();
     int last = chosen.stream().mapToInt(Segment::lastPartition).max().orElseThrow();
-    double heaviest = Stack.density(chosen.get(chosen.size() - 1));
+    double heaviest = chosen.get(chosen.size() - 1).bytesPerPartition();
     long room = Math.min(mergeBytes, budgetBytes) - Segment.bytesOf(chosen);
     List<Segment> all = new ArrayList<>();
     for (Segment segment : state.segments(set)) {
       if (first <= segment.firstPartition()
           && segment.lastPartition() <= last
-          && Stack.density(segment) <= 1.5 * heaviest
+          && segment.bytesPerPartition() <= 1.5 * heaviest
           && segment.bytes() <= room
           && !taken.contains(segment)
           && !chosen.contains(segment)) {

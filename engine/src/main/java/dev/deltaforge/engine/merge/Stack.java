@@ -23,15 +23,10 @@ record Stack(String set, List<Segment> segments) {
       while (next < byStart.size() && byStart.get(next).firstPartition() == partition) {
         over.add(byStart.get(next++));
       }
-      over.sort(Comparator.comparingDouble(Stack::density));
+      over.sort(Comparator.comparingDouble(Segment::bytesPerPartition));
       stacks.add(new Stack(set, List.copyOf(over)));
     }
     return stacks;
-  }
-
-  /** Returns a segment's bytes for each partition. */
-  static double density(Segment segment) {
-    return (double) segment.bytes() / (segment.lastPartition() - segment.firstPartition() + 1);
   }
 
   int depth() {
@@ -45,8 +40,8 @@ record Stack(String set, List<Segment> segments) {
   List<Segment> tier(int fanIn) {
     int count = 0;
     double lighter = 0;
-    for (int i = 0; i < depth(); lighter += density(segments.get(i++))) {
-      if (i + 1 >= fanIn && GROWTH * density(segments.get(i)) <= lighter) {
+    for (int i = 0; i < depth(); lighter += segments.get(i++).bytesPerPartition()) {
+      if (i + 1 >= fanIn && GROWTH * segments.get(i).bytesPerPartition() <= lighter) {
         count = i + 1;
       }
     }
@@ -60,8 +55,8 @@ record Stack(String set, List<Segment> segments) {
     for (Segment segment : segments) {
       // Exact if all weights are +1 or -1: each retraction goes, and takes an addition with it.
       double balance = (double) segment.digest().rows() / segment.entries();
-      all += density(segment);
-      cancelling += density(segment) * (1 - Math.max(-1, Math.min(1, balance)));
+      all += segment.bytesPerPartition();
+      cancelling += segment.bytesPerPartition() * (1 - Math.max(-1, Math.min(1, balance)));
     }
     return depth() < 2 ? 0 : cancelling / Math.max(all - cancelling, all / 100);
   }
