@@ -106,6 +106,11 @@ public record Pending(
     return parts.values().stream().flatMap(List::stream).mapToLong(Part::lines).sum();
   }
 
+  /** Returns the size of the keys and fingerprints, which a run reads whatever has changed. */
+  long indexBytes() {
+    return parts.values().stream().flatMap(List::stream).mapToLong(it -> it.index().bytes()).sum();
+  }
+
   long bytes() {
     return parts.values().stream().flatMap(List::stream).mapToLong(Part::rawBytes).sum();
   }

@@ -34,7 +34,10 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {
     pending.checkDeclaredIn(job.graph());
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
-    long bytes = pending.bytes() + (readsAll ? costsOf(base).kept().bytes() : shardedBytes(base));
+    long bytes =
+        readsAll
+            ? pending.bytes() + costsOf(base).kept().bytes()
+            : Forecast.bytesOf(pending, base, runner.thresholds()) + shardedBytes(base);
     return compute(base, pending, wish, destination, bytes);
   }
 
@@ -68,7 +71,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
         return stages.apply(choice, costs);
       }
     }
-    // Nothing is written yet, and the batches were small beside the work they bring.
+    // Nothing is written yet, and the batches bring far more work than expected.
     return compute(base, pending, choice, destination, bytes);
   }
 

@@ -49,6 +49,9 @@ final class Stages implements AutoCloseable {
     State next = tally.applyTo(start);
     Audit.checkState(plan, tally, start, next);
     State taught = tally.teach(costs, choice).savedIn(next);
+    if (!choice.isFull()) {
+      taught = Forecast.recordIn(taught, tasks.pending(), tally.changes().work.mappedBytes());
+    }
     return new Outcome(start, taught, choice, tally, workflow.counts());
   }
 

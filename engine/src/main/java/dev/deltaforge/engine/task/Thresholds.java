@@ -95,6 +95,14 @@ public record Thresholds(
     public long ownTableFileBytes() {
       return smallRunBytes / 4;
     }
+
+    /**
+     * A larger batch is assumed to have changed entirely, because a run that starts again after a
+     * wrong forecast reads its batches twice.
+     */
+    public long forecastBatchBytes() {
+      return 32 * smallRunBytes;
+    }
   }
 
   /**

@@ -1,0 +1,56 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import dev.deltaforge.engine.report.Mode;
+
+/** Every batch here sends all pages again, which is enough input for eight lanes. */
+class LanesForecastTest {
+  private static final int PAGES = 2000;
+  private static final String MARKUP = "x".repeat(3000);
+
+  @TempDir Path folder;
+
+  @Test
+  void mostlyUnchangedBatchesTakeFewLanesUntilOneChangesMuch() {
+    Store store = Drivers.newStore(folder, 8);
+    ThreadRunner runner = new ThreadRunner(store.storage(), 8, 48L << 20);
+    try (JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      resend(driver, 0);
+      driver.run();
+
+      assertThat(lanesAfterChanging(20, driver)).as("with nothing to go by").isEqualTo(8);
+      assertThat(lanesAfterChanging(40, driver)).as("as predicted").isEqualTo(1);
+      assertThat(lanesAfterChanging(PAGES, driver)).as("against the prediction").isEqualTo(8);
+      assertThat(lanesAfterChanging(PAGES - 20, driver)).as("after a large change").isEqualTo(8);
+    }
+  }
+
+  private static int lanesAfterChanging(int changedPages, JobDriver driver) {
+    resend(driver, changedPages);
+    int lanes = driver.run(Mode.INCREMENTAL).stages().get(1).tasks();
+    driver.checkAgainstRerun();
+    return lanes;
+  }
+
+  /** Sends all pages, of which the first so many differ from the original ones. */
+  private static void resend(JobDriver driver, int changedPages) {
+    driver.submit(
+        "pages",
+        Pages.range(
+            0,
+            PAGES,
+            usual -> {
+              Pages.Page page = new Pages.Page(usual.id(), usual.first(), usual.links(), MARKUP);
+              return Change.upsert(page.id() < changedPages ? page.relinked() : page);
+            }));
+  }
+}
