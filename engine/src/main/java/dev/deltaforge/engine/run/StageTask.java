@@ -91,7 +91,10 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
       cache.clear();
       return LookupCache.NONE;
     }
-    cache.beginRun(destination);
+    // Of a destination, only the folders are the same for all of a run's tasks. A dry run has none.
+    if (!destination.stateFolder().isEmpty()) {
+      cache.beginRun(destination.stateFolder());
+    }
     return cache;
   }
 

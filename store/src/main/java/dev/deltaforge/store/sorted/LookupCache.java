@@ -123,6 +123,11 @@ public final class LookupCache {
     return usedBytes;
   }
 
+  /** Returns how many runs it has counted. */
+  public long runs() {
+    return run;
+  }
+
   public long budgetBytes() {
     return budgetBytes;
   }

@@ -78,6 +78,22 @@ class WarmLookupsTest {
     }
   }
 
+  /** Otherwise the segments that every run uses would look idle, and be evicted. */
+  @Test
+  void aRunThatWritesItsTablesToFilesOfTheirOwnCountsOnce() {
+    String markup = "x".repeat(3000);
+    try (JobDriver driver = start("store", cache)) {
+      long before = cache.runs();
+      driver.submit(
+          "pages",
+          Pages.range(0, 2000, page -> Change.upsert(new Pages.Page(page.id(), 1, 2, markup))));
+
+      driver.run(Mode.INCREMENTAL);
+
+      assertThat(cache.runs()).isEqualTo(before + 1);
+    }
+  }
+
   private JobDriver start(String name, LookupCache lookups) {
     return start(new Pages(new AtomicLong()), Drivers.newStore(folder.resolve(name), 4), lookups);
   }
