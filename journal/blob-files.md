@@ -76,3 +76,12 @@ the upload would avoid the second write, but on a local disk uploads are not com
 - **A quarantined record has its body inline,** so that a few such records do not keep large files alive.
 - **The logs' format is raised to 2.** Otherwise the clean-up of 0.1 would take blob files for garbage. We kept a 0.1 server running while this release published
   in its store. It then refused to clean, run, accept and pin, and every file of kept input was unchanged.
+
+## Large records skip the exchange
+
+A profile of a web build (22,000 generated pages, 3.5 GB) had a fifth of its samples in moving bodies from the batch to the maps:
+`Fetch` read each one, copied it into a sort buffer and spilled it to disk, and the map task read it again. On a local disk a batch's bodies are not
+compressed, and one of 100 KB costs a single read. So for parts whose records average 16 KiB or more, the sieve now sends the map task a reference, and
+there is no fetch stage. After that change the profile shows under 2% for reading the bodies.
+
+On HDFS the bodies still go through the exchange. There, reading in place would be a remote call for each record, and we have not measured that.

@@ -184,7 +184,8 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
   }
 
   private static String cell(Distribution cost) {
-    String number = cost.mean() < 1 ? "%.3f" : cost.mean() < 100 ? "%.2f" : "%.1f";
+    int decimals = cost.mean() < 1 ? 3 : cost.mean() < 100 ? 2 : 1;
+    String number = "%." + decimals + "f";
     return format(
         "# (#-#)".replace("#", number), cost.mean(), cost.percentile(0), cost.percentile(100));
   }
