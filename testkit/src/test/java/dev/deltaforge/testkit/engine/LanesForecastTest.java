@@ -3,6 +3,7 @@ package dev.deltaforge.testkit.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
@@ -10,7 +11,6 @@ import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.deltaforge.engine.report.Mode;
 
 /** Every batch here sends all pages again, which is enough input for eight lanes. */
 class LanesForecastTest {
