@@ -8,7 +8,7 @@ and 0.4 with `submit --only-new`. With blob files, bags, the new gzip decoder an
 
 ## Where the time goes
 
-This is a profile of ticks 15 to 30 after the build, taken with async-profiler at `a6f8620`, including the kernel. A tick cost 0.83 core-seconds.
+This is a profile of ticks 15 to 30 after the build, taken with async-profiler at `a6f8620`, including the kernel. A tick cost 0.91 core-seconds under the profiler.
 
 | part | share | of which |
 | --- | --- | --- |
@@ -60,3 +60,16 @@ of more than 128 MiB get no forecast, which bounds that cost. We did not measure
 | 4 lanes, one plan, and blocks cached from their first read | 0.87 | 0.41 | 0.33 |
 
 The lookup cache saved 0.03 to 0.05 core-seconds in three comparisons, and raised the server's peak memory from 860 MB to 1,580 MB with a heap of 8 GiB.
+
+## The result
+
+One round of `benchmarks/run --only new,old,only-new --loads tickx48` against 0.1, at `324f937`. The machine was overloaded, and tests ran on the same cores at a low priority.
+
+| 36 ticks | mean core-seconds | median | share of 0.1's mean | target | slowest wait against the median |
+| --- | --- | --- | --- | --- | --- |
+| 0.1 | 0.90 | 0.90 | | | 1.3 |
+| this work | 0.875 | 0.84 | 0.97 | 0.7 | 1.3 |
+| with `--only-new` | 0.58 | 0.55 | 0.65 | 0.4 | 1.4 |
+
+So few ticks say little about the p99, and we have still not traced the tail that [an earlier measurement](warm-lookups.md#the-result) showed.
+To reach 0.4, a run would have to look up and write far fewer rows, since even free compaction, clean-up and commits would save only about 0.1 core-seconds.
