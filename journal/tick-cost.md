@@ -71,5 +71,6 @@ One round of `benchmarks/run --only new,old,only-new --loads tickx48` against 0.
 | this work | 0.875 | 0.84 | 0.97 | 0.7 | 1.3 |
 | with `--only-new` | 0.58 | 0.55 | 0.65 | 0.4 | 1.4 |
 
+In core-seconds, the p99 against the median was 1.26 for 0.1, 1.56 for this work, and 2.56 with `--only-new`, which misses the limit of 2. All three ended with equal digests.
 So few ticks say little about the p99, and we have still not traced the tail that [an earlier measurement](warm-lookups.md#the-result) showed.
 To reach 0.4, a run would have to look up and write far fewer rows, since even free compaction, clean-up and commits would save only about 0.1 core-seconds.
