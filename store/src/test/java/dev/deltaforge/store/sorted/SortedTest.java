@@ -126,6 +126,26 @@ class SortedTest {
     }
   }
 
+  /** Neighbouring lookups share long prefixes with each other, the rows and the separators. */
+  @Property
+  void setCursorAnswersDenseAscendingLookups(@ForAll long seed) {
+    RandomRows rows = new RandomRows(seed);
+    List<NavigableMap<byte[], Long>> sets = rows.sets();
+    SetCursor cursor = new SegmentReader(rows.files).set(rows.write(sets));
+    NavigableMap<byte[], Long> sum = RandomRows.sum(sets);
+    List<byte[]> lookups = new ArrayList<>();
+    int stride = 1 + rows.random.nextInt(8);
+    sum.keySet().stream().filter(row -> rows.random.nextInt(stride) == 0).forEach(lookups::add);
+    for (int i = 0; i < 1000; i++) {
+      lookups.add(rows.row());
+    }
+    lookups.sort(Arrays::compareUnsigned);
+
+    for (byte[] row : lookups) {
+      assertThat(cursor.weightOf(padded(row), row.length)).isEqualTo(sum.getOrDefault(row, 0L));
+    }
+  }
+
   @Property
   void flippedBitIsNoticedBeforeAnyWrongRow(@ForAll long seed) {
     RandomRows rows = new RandomRows(seed);
