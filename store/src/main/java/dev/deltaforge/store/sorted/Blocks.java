@@ -12,6 +12,9 @@ final class Blocks {
   /** After a block that would not shrink, so many are not even tried. */
   private static final int RESPITE = 15;
 
+  /** Rows are short if they average fewer bytes, after they have lost their shared prefixes. */
+  private static final int SHORT_ROW = 16;
+
   private final int segmentId;
   private byte[] packed = {};
   private int respite;
@@ -20,8 +23,8 @@ final class Blocks {
     this.segmentId = segmentId;
   }
 
-  /** Appends {@code raw} as a block, compressed if that saves a quarter, and returns its size. */
-  int pack(RowWriter raw, Compression wanted, RowWriter out) {
+  /** Appends so many rows as a block, compressed if that is worth it, and returns its size. */
+  int pack(RowWriter raw, int rows, Compression wanted, RowWriter out) {
     int start = out.length();
     Compression used = Compression.NONE;
     if (wanted != Compression.NONE && --respite < 0) {
@@ -29,7 +32,7 @@ final class Blocks {
         packed = new byte[Compression.bound(raw.length() + raw.length() / 8)];
       }
       int size = wanted.compress(raw.bytes(), 0, raw.length(), packed);
-      if (size <= raw.length() - raw.length() / 4) {
+      if (isWorthIt(raw.length(), size, rows)) {
         out.writeBytes(packed, 0, size);
         used = wanted;
       }
@@ -42,6 +45,15 @@ final class Blocks {
     out.writeFixed(raw.length(), Integer.BYTES);
     out.writeFixed(checksum(out.bytes(), start, out.length() - start) ^ segmentId, Integer.BYTES);
     return out.length() - start;
+  }
+
+  /**
+   * Compression must save a quarter. It must save half of a block of short rows: the more rows a
+   * block has, the more runs look one of them up, and each must decompress it.
+   */
+  private static boolean isWorthIt(int rawSize, int packedSize, int rows) {
+    boolean rowsAreShort = rawSize / rows < SHORT_ROW;
+    return rawSize - packedSize >= rawSize / (rowsAreShort ? 2 : 4);
   }
 
   static boolean isSound(byte[] bytes, int offset, int size, int segmentId) {

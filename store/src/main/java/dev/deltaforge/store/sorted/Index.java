@@ -51,7 +51,7 @@ final class Index {
     RowWriter raw = new RowWriter();
     Varints.write(raw, entries.size());
     entries.forEach(entry -> entry.writeTo(raw));
-    return blocks.pack(raw, Compression.NONE, out);
+    return blocks.pack(raw, entries.size(), Compression.NONE, out);
   }
 
   /** Returns about how much of the heap it takes. */

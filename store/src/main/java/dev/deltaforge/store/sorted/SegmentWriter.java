@@ -23,6 +23,7 @@ public final class SegmentWriter {
   private final List<Index.Entry> chunks = new ArrayList<>();
   private byte[] separator;
   private boolean blockRetracts;
+  private int blockRows;
   private int firstPartition;
   private long entries;
   private long bytes;
@@ -55,6 +56,7 @@ public final class SegmentWriter {
     }
     Varints.writeRow(block, row, 0, length, startsBlock ? 0 : shared, weight);
     last.truncate(shared).writeBytes(row, shared, length);
+    blockRows++;
     blockRetracts |= weight < 0;
     digest.add(row, length, weight);
     if (block.length() >= layout.blockBytes) {
@@ -101,8 +103,9 @@ public final class SegmentWriter {
         new Index.Entry(
             separator,
             offset,
-            blocks.pack(block, blockRetracts ? layout.interim : layout.compression, chunk)));
+            blocks.pack(block, blockRows, blockRetracts ? layout.interim : layout.compression, chunk)));
     blockRetracts = false;
+    blockRows = 0;
     block.truncate(0);
   }
 
