@@ -36,7 +36,7 @@ record MergeTask(
             made.add(List.of(files.copy(job.set(), job.segments().get(0), reader)));
           } else {
             Cursor rows = Merge.of(job.segments().stream().map(reader::cursor).toList());
-            made.add(copy(rows, job.steps(), files.compactionWriter(job.set()), context));
+            made.add(copy(rows, job.steps(), files.writer(job.set()), context));
           }
         }
       }

@@ -60,9 +60,8 @@ record Stack(String set, List<Segment> segments) {
     for (Segment segment : segments) {
       // Exact if all weights are +1 or -1: each retraction goes, and takes an addition with it.
       double balance = (double) segment.digest().rows() / segment.entries();
-      double d = Boolean.getBoolean("x.rows") ? density(segment) * segment.entries() / segment.bytes() : density(segment);
-      all += d;
-      cancelling += d * (1 - Math.max(-1, Math.min(1, balance)));
+      all += density(segment);
+      cancelling += density(segment) * (1 - Math.max(-1, Math.min(1, balance)));
     }
     return depth() < 2 ? 0 : cancelling / Math.max(all - cancelling, all / 100);
   }

@@ -44,10 +44,7 @@ public final class TaskFiles implements AutoCloseable {
   /** Starts to write rows that will be added to {@code set}. */
   public SetWriter writer(String set) {
     return new SetWriter(
-        fileOf(set), Sets.isPrecious(set) ? Layout.BULKY : !Table.isSet(set) && Boolean.getBoolean("x.m") ? Layout.TRANSIENT : Layout.PROBED, segmentBytes);
-  }
-  public SetWriter compactionWriter(String set) {
-    return new SetWriter(fileOf(set), Sets.isPrecious(set) ? Layout.BULKY : Boolean.getBoolean("x.m") ? Layout.TRANSIENT : Layout.PROBED, segmentBytes);
+        fileOf(set), Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED, segmentBytes);
   }
 
   /** Makes all finished segments durable. */

@@ -13,7 +13,7 @@ final class Blocks {
   private static final int RESPITE = 15;
 
   /** Rows are short if they average fewer bytes, after they have lost their shared prefixes. */
-  private static final int SHORT_ROW = Integer.getInteger("x.short", 16);
+  private static final int SHORT_ROW = 16;
 
   private final int segmentId;
   private byte[] packed = {};

@@ -7,8 +7,7 @@ public enum Layout {
   /** Larger blocks, well compressed if they will last, for long rows that are seldom read. */
   BULKY(16 << 10, Compression.ZSTD, Compression.LZ4),
   /** Small blocks as they are, for long rows that are mostly never read, and soon deleted. */
-  PASSING(8 << 10, Compression.NONE, Compression.NONE),
-  TRANSIENT(4 << 10, Compression.LZ4, Compression.NONE);
+  PASSING(8 << 10, Compression.NONE, Compression.NONE);
 
   final int blockBytes;
   final Compression compression;
