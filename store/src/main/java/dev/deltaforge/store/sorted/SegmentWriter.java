@@ -103,7 +103,8 @@ public final class SegmentWriter {
         new Index.Entry(
             separator,
             offset,
-            blocks.pack(block, blockRows, blockRetracts ? layout.interim : layout.compression, chunk)));
+            blocks.pack(
+                block, blockRows, blockRetracts ? layout.interim : layout.compression, chunk)));
     blockRetracts = false;
     blockRows = 0;
     block.truncate(0);
