@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.watch.TaskWatch;
+import java.lang.reflect.UndeclaredThrowableException;
 import java.util.function.Supplier;
 
 /**
@@ -9,17 +10,37 @@ import java.util.function.Supplier;
  * read or a half-sent row would be published as an answer.
  */
 public final class Guard {
+  /** A function that passes on more than this after a failure may never end. */
+  private static final int MOST_DROPPED_ROWS = 100_000;
+
   private final Thread task = Thread.currentThread();
   private final TaskWatch watch = TaskWatch.current();
   private Throwable failure;
+  private int dropped;
 
-  /** Passes a row on for the function. */
+  /**
+   * Passes a row on for the function. If that fails, the function is left to end as usual and its
+   * further rows are dropped, because it may not expect an exception and may have static fields to
+   * tidy up.
+   */
   public <T> void pass(Sink<T> sink, T row, long weight) {
     enter();
+    if (failure != null) {
+      if (++dropped > MOST_DROPPED_ROWS) {
+        cutShort();
+      }
+      return;
+    }
     try {
       sink.accept(row, weight);
-    } catch (RuntimeException | Error e) {
+    } catch (RuntimeException | AssertionError | LinkageError e) {
       failure = e;
+    } catch (Exception e) {
+      // Kotlin and Scala throw checked exceptions without declaring them.
+      failure = new UndeclaredThrowableException(e, e.toString());
+    } catch (Error e) {
+      failure = e;
+      watch.noteCutShort();
       throw e;
     }
   }
@@ -27,11 +48,22 @@ public final class Guard {
   /** Reads something for the function. */
   public <T> T read(Supplier<T> source) {
     enter();
+    if (failure != null) {
+      cutShort();
+    }
     try {
       return source.get();
     } catch (RuntimeException | Error e) {
       failure = e;
+      watch.noteCutShort();
       throw e;
+    }
+  }
+
+  /** Says that an error has ended the function, which {@link #check} may be about to hide. */
+  public void noteError() {
+    if (failure != null) {
+      watch.noteCutShort();
     }
   }
 
@@ -48,8 +80,13 @@ public final class Guard {
   private void enter() {
     if (Thread.currentThread() != task) {
       failure = new IllegalStateException("rows were read or passed on in another thread");
+      check();
     }
+    watch.checkWithinFunction();
+  }
+
+  private void cutShort() {
+    watch.noteCutShort();
     check();
-    watch.check();
   }
 }

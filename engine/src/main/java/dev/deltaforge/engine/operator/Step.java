@@ -5,19 +5,23 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.exchange.SpooledRows;
+import dev.deltaforge.engine.state.RecordWriter;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.TaskFiles;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.engine.watch.TaskWatch;
+import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SetCursor;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** One operator's work in one task: what it may read, write and send, and what it found. */
 public final class Step {
@@ -25,12 +29,14 @@ public final class Step {
   private final Assignment assignment;
   private final SegmentReader reader;
   private final TaskFiles files;
+  private final Outbox outbox;
   private final Spool spool;
   private final long memoryBytes;
   private final Map<String, SetWriter> writers = new HashMap<>();
   private final Findings findings = new Findings();
   private final RowReader in = new RowReader();
   private final TaskWatch watch = TaskWatch.current();
+  private BagRouter[] bagRouters = {};
   private Outlet outlet;
   private long source;
 
@@ -46,9 +52,14 @@ public final class Step {
     this.assignment = assignment;
     this.reader = reader;
     this.files = files;
+    this.outbox = outbox;
     this.outlet =
         (channel, via, row, weight) -> {
-          outbox.add(via, row.bytes(), row.length(), weight);
+          if (via == Outlet.UNROUTED) {
+            bagRouters[channel].add(row, weight);
+          } else {
+            outbox.add(via, row.bytes(), row.length(), weight);
+          }
           findings.rowsOut++;
         };
     this.spool = spool;
@@ -114,6 +125,16 @@ public final class Step {
     return writers.computeIfAbsent(set, files::writer);
   }
 
+  /** Returns a new reader of the bodies that the set's saved rows point to. */
+  public BlobReader bodies(String set) {
+    return new BlobReader(reader, assignment.blobs().getOrDefault(set, List.of()));
+  }
+
+  /** As {@link #changes}, for a set of kept records. The caller must finish it. */
+  public RecordWriter recordChanges(String set) {
+    return new RecordWriter(set, changes(set), files, findings.blobs);
+  }
+
   /** Puts the row in the partition that its bytes before {@code end} hash to. */
   public void route(RowWriter row, int end) {
     Partitions.route(row.bytes(), end, assignment.lanes().partitions());
@@ -135,6 +156,14 @@ public final class Step {
     outlet.send(channel, via, row, weight);
   }
 
+  /** Prepares to send {@link Outlet#UNROUTED} rows to {@code home}, as {@link BagRouter} says. */
+  public void routeInBags(int home, int gather, Shape firstField, Shape key) {
+    bagRouters = Arrays.copyOf(bagRouters, Math.max(bagRouters.length, home + 1));
+    if (bagRouters[home] == null) {
+      bagRouters[home] = new BagRouter(this, outbox, firstField, key, home, gather);
+    }
+  }
+
   /** Returns where what is sent now goes. */
   public Outlet outlet() {
     return outlet;
@@ -145,8 +174,9 @@ public final class Step {
     outlet = other;
   }
 
-  /** Ends the writers, and returns their segments by set. */
+  /** Sends the last bags, ends the writers, and returns their segments by set. */
   public Map<String, List<Segment>> finish() {
+    Arrays.stream(bagRouters).filter(Objects::nonNull).forEach(BagRouter::flush);
     Map<String, List<Segment>> written = new HashMap<>();
     writers.forEach((set, writer) -> written.put(set, writer.finish()));
     written.forEach((set, segments) -> findings.written.put(set, Segment.digestOf(segments)));

@@ -47,9 +47,14 @@ public final class Outcome {
     return state;
   }
 
+  /** Returns the segments that the run added, without those that compaction wrote. */
+  public List<Segment> written() {
+    return tally.written();
+  }
+
   /** Returns the same sets, after those merges that can wait no longer for a quiet time. */
   public Outcome withOverdueMerges(Merger merger, Destination destination) {
-    long written = Segment.bytesOf(tally.written());
+    long written = tally.bytesWritten();
     State merged = merger.overdue(kept, state, Merger.budgetFor(written), destination);
     return new Outcome(State.EMPTY, merged, choice, tally, tasks, prelude);
   }
@@ -72,7 +77,6 @@ public final class Outcome {
   }
 
   public RunReport report(long version, long inputVersion, Duration wall) {
-    List<Segment> written = tally.written();
     List<RunReport.StageReport> stages =
         Stream.concat(Stream.ofNullable(prelude.stage()), tally.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
@@ -88,8 +92,8 @@ public final class Outcome {
         RunReport.seconds(Math.round(cpuS * 1e9)),
         tasks.plus(prelude.tasks()),
         tally.bytesRead() + prelude.bytesRead(),
-        Segment.bytesOf(written) + prelude.bytesWritten(),
-        written.stream().map(Segment::file).distinct().count(),
+        tally.bytesWritten() + prelude.bytesWritten(),
+        tally.filesWritten(),
         state.sets().values().stream().mapToLong(List::size).sum(),
         stages);
   }

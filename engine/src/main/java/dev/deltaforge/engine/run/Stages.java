@@ -48,13 +48,16 @@ final class Stages implements AutoCloseable {
 
   /** Runs the maps and all later stages. The new state has the costs, and what they learned. */
   Outcome apply(Choice choice, Costs costs) {
-    tasks = tasks.following(choice);
+    tasks = tasks.following(choice, tally.changes().work.mappedBytes());
     run(Plan.MAP, plan.lastStage());
     Audit.checkHandovers(tally.additions());
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
     State next = tally.applyTo(start);
     Audit.checkState(plan, tally, start, next);
     State taught = tally.teach(costs, choice).savedIn(next);
+    if (!choice.isFull()) {
+      taught = Forecast.recordIn(taught, tasks.pending(), tally.changes().work.mappedBytes());
+    }
     return new Outcome(start, taught, choice, tally, workflow.counts());
   }
 

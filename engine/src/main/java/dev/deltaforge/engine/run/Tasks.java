@@ -6,15 +6,21 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** Describes a stage's tasks: one for each lane that has work, which is told only of its share. */
 record Tasks(
@@ -27,10 +33,13 @@ record Tasks(
     State base,
     long salt,
     boolean full) {
+  private static final int MOST_FILES_READ_IN_PLACE = 256;
 
   List<StageTask> of(int stage, BitSet lanesWithBlocks, boolean handsOver) {
     Map<Integer, Map<String, Map<Integer, Part>>> parts =
         stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane : Map.of();
+    Map<String, Map<Integer, Part>> partsOfAll =
+        stage == Plan.SIEVE || stage == Plan.MAP ? partsReadInPlace() : Map.of();
     BitSet busy = (BitSet) lanesWithBlocks.clone();
     if (stage == Plan.SCAN) {
       parts.keySet().forEach(busy::set);
@@ -41,7 +50,10 @@ record Tasks(
         || (stage == Plan.MAP && full)) {
       busy.set(0, lanes.count());
     }
-    Map<Integer, Map<String, List<Segment>>> saved = savedByLane(stage, busy);
+    Map<Integer, Map<String, List<Segment>>> saved =
+        byLane(stage, busy, base::segments, Segment::firstPartition, Segment::lastPartition);
+    Map<Integer, Map<String, List<BlobFile>>> blobs =
+        byLane(stage, busy, base::blobFiles, BlobFile::firstPartition, BlobFile::lastPartition);
     Map<String, long[]> spreadKeys = full ? Map.of() : SpreadKeys.of(base).hashes();
     return busy.stream()
         .mapToObj(
@@ -52,7 +64,8 @@ record Tasks(
                     lane,
                     full,
                     saved.getOrDefault(lane, Map.of()),
-                    parts.getOrDefault(lane, Map.of()),
+                    blobs.getOrDefault(lane, Map.of()),
+                    parts.getOrDefault(lane, partsOfAll),
                     Set.copyOf(pending.replaced()),
                     stage <= Plan.SIEVE ? pending.timelines() : Map.of(),
                     spreadKeys,
@@ -62,22 +75,58 @@ record Tasks(
         .toList();
   }
 
-  Tasks following(Choice choice) {
+  /** Returns the tasks for the maps and the later stages, which have so many bytes to map. */
+  Tasks following(Choice choice, long mappedBytes) {
+    boolean separatesTables =
+        !choice.isFull() && mappedBytes > thresholds.spills().ownTableFileBytes() * lanes.count();
+    Destination files = separatesTables ? destination.separatingTables() : destination;
     return new Tasks(
-        plan, thresholds, lanes, pending, partsByLane, destination, base, salt, choice.isFull());
+        plan, thresholds, lanes, pending, partsByLane, files, base, salt, choice.isFull());
   }
 
-  private Map<Integer, Map<String, List<Segment>>> savedByLane(int stage, BitSet busy) {
-    Map<Integer, Map<String, List<Segment>>> byLane = new HashMap<>();
+  /**
+   * Returns the parts whose records are so large that the maps read them where they lie. Any task
+   * may open all of their files, so there is a limit to those.
+   */
+  private Map<String, Map<Integer, Part>> partsReadInPlace() {
+    Map<String, Map<Integer, Part>> chosen = new HashMap<>();
+    Set<String> files = new HashSet<>();
+    for (Map<String, Map<Integer, Part>> ofLane : new TreeMap<>(partsByLane).values()) {
+      for (String input : new TreeSet<>(ofLane.keySet())) {
+        ofLane
+            .get(input)
+            .forEach(
+                (ordinal, part) -> {
+                  String file = part.bodies().file();
+                  if (part.hasPlainBodies()
+                      && part.rawBytes() >= thresholds.blobs().inPlaceBytes() * part.lines()
+                      && (files.contains(file) || files.size() < MOST_FILES_READ_IN_PLACE)) {
+                    files.add(file);
+                    chosen.computeIfAbsent(input, name -> new HashMap<>()).put(ordinal, part);
+                  }
+                });
+      }
+    }
+    return chosen;
+  }
+
+  /** Deals the segments or blob files of the stage's sets to the busy lanes that they overlap. */
+  private <T> Map<Integer, Map<String, List<T>>> byLane(
+      int stage,
+      BitSet busy,
+      Function<String, List<T>> piecesOf,
+      ToIntFunction<T> firstPartition,
+      ToIntFunction<T> lastPartition) {
+    Map<Integer, Map<String, List<T>>> byLane = new HashMap<>();
     for (String set : setsReadIn(stage)) {
-      for (Segment segment : base.segments(set)) {
-        int last = lanes.of(segment.lastPartition());
-        for (int lane = lanes.of(segment.firstPartition()); lane <= last; lane++) {
+      for (T piece : piecesOf.apply(set)) {
+        int last = lanes.of(lastPartition.applyAsInt(piece));
+        for (int lane = lanes.of(firstPartition.applyAsInt(piece)); lane <= last; lane++) {
           if (busy.get(lane)) {
             byLane
                 .computeIfAbsent(lane, number -> new HashMap<>())
                 .computeIfAbsent(set, name -> new ArrayList<>())
-                .add(segment);
+                .add(piece);
           }
         }
       }

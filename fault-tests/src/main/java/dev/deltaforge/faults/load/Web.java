@@ -1,6 +1,7 @@
 package dev.deltaforge.faults.load;
 
 import dev.deltaforge.faults.oracle.Json;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,13 +16,16 @@ final class Web {
   private static final int DOMAINS = 24;
   private static final int WORDS = 120;
   private static final int CONTENTS = 4;
+  private static final int TOKEN_BYTES = 1500;
 
   /** The last two sort one way in UTF-8, and the other way in Java. */
   private static final List<String> STEMS = List.of("w", "W", "É", "ｗ", "𝒘");
 
   private final String tag;
+  private final Pages pages;
 
-  Web(String tag) {
+  Web(String tag, Pages pages) {
+    this.pages = pages;
     this.tag = tag;
   }
 
@@ -37,10 +41,7 @@ final class Web {
     StringBuilder lines = new StringBuilder();
     for (int left = random.nextInt(5); left > 0; left--) {
       int page = anyPage(random);
-      lines.append(
-          random.nextInt(8) == 0
-              ? Json.write(Map.of("url", url(page), "deleted", true)) + "\n"
-              : upsert(page, random.nextInt(CONTENTS)));
+      lines.append(random.nextInt(8) == 0 ? delete(page) : upsert(page, random.nextInt(CONTENTS)));
     }
     return lines.toString();
   }
@@ -70,7 +71,16 @@ final class Web {
     return table.startsWith("domain") ? domain(page) : url(page);
   }
 
-  private String upsert(int page, int content) {
+  /** Returns the number of a page that only the quarantining client writes. */
+  static int reservedPage(int index) {
+    return PAGES + 1 + index;
+  }
+
+  String delete(int page) {
+    return Json.write(Map.of("url", url(page), "deleted", true)) + "\n";
+  }
+
+  String upsert(int page, int content) {
     Random random = new Random(new Random(page).nextLong() + content * 0x9E3779B97F4A7C15L);
     StringBuilder html = new StringBuilder("<p>");
     for (int left = random.nextInt(10); left > 0; left--) {
@@ -78,6 +88,11 @@ final class Web {
     }
     for (int left = random.nextInt(7); left > 0; left--) {
       html.append("<a href='%s'>%s</a> ".formatted(url(anyPage(random)), word(random)));
+    }
+    if (pages == Pages.MIXED && (page + content) % 2 == 0) {
+      byte[] token = new byte[TOKEN_BYTES];
+      random.nextBytes(token);
+      html.append("<!--").append(HexFormat.of().formatHex(token)).append("-->");
     }
     return Json.write(Map.of("url", url(page), "html", html.toString())) + "\n";
   }
@@ -91,7 +106,7 @@ final class Web {
     return random.nextInt(random.nextBoolean() ? HOT_PAGES : PAGES);
   }
 
-  private String url(int page) {
+  String url(int page) {
     return "https://www.%s/%s".formatted(domain(page), page);
   }
 

@@ -10,6 +10,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.lang.management.ManagementFactory;
 import java.util.Optional;
@@ -23,6 +24,8 @@ public final class Tables implements AutoCloseable {
   private final Store store;
   private final SharedFiles files;
   private final RecentReads recent;
+  private final LookupCache lookups =
+      new LookupCache(Runtime.getRuntime().maxMemory() / HEAP_SHARE);
   private final Cache<Long, VersionTables> versions =
       Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).executor(Runnable::run).build();
 
@@ -48,12 +51,19 @@ public final class Tables implements AutoCloseable {
     }
     Optional<Bookmark> after = query.after().map(token -> Bookmark.decode(token, query));
     VersionTables tables = at(versionOf(query, after));
-    Pager pager = new Pager(tables.version(), tables.table(query.table()), query);
-    try (SegmentReader reader = new SegmentReader(recent)) {
-      return pager.read(reader, after);
-    } catch (DeltaForgeException failure) {
-      tables.requireKept();
-      throw failure;
+    TableFiles table = tables.table(query.table());
+    while (true) {
+      Pager pager = new Pager(tables.version(), table, query);
+      try (SegmentReader reader = new SegmentReader(recent, lookups)) {
+        return pager.read(reader, after);
+      } catch (DeltaForgeException failure) {
+        // Clean-up may have expired the version, or have moved it onto a later one's files.
+        TableFiles tried = table;
+        table = tables.refresh(query.table());
+        if (table.segments().equals(tried.segments())) {
+          throw failure;
+        }
+      }
     }
   }
 
@@ -78,7 +88,13 @@ public final class Tables implements AutoCloseable {
   }
 
   private VersionTables at(Version version) {
-    return versions.get(version.number(), number -> new VersionTables(store, version));
+    return versions.get(
+        version.number(),
+        number -> {
+          // For readers, the cache counts how long a segment was idle in versions, not in runs.
+          lookups.beginRun(number);
+          return new VersionTables(store, version);
+        });
   }
 
   private SegmentReader reader() {

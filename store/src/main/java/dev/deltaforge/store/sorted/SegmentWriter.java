@@ -23,6 +23,7 @@ public final class SegmentWriter {
   private final List<Index.Entry> chunks = new ArrayList<>();
   private byte[] separator;
   private boolean blockRetracts;
+  private int blockRows;
   private int firstPartition;
   private long entries;
   private long bytes;
@@ -49,12 +50,20 @@ public final class SegmentWriter {
     if (entries++ == 0) {
       firstPartition = Partitions.of(row);
     }
+    // A lookup reads a whole block, so small rows share none with a large one, unless that helps
+    // to compress them.
+    if (length >= layout.blockBytes
+        && layout.compression == Compression.NONE
+        && block.length() > 0) {
+      endBlock();
+    }
     boolean startsBlock = block.length() == 0;
     if (startsBlock) {
       separator = Arrays.copyOf(row, shared + 1);
     }
     Varints.writeRow(block, row, 0, length, startsBlock ? 0 : shared, weight);
     last.truncate(shared).writeBytes(row, shared, length);
+    blockRows++;
     blockRetracts |= weight < 0;
     digest.add(row, length, weight);
     if (block.length() >= layout.blockBytes) {
@@ -101,8 +110,10 @@ public final class SegmentWriter {
         new Index.Entry(
             separator,
             offset,
-            blocks.pack(block, blockRetracts ? layout.interim : layout.compression, chunk)));
+            blocks.pack(
+                block, blockRows, blockRetracts ? layout.interim : layout.compression, chunk)));
     blockRetracts = false;
+    blockRows = 0;
     block.truncate(0);
   }
 

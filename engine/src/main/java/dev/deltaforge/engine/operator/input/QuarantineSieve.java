@@ -8,6 +8,7 @@ import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.engine.state.QuarantineNote;
 import dev.deltaforge.engine.state.QuarantinedRow;
 import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.HashSet;
@@ -30,6 +31,7 @@ final class QuarantineSieve {
   private final boolean anyQuarantined;
   private final SetCursor quarantined;
   private final SetCursor records;
+  private final BlobReader bodies;
   private final Set<String> settled = new HashSet<>();
   private final RowWriter lastLine = new RowWriter();
   private final RowWriter row = new RowWriter();
@@ -43,6 +45,7 @@ final class QuarantineSieve {
     anyQuarantined = step.assignment().saved().containsKey(set);
     quarantined = step.saved(set);
     records = step.saved(Sets.records(sieve.input()));
+    bodies = step.bodies(Sets.records(sieve.input()));
   }
 
   /** Settles a key and returns true, unless quarantine has nothing to do with it. */
@@ -108,7 +111,7 @@ final class QuarantineSieve {
         judge.delete(key, live);
       }
     } else if (lastLine.length() > 0) {
-      judge.upsert(lastLine, live, key.length());
+      judge.upsert(key, lastLine, live);
     } else if (aside != null) {
       judge.restore(copy(aside, QuarantinedRow.recordEnd(aside)), live, key.length());
     }
@@ -134,7 +137,7 @@ final class QuarantineSieve {
     if (aside != null) {
       copy(aside, QuarantinedRow.recordEnd(aside));
     } else if (lines.in(records).next()) {
-      copy(records, records.length());
+      bodies.read(records.row(), records.length(), row);
     } else {
       throw Failures.explain(Failures.belowZero(), sieve.name(), lines.keyText());
     }
