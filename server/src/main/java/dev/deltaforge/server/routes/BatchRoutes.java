@@ -36,7 +36,7 @@ public final class BatchRoutes {
   private final Receipts receipts;
   private final IntConsumer uploads;
 
-  /** {@code uploads} hears of each batch's request as it begins (1), and once it has ended (-1). */
+  /** {@code uploads} hears when an upload begins (1) or ends (-1), and of any other batch (0). */
   public BatchRoutes(Ingest ingest, Supplier<JobCode> job, byte[] secret, IntConsumer uploads) {
     this.ingest = ingest;
     this.job = job;
@@ -74,15 +74,20 @@ public final class BatchRoutes {
   }
 
   private void submitOnlyNew(Context request) throws IOException {
-    ingest.submitOnlyNew(
-        submission(request),
-        new Parameters(request).text("format").orElse(""),
-        packing(request),
-        request.bodyInputStream(),
-        () -> {
-          arrivals.run();
-          return Answers.stream(request, "text/plain");
-        });
+    uploads.accept(1);
+    try {
+      ingest.submitOnlyNew(
+          submission(request),
+          new Parameters(request).text("format").orElse(""),
+          packing(request),
+          request.bodyInputStream(),
+          () -> {
+            uploads.accept(0);
+            return Answers.stream(request, "text/plain");
+          });
+    } finally {
+      uploads.accept(-1);
+    }
   }
 
   private void submit(Context request) throws IOException {
