@@ -9,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -29,13 +29,17 @@ import org.slf4j.LoggerFactory;
 public final class ZooKeeperCouncil implements Council {
   private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperCouncil.class);
 
-  /** How long a dead or frozen leader keeps its office. */
+  /** How long a leader keeps its office if it is frozen, or its machine is lost or cut off. */
   private static final int SESSION_MILLIS = 4000;
+
+  private static final String ELECTION = "/election";
 
   private final CuratorFramework zookeeper;
   private final Mailbox mailbox;
   private final Noticeboard news;
   private final LeaderSelector election;
+  private final Ballot ballot;
+  private final LeaderWatch watch;
   private volatile Supplier<Leader> term;
   private volatile Runnable listener = () -> {};
   private volatile Leader leader;
@@ -65,7 +69,9 @@ public final class ZooKeeperCouncil implements Council {
     zookeeper.start();
     mailbox = new Mailbox(zookeeper);
     news = new Noticeboard(zookeeper, () -> listener.run());
-    election = new LeaderSelector(zookeeper, "/election", new Office());
+    election = new LeaderSelector(zookeeper, ELECTION, new Office());
+    ballot = new Ballot(zookeeper, ELECTION);
+    watch = new LeaderWatch(zookeeper, () -> leads() ? Optional.empty() : ballot.leadersNode());
   }
 
   @Override
@@ -74,6 +80,7 @@ public final class ZooKeeperCouncil implements Council {
     election.setId(url);
     election.autoRequeue();
     election.start();
+    watch.start();
   }
 
   @Override
@@ -126,6 +133,8 @@ public final class ZooKeeperCouncil implements Council {
 
   @Override
   public void close() {
+    watch.close();
+    ballot.close();
     if (term != null) {
       election.close();
     }
@@ -151,16 +160,20 @@ public final class ZooKeeperCouncil implements Council {
     }
   }
 
-  /** Holds office until the leader resigns, or Curator interrupts because the session is lost. */
+  /**
+   * Holds office until the leader resigns or is ousted, or Curator interrupts as the session is
+   * lost.
+   */
   private final class Office extends LeaderSelectorListenerAdapter {
     @Override
-    public void takeLeadership(CuratorFramework client) throws ExecutionException {
+    public void takeLeadership(CuratorFramework client) throws Exception {
+      CompletableFuture<Void> ouster = ballot.ouster();
       try (Leader elected = term.get();
           CuratorCache deliveries = mailbox.deliverTo(elected)) {
         LOG.info("This server now leads.");
         leader = elected;
         try {
-          elected.resignation().get();
+          CompletableFuture.anyOf(elected.resignation(), ouster).get();
         } catch (InterruptedException deposed) {
           LOG.debug("Deposed.", deposed);
         } finally {

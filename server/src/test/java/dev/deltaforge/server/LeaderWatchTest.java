@@ -1,0 +1,84 @@
+package dev.deltaforge.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.election.Member;
+import dev.deltaforge.server.election.ZooKeeperCouncil;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Optional;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.retry.RetryOneTime;
+import org.apache.curator.test.TestingServer;
+import org.apache.zookeeper.CreateMode;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** No ZooKeeper session expires here, so only the watch can change the leader. */
+class LeaderWatchTest extends ServerCase {
+  private static final String ELECTION = "/deltaforge-test/election";
+
+  private TestingServer zookeeper;
+  private CuratorFramework client;
+
+  @BeforeEach
+  void startZooKeeper() throws Exception {
+    zookeeper = new TestingServer();
+    client = CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1));
+    client.start();
+  }
+
+  @AfterEach
+  void stopZooKeeper() throws IOException {
+    rig.close();
+    client.close();
+    zookeeper.close();
+  }
+
+  @Test
+  void aLeaderIsDeposedOnceItStopsListeningButNotWhenItOnlyHangsUp() throws Exception {
+    Council follower = council();
+    Socket watching;
+    try (ServerSocket port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String url = "http://127.0.0.1:" + port.getLocalPort();
+      client
+          .create()
+          .creatingParentsIfNeeded()
+          .withMode(CreateMode.EPHEMERAL_SEQUENTIAL)
+          .forPath(ELECTION + "/lock-", url.getBytes(UTF_8));
+      rig.start(follower);
+
+      port.accept().close();
+      watching = port.accept();
+      assertThat(follower.members()).contains(new Member(url, true));
+    }
+    watching.close();
+
+    await(follower::leads);
+  }
+
+  @Test
+  void aLeaderThatWasTakenForDeadStepsDownAndStandsAgain() throws Exception {
+    Council first = council();
+    rig.start(first);
+    await(first::leads);
+    String node = client.getChildren().forPath(ELECTION).get(0);
+    Council second = council();
+    rig.start(second);
+    await(() -> second.members().size() == 2);
+
+    client.delete().forPath(ELECTION + "/" + node);
+
+    await(() -> second.leads() && !first.leads() && second.members().size() == 2);
+  }
+
+  private Council council() {
+    return new ZooKeeperCouncil(zookeeper.getConnectString(), "test", Optional.empty());
+  }
+}
