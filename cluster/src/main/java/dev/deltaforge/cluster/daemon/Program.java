@@ -43,6 +43,11 @@ public abstract class Program {
   /** Returns a word for what the daemon does now, or throws if it does not do its work. */
   public abstract String state() throws IOException;
 
+  /** Returns whether {@link #reasonToRestart} is worth asking every second. */
+  public boolean canGetStuck() {
+    return false;
+  }
+
   /** Returns why the running daemon must be started afresh, though it will not end by itself. */
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
     return Optional.empty();

@@ -21,6 +21,11 @@ public final class JavaCommand {
   /** For a daemon that mostly waits: it starts fast, stays small, and compiles little. */
   public static final String QUIET = "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xms32m";
 
+  /** Otherwise an idle JVM wakes four times a second to look for unused monitors. */
+  public static final String FEW_WAKE_UPS =
+      "-XX:+UnlockDiagnosticVMOptions -XX:AsyncDeflationInterval=10000"
+          + " -XX:GuaranteedSafepointInterval=10000";
+
   /** Keeps the machine's locale out of a job's results, and out of what libraries write. */
   public static final String FIXED_LOCALE =
       "-Duser.language=en -Duser.country=US -Dfile.encoding=UTF-8";
@@ -43,6 +48,7 @@ public final class JavaCommand {
     classPath = site.conf(daemon) + File.pathSeparator + libraries;
     tuned("-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true");
     tuned(FIXED_LOCALE);
+    tuned(FEW_WAKE_UPS);
     options.add("-Djava.io.tmpdir=" + temporary());
   }
 

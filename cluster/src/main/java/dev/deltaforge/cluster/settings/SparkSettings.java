@@ -48,6 +48,7 @@ public final class SparkSettings {
             " ",
             cores == 1 ? "-XX:+UseSerialGC" : "-XX:+UseParallelGC",
             JavaCommand.FIXED_LOCALE,
+            JavaCommand.FEW_WAKE_UPS,
             "-XX:ActiveProcessorCount=" + cores,
             "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.io.tmpdir=.",
             archivesClasses(site) ? "-XX:SharedArchiveFile=../../../" + CLASS_ARCHIVE : "",

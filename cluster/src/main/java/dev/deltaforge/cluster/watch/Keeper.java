@@ -109,10 +109,11 @@ public final class Keeper {
   /** Waits for the process to end, and throws if it keeps ending soon after its start. */
   private void awaitExit(Process process) throws InterruptedException {
     Instant started = Instant.now();
-    while (!process.waitFor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)) {
+    while (Program.of(site, daemon).canGetStuck()
+        && !process.waitFor(BETWEEN_LOOKS.toMillis(), TimeUnit.MILLISECONDS)) {
       endIfStuck(process.toHandle());
     }
-    int exitCode = process.exitValue();
+    int exitCode = process.waitFor();
     LOG.warn("{} ended with exit code {}. Its log is {}", daemon, exitCode, site.log(daemon));
     earlyExits = Instant.now().isAfter(started.plus(SETTLED)) ? 0 : earlyExits + 1;
     if (earlyExits >= EXITS_TO_FAIL) {
