@@ -12,8 +12,26 @@ import org.apache.spark.SparkConf;
 
 /** Offers Spark to the rest of DeltaForge. */
 public final class SparkProvider implements RunnerProvider {
+  /** A process can have only one Spark context, so a connection waits for a rehearsal to end. */
+  private static final Object REHEARSAL = new Object();
+
+  private static boolean isWarm;
+
+  @Override
+  public void rehearse(Store store) {
+    synchronized (REHEARSAL) {
+      if (!isWarm) {
+        isWarm = true;
+        Rehearsal.run(store, Settings.load());
+      }
+    }
+  }
+
   @Override
   public Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget) {
+    synchronized (REHEARSAL) {
+      isWarm = true;
+    }
     SparkConf settings = Settings.load();
     recordBudget.ifPresent(
         time -> settings.set(WorkerPlugin.RECORD_BUDGET, time.toMillis() + "ms"));

@@ -27,7 +27,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,6 +50,9 @@ import sun.misc.Signal;
       "  DELTAFORGE_ZOOKEEPER_SECRET   Shuts others out of the election."
     })
 public final class ServeCommand extends Subcommand {
+  /** Long enough for the first election, whose winner has no time to rehearse. */
+  private static final int SECONDS_BEFORE_REHEARSAL = 3;
+
   @Parameters(paramLabel = "STORE", description = "A directory, or hdfs://….")
   String location;
 
@@ -124,6 +130,10 @@ public final class ServeCommand extends Subcommand {
     try (var server = new Server(backend, council(store), settings)) {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
+      if (spark.isPresent() && zookeeper.isPresent()) {
+        CompletableFuture.delayedExecutor(SECONDS_BEFORE_REHEARSAL, TimeUnit.SECONDS)
+            .execute(() -> rehearse(store));
+      }
       stop.await();
     }
     return DONE;
@@ -140,6 +150,17 @@ public final class ServeCommand extends Subcommand {
         ? RunnerProvider.find().connect(spark.get(), store, budget)
         : new ThreadRunner(store.storage(), threads)
             .withRecordBudget(budget.orElse(Supervision.DEFAULT_RECORD_BUDGET));
+  }
+
+  /** Prepares a follower to take over quickly. */
+  private static void rehearse(Store store) {
+    try {
+      RunnerProvider.find().rehearse(store);
+      Jobs.current(store);
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(ServeCommand.class)
+          .info("This server could not warm up, and will be slower to take over: {}", e.toString());
+    }
   }
 
   private Council council(Store store) {
