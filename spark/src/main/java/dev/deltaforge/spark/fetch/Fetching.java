@@ -73,6 +73,11 @@ public final class Fetching implements AutoCloseable {
     return holders;
   }
 
+  /** Returns whether a peer owes this executor an answer, for a task or for a detour. */
+  public boolean awaitsAnswers() {
+    return links.areOwedAnswers();
+  }
+
   /** Notes that so much time has passed, and ends the links that have owed an answer too long. */
   public void listened(Duration time, Duration patience) {
     links.listened(time, patience);

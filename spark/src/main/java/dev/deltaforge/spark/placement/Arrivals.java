@@ -14,9 +14,22 @@ public final class Arrivals {
   private static final long LEAST_GAP_MILLIS = 3_000;
   private static final long MOST_GAP_MILLIS = 10_000;
 
+  /** How long the last few homes are waited for, if their understudies could do their work. */
+  private static final Duration GAP_WITH_UNDERSTUDIES = Duration.ofSeconds(2);
+
   private int cores;
+  private Duration lastArrival = Duration.ZERO;
   private long gapMillis;
   private Duration deadline = PATIENCE_FOR_THE_FIRST;
+
+  /**
+   * Notes which homes have come by now, and returns whether to wait for more. The other workers may
+   * come later: among a thousand there are always a few that are slow or cannot be reached.
+   */
+  public boolean areAwaited(Duration waited, Turnout homes) {
+    return areAwaited(waited, homes.atHome(), homes.lanes())
+        && !(homes.isEnough() && waited.minus(lastArrival).compareTo(GAP_WITH_UNDERSTUDIES) > 0);
+  }
 
   /** Notes how many cores have come by now, and returns whether to wait for more. */
   public boolean areAwaited(Duration waited, int coresHere, int coresExpected) {
@@ -25,6 +38,7 @@ public final class Arrivals {
         gapMillis = Math.max(LEAST_GAP_MILLIS, Math.min(MOST_GAP_MILLIS, waited.toMillis()));
       }
       cores = coresHere;
+      lastArrival = waited;
       deadline = waited.plusMillis(gapMillis);
     }
     return (cores == 0 || cores < coresExpected) && waited.compareTo(deadline) <= 0;

@@ -20,16 +20,32 @@ import org.apache.spark.scheduler.cluster.ExecutorInfo;
 final class Attendance {
   static final Duration GRACE = Duration.ofMinutes(5);
 
-  private record Absence(int cores, Instant until) {}
+  private record Absence(String host, int cores, Instant until) {
+    Worker asWorker(String name) {
+      return new Worker(name, host, cores, List.of());
+    }
+  }
 
   private final InstantSource clock;
   private final Map<String, ExecutorInfo> executors = new TreeMap<>();
   private final Map<String, String> caches = new HashMap<>();
   private final Map<String, Absence> absent = new HashMap<>();
+
+  /** By host, the workers that the master has listed and whose first executor has not come yet. */
+  private final Map<String, Absence> expected = new HashMap<>();
+
   private boolean changed;
 
   Attendance(InstantSource clock) {
     this.clock = clock;
+  }
+
+  /** Replaces the workers that are expected. Each must be the only one on its host. */
+  void expect(Map<String, Integer> coresByHost) {
+    Instant until = clock.instant().plus(GRACE);
+    expected.clear();
+    coresByHost.forEach((host, cores) -> expected.put(host, new Absence(host, cores, until)));
+    changed = true;
   }
 
   void add(String executor, ExecutorInfo info) {
@@ -47,7 +63,9 @@ final class Attendance {
     String cache = caches.remove(executor);
     changed = true;
     if (info != null && cache != null) {
-      absent.put(nameOf(info, cache), new Absence(info.totalCores(), clock.instant().plus(GRACE)));
+      absent.put(
+          nameOf(info, cache),
+          new Absence(info.executorHost(), info.totalCores(), clock.instant().plus(GRACE)));
     }
   }
 
@@ -81,6 +99,7 @@ final class Attendance {
   boolean update() {
     Instant now = clock.instant();
     changed |= absent.values().removeIf(absence -> absence.until().isBefore(now));
+    changed |= expected.values().removeIf(absence -> absence.until().isBefore(now));
     return changed;
   }
 
@@ -92,11 +111,16 @@ final class Attendance {
           if (isIntroduced(id)) {
             String name = nameOf(executor, caches.get(id));
             List<String> ids = benched.contains(id) ? List.of() : List.of(id);
-            byName.merge(name, new Worker(name, executor.totalCores(), ids), Worker::plus);
+            byName.merge(
+                name,
+                new Worker(name, executor.executorHost(), executor.totalCores(), ids),
+                Worker::plus);
           }
         });
     absent.keySet().removeAll(byName.keySet());
-    absent.forEach((name, gone) -> byName.put(name, new Worker(name, gone.cores(), List.of())));
+    absent.forEach((name, gone) -> byName.put(name, gone.asWorker(name)));
+    byName.values().forEach(worker -> expected.remove(worker.host()));
+    expected.forEach((host, coming) -> byName.put(host, coming.asWorker(host)));
     changed = false;
     return List.copyOf(byName.values());
   }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Matches lanes to workers: rendezvous hashing, with no core taking a second lane while another has
@@ -49,6 +50,9 @@ final class Homes {
 
   /** The owners with stand-ins, by how many lanes a run has. */
   private final Map<Integer, int[]> hosts = new HashMap<>();
+
+  /** The executors that small runs depend on, or null until somebody asks. */
+  private Set<String> needed;
 
   private Homes(int partitions, List<Worker> workers, int mostCores, boolean hasUnderstudies) {
     this.workers = workers;
@@ -97,6 +101,32 @@ final class Homes {
   /** Returns the executors that will have one of the usual lanes if nobody comes back. */
   List<String> heir(int lane) {
     return executorsOf(heirs[lane]);
+  }
+
+  /** Returns whether an executor has, stands in for, understudies or will inherit a usual lane. */
+  boolean dependOn(String executor) {
+    if (needed == null) {
+      needed =
+          Stream.of(hosts.computeIfAbsent(owners.length, this::withStandIns), understudies, heirs)
+              .flatMapToInt(IntStream::of)
+              .mapToObj(this::executorsOf)
+              .flatMap(List::stream)
+              .collect(Collectors.toSet());
+    }
+    return needed.contains(executor);
+  }
+
+  Turnout turnout() {
+    int atHome = 0;
+    int understudied = 0;
+    for (int lane = 0; lane < owners.length; lane++) {
+      if (!executorsOf(owners[lane]).isEmpty()) {
+        atHome++;
+      } else if (!executorsOf(understudies[lane]).isEmpty()) {
+        understudied++;
+      }
+    }
+    return new Turnout(owners.length, atHome, understudied);
   }
 
   private List<String> executorsOf(int worker) {
@@ -174,8 +204,13 @@ final class Homes {
   private long[] pairsByLiking(int partitions) {
     int lanes = this.lanes.count();
     long[] pairs = new long[lanes * workers.size()];
+    Map<String, Long> onHost =
+        workers.stream().collect(Collectors.groupingBy(Worker::host, Collectors.counting()));
     for (int worker = 0; worker < workers.size(); worker++) {
-      long seed = HASH.hashBytesToLong(workers.get(worker).name().getBytes(UTF_8));
+      // Until a worker's executor has come, only its host is known.
+      String host = workers.get(worker).host();
+      String identity = onHost.get(host) == 1 ? host : workers.get(worker).name();
+      long seed = HASH.hashBytesToLong(identity.getBytes(UTF_8));
       int[] ranks = new int[lanes];
       Arrays.fill(ranks, Integer.MAX_VALUE);
       for (int partition = 0; partition < partitions; partition++) {

@@ -1,7 +1,9 @@
 package dev.deltaforge.spark.placement;
 
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -10,6 +12,7 @@ import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.scheduler.SparkListenerTaskStart;
 
 /**
  * What the driver hears of one application's workers, and where that puts each lane. Thread-safe.
@@ -23,6 +26,7 @@ public final class Roster extends SparkListener {
   private final Ring ring = new Ring();
   private final Attendance attendance;
   private final Bench bench;
+  private final Rests rests;
   private long fetchFailures;
   private int homeWorkers = Integer.MAX_VALUE;
   private long smallRunBytes = Long.MAX_VALUE;
@@ -37,6 +41,7 @@ public final class Roster extends SparkListener {
     this.partitions = partitions;
     attendance = new Attendance(clock);
     bench = new Bench(clock);
+    rests = new Rests(clock);
   }
 
   /**
@@ -54,6 +59,20 @@ public final class Roster extends SparkListener {
   /** Notes that an executor is ready, and has its cache in that folder of its host. */
   public synchronized void introduce(String executor, String cache) {
     attendance.introduce(executor, cache);
+    rests.busy(executor);
+  }
+
+  /**
+   * Counts these workers as away until their executors come. So the lanes have the homes that they
+   * had under the last leader, in whatever order the executors arrive.
+   */
+  public synchronized void expect(Map<String, Integer> coresByHost) {
+    attendance.expect(coresByHost);
+  }
+
+  /** Returns how many of the homes are here. */
+  public synchronized Turnout turnout() {
+    return homes().turnout();
   }
 
   /** Notes a sign of life, unless it comes from an executor that was given up. */
@@ -61,6 +80,32 @@ public final class Roster extends SparkListener {
     if (attendance.isIntroduced(executor)) {
       silences.heard(executor);
       shuffles.hasFree(executor, freeBytes);
+    }
+  }
+
+  /**
+   * Returns how long an executor that has just been heard may put off its next pulse. Only one that
+   * no small run depends on may do so, and only until it is sent a task.
+   */
+  public synchronized Duration restFor(String executor, boolean isBusy) {
+    if (!attendance.isIntroduced(executor)) {
+      return Duration.ZERO;
+    } else if (isBusy) {
+      rests.busy(executor);
+    }
+    if (!rests.isEarnedBy(executor) || homes().dependOn(executor)) {
+      return Duration.ZERO;
+    }
+    silences.rests(executor, Rests.LENGTH);
+    return Rests.LENGTH;
+  }
+
+  @Override
+  public synchronized void onTaskStart(SparkListenerTaskStart event) {
+    String executor = event.taskInfo().executorId();
+    if (attendance.isIntroduced(executor)) {
+      rests.busy(executor);
+      silences.wake(executor);
     }
   }
 
@@ -76,6 +121,7 @@ public final class Roster extends SparkListener {
     silences.forget(event.executorId());
     shuffles.forget(event.executorId());
     bench.forget(event.executorId());
+    rests.forget(event.executorId());
   }
 
   @Override
@@ -90,6 +136,10 @@ public final class Roster extends SparkListener {
 
   public Silences silences() {
     return silences;
+  }
+
+  public Rests rests() {
+    return rests;
   }
 
   public Stakes stakes() {

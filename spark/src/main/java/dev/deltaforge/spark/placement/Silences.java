@@ -1,9 +1,13 @@
 package dev.deltaforge.spark.placement;
 
+import static java.util.function.Predicate.not;
+
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells a dead executor from a slow one, by how long it has been silent. Thread-safe.
@@ -23,7 +27,10 @@ public final class Silences {
   /** Patience grows by one part in so many of the work at stake. */
   private static final int WORK_PER_PATIENCE = 4;
 
+  /** A resting executor's silence counts from the end of its rest, and is negative until then. */
   private final Map<String, Duration> byExecutor = new HashMap<>();
+
+  private final Set<String> resting = new HashSet<>();
 
   /** Returns how long to bear a silence that began after so much work. */
   public static Duration patience(Duration work) {
@@ -34,10 +41,25 @@ public final class Silences {
 
   public synchronized void heard(String executor) {
     byExecutor.put(executor, Duration.ZERO);
+    resting.remove(executor);
+  }
+
+  /** Notes that an executor, which has just been heard, may be silent for so long. */
+  synchronized void rests(String executor, Duration time) {
+    byExecutor.put(executor, time.negated());
+    resting.add(executor);
+  }
+
+  /** Ends an executor's rest, if it has one: its silence counts from now at the latest. */
+  synchronized void wake(String executor) {
+    if (resting.remove(executor) && byExecutor.get(executor).isNegative()) {
+      byExecutor.put(executor, Duration.ZERO);
+    }
   }
 
   public synchronized void forget(String executor) {
     byExecutor.remove(executor);
+    resting.remove(executor);
   }
 
   /** Notes that the driver has listened for so long. Its own pauses must not count. */
@@ -51,8 +73,11 @@ public final class Silences {
    * @param work how long the oldest work in progress has taken; zero if nothing waits
    */
   public synchronized List<String> overdue(Duration work) {
-    // If most are silent, the fault is likelier the driver's than theirs.
-    boolean hurried = 2 * silentFor(LEAST_PATIENCE.dividedBy(2)).size() <= byExecutor.size();
+    // If most are silent, the fault is likelier the driver's than theirs. Those that rest
+    // are no evidence either way.
+    long silent =
+        silentFor(LEAST_PATIENCE.dividedBy(2)).stream().filter(not(resting::contains)).count();
+    boolean hurried = 2 * silent <= byExecutor.size() - resting.size();
     return byExecutor.keySet().stream()
         .filter(
             executor -> {

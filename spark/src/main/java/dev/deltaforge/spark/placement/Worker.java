@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * @param name outlasts restarts and applications
  * @param executors their ids; none while the worker is away or on the bench
  */
-record Worker(String name, int cores, List<String> executors) {
+record Worker(String name, String host, int cores, List<String> executors) {
   boolean isHere() {
     return !executors.isEmpty();
   }
@@ -17,6 +17,7 @@ record Worker(String name, int cores, List<String> executors) {
   Worker plus(Worker other) {
     return new Worker(
         name,
+        host,
         cores + other.cores,
         Stream.concat(executors.stream(), other.executors.stream()).toList());
   }

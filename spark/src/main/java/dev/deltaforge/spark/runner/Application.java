@@ -6,8 +6,8 @@ import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
@@ -16,6 +16,9 @@ import org.apache.spark.SparkContext$;
 final class Application implements AutoCloseable {
   private static final Duration LONGEST_STOP = Duration.ofSeconds(20);
   private static final Duration POLL = Duration.ofMillis(20);
+
+  /** Each look matches lanes to workers anew, and holds up the executors that arrive meanwhile. */
+  private static final Duration BETWEEN_TURNOUTS = Duration.ofMillis(200);
 
   private final SparkContext spark;
   private final Roster roster;
@@ -31,7 +34,7 @@ final class Application implements AutoCloseable {
     roaming = new Roaming(spark.conf());
   }
 
-  static Application start(SparkConf conf) {
+  static Application start(SparkConf conf, int homeWorkers) {
     boolean standalone = conf.get("spark.master").startsWith("spark://");
     SparkContext spark;
     try {
@@ -53,10 +56,9 @@ final class Application implements AutoCloseable {
       spark.removeSparkListener(spark.statusStore().listener().get());
     }
     Application application = new Application(spark);
+    application.roster.limitHomes(homeWorkers, Settings.smallRunBytes(conf));
     application.awaitExecutors(
-        standalone
-            ? Registration.watch(spark, application.roster)::clusterCores
-            : () -> spark.isLocal() ? 1 : Integer.MAX_VALUE);
+        standalone ? Optional.of(Registration.watch(spark, application.roster)) : Optional.empty());
     return application;
   }
 
@@ -94,21 +96,32 @@ final class Application implements AutoCloseable {
     }
   }
 
-  /** The first run cuts its lanes for the executors that it sees, so let them all come. */
-  private void awaitExecutors(IntSupplier clusterCores) {
-    int allowed = spark.conf().getInt("spark.cores.max", Integer.MAX_VALUE);
-    Arrivals arrivals = new Arrivals();
+  /** A run that starts without the homes finds cold caches, so let them come. */
+  private void awaitExecutors(Optional<Registration> master) {
+    Arrivals ofHomes = new Arrivals();
+    Arrivals ofAll = new Arrivals();
     long start = System.nanoTime();
-    while (arrivals.areAwaited(
-            Duration.ofNanos(System.nanoTime() - start),
-            roster.cores(),
-            Math.min(allowed, clusterCores.getAsInt()))
-        && !spark.isStopped()
-        && !Thread.currentThread().isInterrupted()) {
-      LockSupport.parkNanos(POLL.toNanos());
+    while (!spark.isStopped() && !Thread.currentThread().isInterrupted()) {
+      Duration waited = Duration.ofNanos(System.nanoTime() - start);
+      if (master.filter(Registration::knowsHomes).isPresent()) {
+        if (!ofHomes.areAwaited(waited, roster.turnout())) {
+          break;
+        }
+        LockSupport.parkNanos(BETWEEN_TURNOUTS.toNanos());
+      } else if (ofAll.areAwaited(waited, roster.cores(), expectedCores(master))) {
+        LockSupport.parkNanos(POLL.toNanos());
+      } else {
+        break;
+      }
     }
     if (roster.cores() == 0) {
       throw giveUpForLackOfExecutors();
     }
+  }
+
+  private int expectedCores(Optional<Registration> master) {
+    int offered =
+        master.map(Registration::clusterCores).orElse(spark.isLocal() ? 1 : Integer.MAX_VALUE);
+    return Math.min(offered, spark.conf().getInt("spark.cores.max", Integer.MAX_VALUE));
   }
 }

@@ -3,7 +3,10 @@ package dev.deltaforge.spark.runner;
 import dev.deltaforge.spark.placement.Roster;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import org.apache.spark.SparkContext;
 import org.apache.spark.deploy.DeployMessages.MasterStateResponse;
 import org.apache.spark.deploy.DeployMessages.UnregisterApplication;
@@ -32,6 +35,8 @@ final class Registration {
   private final Roster roster;
   private volatile int clusterCores = Integer.MAX_VALUE;
 
+  private volatile boolean knowsHomes;
+
   private Registration(SparkContext spark, Roster roster) {
     this.spark = spark;
     this.roster = roster;
@@ -46,6 +51,11 @@ final class Registration {
   /** Returns the cores of all live workers, or more until the leading master has told. */
   int clusterCores() {
     return clusterCores;
+  }
+
+  /** Returns whether the roster knows which workers will come, and so which are the homes. */
+  boolean knowsHomes() {
+    return knowsHomes;
   }
 
   private void watch(String url) {
@@ -74,6 +84,7 @@ final class Registration {
       }
       if (clusterCores == Integer.MAX_VALUE || roster.cores() == 0) {
         endRivals(master, state);
+        announceWorkers(state);
       }
       clusterCores =
           Arrays.stream(state.workers())
@@ -97,6 +108,20 @@ final class Registration {
         master.send(new UnregisterApplication(other.id()));
       }
     }
+  }
+
+  /** Tells the roster which workers will come, unless that depends on the master's choice. */
+  private void announceWorkers(MasterStateResponse state) {
+    List<WorkerInfo> alive = Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).toList();
+    Map<String, Integer> coresByHost =
+        alive.stream().collect(Collectors.toMap(WorkerInfo::host, WorkerInfo::cores, Integer::sum));
+    knowsHomes =
+        coresByHost.size() == alive.size()
+            && !spark.conf().contains("spark.cores.max")
+            && !spark.conf().contains("spark.executor.cores")
+            && Arrays.stream(state.activeApps())
+                .allMatch(application -> application.desc().name().equals(spark.appName()));
+    roster.expect(knowsHomes ? coresByHost : Map.of());
   }
 
   private boolean isOwn(ApplicationInfo application) {

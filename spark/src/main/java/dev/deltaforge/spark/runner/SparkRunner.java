@@ -75,7 +75,7 @@ final class SparkRunner implements Runner {
   @Override
   public void expect(State state) {
     homeWorkers = homeCount.workersFor(state);
-    limitHomes(application);
+    application.roster().limitHomes(homeWorkers, Settings.smallRunBytes(conf));
     application.roster().stock().want(HomeFile.of(state.sets().values()));
   }
 
@@ -121,13 +121,7 @@ final class SparkRunner implements Runner {
   }
 
   private Application start() {
-    Application started = Application.start(conf);
-    limitHomes(started);
-    return started;
-  }
-
-  private void limitHomes(Application limited) {
-    limited.roster().limitHomes(homeWorkers, Settings.smallRunBytes(conf));
+    return Application.start(conf, homeWorkers);
   }
 
   /** Shares the application, and leaves it running when it is closed. */

@@ -70,6 +70,7 @@ final class SparkWorkflow implements Workflow {
     application.roster().stakes().began(this);
     if (application.roster().roams(lanes)) {
       application.roaming().began(this);
+      application.roster().rests().largeRunBegan(this);
     }
   }
 
@@ -139,6 +140,7 @@ final class SparkWorkflow implements Workflow {
   public void close() {
     application.roster().stakes().ended(this);
     application.roaming().ended(this);
+    application.roster().rests().runEnded(this);
     spark.removeSparkListener(launches);
     exchange.close();
   }

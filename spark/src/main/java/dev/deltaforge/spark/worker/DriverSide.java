@@ -51,6 +51,7 @@ final class DriverSide implements DriverPlugin {
     return Utils.serialize(
         new Pulse.Answer(
             patience,
+            roster.restFor(executor, beat.isBusy()),
             roster.newsFor(executor),
             roster.shuffles().dropped(beat.shuffles()),
             roster.ring().helpersOf(executor, roster.benched()),

@@ -48,6 +48,7 @@ final class ExecutorSide implements ExecutorPlugin {
   @Override
   public void onTaskStart() {
     warmer.taskStarted();
+    pulse.taskStarted();
   }
 
   @Override

@@ -6,7 +6,8 @@ import dev.deltaforge.spark.placement.Stock;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.util.ThreadUtils;
@@ -24,18 +25,21 @@ final class Pulse implements AutoCloseable {
    * What it hears from then on: how much of the disk is free, which shuffles are on it, and which
    * executors its fetches are waiting for.
    */
-  record Beat(String executor, long freeBytes, List<Integer> shuffles, List<String> awaited)
+  record Beat(
+      String executor, long freeBytes, List<Integer> shuffles, List<String> awaited, boolean isBusy)
       implements Serializable {}
 
   /**
    * What the driver answers, as bytes, since Spark's own class loader may lack our jars.
    *
    * @param patience how long a peer may be silent in the middle of a fetch
+   * @param rest how much later than usual the next pulse may come, unless a task starts
    * @param files those that the cache should hold, or none if they are as before
    * @param departed those of the awaited executors that the driver has given up
    */
   record Answer(
       Duration patience,
+      Duration rest,
       Stock.Share files,
       List<Integer> droppedShuffles,
       List<Peer> helpers,
@@ -46,16 +50,20 @@ final class Pulse implements AutoCloseable {
   private final Fetching fetching;
   private final Warmer warmer;
   private final Sweeper sweeper;
-  private final ScheduledExecutorService beats =
-      ThreadUtils.newDaemonSingleThreadScheduledExecutor("pulse");
+  private final ExecutorService beats = ThreadUtils.newDaemonSingleThreadExecutor("pulse");
+  private final Semaphore tasksSinceBeat = new Semaphore(0);
 
   Pulse(PluginContext driver, Site site, Warmer warmer, Fetching fetching) {
     this.fetching = fetching;
     sweeper = new Sweeper(site);
     this.driver = driver;
     this.warmer = warmer;
-    var unused =
-        beats.scheduleWithFixedDelay(this::beat, 0, PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+    beats.execute(this::keepBeating);
+  }
+
+  /** Ends a rest, since the driver counts this executor's silence from the task's launch. */
+  void taskStarted() {
+    tasksSinceBeat.release();
   }
 
   @Override
@@ -64,14 +72,29 @@ final class Pulse implements AutoCloseable {
     sweeper.close();
   }
 
-  private void beat() {
+  private void keepBeating() {
+    try {
+      while (!beats.isShutdown()) {
+        tasksSinceBeat.drainPermits();
+        Duration rest = beat();
+        Thread.sleep(PERIOD.toMillis());
+        var unused = tasksSinceBeat.tryAcquire(rest.toMillis(), TimeUnit.MILLISECONDS);
+      }
+    } catch (InterruptedException closed) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns the rest that the driver grants. */
+  private Duration beat() {
     try {
       Beat beat =
           new Beat(
               driver.executorID(),
               sweeper.freeBytes(),
               sweeper.shuffles(),
-              fetching.peers().awaited());
+              fetching.peers().awaited(),
+              warmer.seesTasks() || fetching.awaitsAnswers());
       Answer answer = Utils.deserialize((byte[]) driver.ask(beat), Pulse.class.getClassLoader());
       sweeper.sweep(answer.droppedShuffles());
       fetching.peers().update(answer.helpers(), answer.departed());
@@ -79,8 +102,10 @@ final class Pulse implements AutoCloseable {
       if (!answer.files().isEmpty()) {
         warmer.want(answer.files());
       }
+      return answer.rest();
     } catch (Exception e) {
       LoggerFactory.getLogger(Pulse.class).debug("The driver did not hear a beat", e);
+      return Duration.ZERO;
     }
   }
 }

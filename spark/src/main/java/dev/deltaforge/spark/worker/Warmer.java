@@ -63,6 +63,10 @@ final class Warmer implements AutoCloseable {
     runningTasks.incrementAndGet();
   }
 
+  boolean seesTasks() {
+    return runningTasks.get() > 0;
+  }
+
   void taskEnded() {
     lastTaskEndNanos = System.nanoTime();
     runningTasks.decrementAndGet();

@@ -22,6 +22,20 @@ class ArrivalsTest {
   }
 
   @Test
+  void theLastFewHomesAreNotWaitedForLongIfTheirUnderstudiesAreHere() {
+    assertThat(arrivals.areAwaited(ofSeconds(8), new Turnout(125, 122, 3))).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(11), new Turnout(125, 122, 2))).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(11), new Turnout(125, 122, 3))).isFalse();
+  }
+
+  @Test
+  void manyMissingHomesAreWaitedForThoughTheirUnderstudiesAreHere() {
+    assertThat(arrivals.areAwaited(ofSeconds(8), new Turnout(125, 100, 25))).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(15), new Turnout(125, 100, 25))).isTrue();
+    assertThat(arrivals.areAwaited(ofSeconds(16), new Turnout(125, 125, 0))).isFalse();
+  }
+
+  @Test
   void theFirstIsGivenAMinuteThoughNoneIsKnown() {
     assertThat(arrivals.areAwaited(ofSeconds(59), 0, 0)).isTrue();
     assertThat(arrivals.areAwaited(ofSeconds(61), 0, 0)).isFalse();

@@ -1,5 +1,8 @@
 package dev.deltaforge.spark.placement;
 
+import org.apache.spark.scheduler.SparkListenerTaskStart;
+import java.util.stream.Collectors;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.spark.fetch.CutOff;
@@ -325,6 +328,77 @@ class RosterTest {
 
     assertThat(share.reserveWithin(400)).containsExactly(file);
     assertThat(share.reserveWithin(300)).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderHasTheOldHomesBeforeTheOtherWorkersHaveCome() {
+    join(994);
+    roster.limitHomes(128, SMALL_RUN);
+    List<String> before = homes(125);
+
+    roster = new Roster(() -> now, PARTITIONS);
+    roster.limitHomes(128, SMALL_RUN);
+    roster.expect(
+        IntStream.range(0, 994).boxed().collect(Collectors.toMap(i -> "host" + i, i -> 1)));
+    before.stream().skip(1).forEach(host -> join(host.replace("host", ""), host, 1));
+    assertThat(roster.turnout()).isEqualTo(new Turnout(125, 124, 0));
+    join(before.get(0).replace("host", ""), before.get(0), 1);
+
+    assertThat(roster.turnout()).isEqualTo(new Turnout(125, 125, 0));
+    assertThat(homes(125)).isEqualTo(before);
+    assertThat(roster.capacity().coresKnown()).isEqualTo(994);
+  }
+
+  @Test
+  void anExpectedWorkerThatNeverComesIsForgotten() {
+    roster.expect(Map.of("host0", 1, "host1", 1));
+    join(1);
+    assertThat(roster.capacity().coresKnown()).isEqualTo(2);
+
+    now = now.plus(Attendance.GRACE).plusSeconds(1);
+
+    assertThat(roster.capacity().coresKnown()).isOne();
+  }
+
+  @Test
+  void onlyIdleWorkersRestThatAreNeitherHomesNorUnderstudies() {
+    join(994);
+    roster.limitHomes(128, SMALL_RUN);
+    assertThat(resting(994)).isEmpty();
+
+    now = now.plus(Rests.IDLE_BEFORE).plusSeconds(1);
+    List<String> resting = resting(994);
+    assertThat(resting).hasSize(994 - 2 * 125);
+    assertThat(homes(125)).noneMatch(host -> resting.contains(host.replace("host", "")));
+    assertThat(roster.restFor(resting.get(0), true)).isZero();
+
+    roster.rests().largeRunBegan(this);
+    assertThat(resting(994)).isEmpty();
+  }
+
+  @Test
+  void aRestingExecutorThatIsSentATaskIsGivenUpAsSoonAsAnyOther() {
+    join(10);
+    roster.limitHomes(2, SMALL_RUN);
+    now = now.plus(Rests.IDLE_BEFORE).plusSeconds(1);
+    String frozen = resting(10).get(0);
+
+    TaskInfo task = new TaskInfo(0, 0, 0, 0, 0, frozen, "", TaskLocality.ANY(), false);
+    roster.onTaskStart(new SparkListenerTaskStart(0, 0, task));
+    roster.silences().listened(Duration.ofSeconds(6));
+    IntStream.range(0, 10)
+        .mapToObj(String::valueOf)
+        .filter(executor -> !executor.equals(frozen))
+        .forEach(executor -> roster.heard(executor, 0));
+
+    assertThat(roster.silences().overdue(Duration.ofSeconds(6))).containsExactly(frozen);
+  }
+
+  /** Has each executor send a pulse while it is idle, and returns those that may then rest. */
+  private List<String> resting(int workers) {
+    List<String> all = IntStream.range(0, workers).mapToObj(String::valueOf).toList();
+    all.forEach(executor -> roster.heard(executor, 0));
+    return all.stream().filter(executor -> !roster.restFor(executor, false).isZero()).toList();
   }
 
   /** Returns the reserves that are not empty, by host. */

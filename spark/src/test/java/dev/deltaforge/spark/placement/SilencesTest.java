@@ -57,6 +57,24 @@ class SilencesTest {
     assertThat(silences.overdue(ofSeconds(1))).containsExactlyInAnyOrder("a", "b");
   }
 
+  @Test
+  void aRestIsNoSilenceButWhatFollowsItIs() {
+    silences.rests("idle", ofSeconds(14));
+    allBut(List.of(), ofSeconds(14));
+    assertThat(silences.overdue(ofSeconds(1))).isEmpty();
+
+    allBut(List.of(), ofSeconds(11));
+    assertThat(silences.overdue(Duration.ZERO)).containsExactly("idle");
+  }
+
+  @Test
+  void thoseThatRestDoNotProveThatTheDriverCanHear() {
+    List.of("v", "w", "x", "y", "z").forEach(idle -> silences.rests(idle, ofSeconds(14)));
+    allBut(List.of("a", "b"), ofSeconds(7));
+
+    assertThat(silences.overdue(ofSeconds(1))).isEmpty();
+  }
+
   private void allBut(List<String> silent, Duration time) {
     List<String> all = List.of("a", "b", "c");
     all.forEach(silences::heard);
