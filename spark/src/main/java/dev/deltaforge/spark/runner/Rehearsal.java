@@ -1,13 +1,20 @@
 package dev.deltaforge.spark.runner;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.hadoop.security.Credentials;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.spark.SecurityManager;
 import org.apache.spark.SparkConf;
 
 /**
@@ -17,6 +24,7 @@ import org.apache.spark.SparkConf;
  */
 final class Rehearsal {
   private static final JobCode NO_JOB = new JobCode("none", null, "none", List.of());
+  private static final String SECRET = "spark.authenticate.secret";
   private static final int STAGES = 3;
   private static final int MOST_LANES = 32;
 
@@ -41,6 +49,26 @@ final class Rehearsal {
             IntStream.range(0, lanes).mapToObj(lane -> new Handover(lane, next)).toList();
         workflow.run(new Stage<>(stage, "rehearsal", List.of(next), tasks));
       }
+    } finally {
+      restoreSecret(settings);
+    }
+  }
+
+  /**
+   * In local mode Spark makes up a secret and keeps it in the process's Hadoop credentials, where
+   * it would win over the cluster's for ever. Hadoop can replace a secret, but not remove one.
+   */
+  private static void restoreSecret(SparkConf settings) {
+    if (!settings.contains(SECRET)) {
+      return;
+    }
+    Credentials credentials = new Credentials();
+    credentials.addSecretKey(
+        SecurityManager.SECRET_LOOKUP_KEY(), settings.get(SECRET).getBytes(UTF_8));
+    try {
+      UserGroupInformation.getCurrentUser().addCredentials(credentials);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,8 +1,5 @@
 package dev.deltaforge.spark.placement;
 
-import org.apache.spark.scheduler.SparkListenerTaskStart;
-import java.util.stream.Collectors;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.spark.fetch.CutOff;
@@ -10,11 +7,13 @@ import dev.deltaforge.spark.fetch.Holders;
 import dev.deltaforge.spark.fetch.Peer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.BlockMissingException;
@@ -26,6 +25,7 @@ import org.apache.spark.TaskState;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskLocality;
 import org.apache.spark.scheduler.cluster.ExecutorInfo;

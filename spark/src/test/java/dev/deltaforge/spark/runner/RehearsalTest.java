@@ -7,11 +7,17 @@ import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PrivilegedAction;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.spark.SecurityManager;
+import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext$;
+import org.apache.spark.internal.config.package$;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import scala.Option;
 
 class RehearsalTest {
   @TempDir Path folder;
@@ -26,6 +32,26 @@ class RehearsalTest {
       assertThat(files()).isEqualTo(before);
       assertThat(SparkContext$.MODULE$.getActive().isEmpty()).isTrue();
     }
+  }
+
+  @Test
+  void leavesTheClustersSecretInForce() {
+    SparkConf settings =
+        Standalone.settings()
+            .set("spark.authenticate", "true")
+            .set("spark.authenticate.secret", "the cluster's");
+    // A user of its own keeps the secret from the other tests in this process.
+    PrivilegedAction<String> secretAfterwards =
+        () -> {
+          try (Store store = Store.create(new LocalStorage(folder), 4)) {
+            Rehearsal.run(store, settings);
+          }
+          return new SecurityManager(settings, Option.empty(), package$.MODULE$.AUTH_SECRET_FILE())
+              .getSecretKey();
+        };
+
+    assertThat(UserGroupInformation.createRemoteUser("follower").doAs(secretAfterwards))
+        .isEqualTo("the cluster's");
   }
 
   private List<Path> files() throws IOException {
