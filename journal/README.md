@@ -8,7 +8,7 @@ known when they were written; `docs/` says how things are now.
 | the idea | [records and sums of segments](design.md), [the file format](file-format.md), [the first whole version](baseline-commit.md), [values that come back](values.md) |
 | cost follows the change | [hot keys](hot-keys.md), [routes and thresholds](routes-and-thresholds.md), [a join's delta rule](join-delta-rule.md), [top-k](top-k.md), [retraction](retraction.md), [incremental or full](switch.md), [merges](merges.md) |
 | the store | [the logs](logs.md), [HDFS](hdfs.md), [reading tables](reading-tables.md), [the inbox and backups](inbox-and-backup.md), [what may be deleted](what-may-be-deleted.md), [rollbacks](rollback.md) |
-| the cluster | [the server](server.md), [the launcher](launcher.md), [Spark's exchange](spark-exchange.md), [a tick's cost](spark-tick.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [253 workers](scale.md), [three of its misses](after-253.md), [wide builds](wide-builds.md), [cold workers](cold-workers.md), [a damaged network](damaged-network.md) |
+| the cluster | [the server](server.md), [the launcher](launcher.md), [Spark's exchange](spark-exchange.md), [a tick's cost](spark-tick.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [253 workers](scale.md), [three of its misses](after-253.md), [wide builds](wide-builds.md), [cold workers](cold-workers.md), [a damaged network](damaged-network.md), [a new leader](new-leader.md), [idle workers](idle-workers.md) |
 | speed | [ingest](ingest.md), [extraction](extraction.md), [the Spark baseline](baseline.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md), [shortlists](shortlists.md), [the web crawl, DuckDB and a fair comparison](web-crawl.md) |
 | a job's code | [its class loader, its plan, and when it changes](job-identity.md) |
 | using it | [quarantine](quarantine.md), [what a first user met](first-use.md) |
