@@ -18,7 +18,7 @@ The leader was killed 0.2 s into a run. Other work kept the machine busy, so eac
 | **from the kill until the batch is published** | **18.0 to 20.7** | **10.0 to 12.2** | **8.1 to 9.1** |
 | an executor's core-seconds until then | 7.5 to 9.0 | 5.1 to 5.9 | 4.7 to 6.1 |
 
-None of this has been measured on a large cluster yet. Its machines were about half as fast as these cores.
+None of this has been measured on a large cluster yet.
 
 ## Noticing a killed leader
 
@@ -31,7 +31,7 @@ We did not shorten the session, because every long pause of a healthy leader wou
 
 ## The compiler's thresholds
 
-We expected the classes to be at fault, but the archive already held 89% of them, and nearly all the rest are generated at run time. Half of a new executor's time went to its compilers.
+We expected the classes to be at fault, but the archive already held 89% of those that an executor's start loads, and nearly all the rest are generated at run time. Half of a new executor's time went to its compilers.
 To make [warm ticks cheaper](spark-tick.md), we had divided the compile thresholds of Spark's, Hadoop's, Scala's and Netty's code by 100. So the quick compiler compiled nearly every method
 that Spark's start calls, on the one core that the start needs. These trials had runs of about 50 changed pages:
 
