@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -58,6 +59,28 @@ public final class Client {
   /** Submits files, in this order, as one batch. They go to all the servers in parallel. */
   public Accepted submit(NewBatch batch, List<Path> files) {
     return new Uploads(servers).submit(batch, files);
+  }
+
+  /**
+   * As {@link #submit(NewBatch, List)} and with the same result, but omits the records that the
+   * store already has. WARC and Parquet files are sent whole.
+   *
+   * @param cache a folder that remembers what was sent. It may be shared, stale, damaged or lost,
+   *     which only costs a larger upload.
+   */
+  public Accepted submitOnlyNew(NewBatch batch, List<Path> files, Path cache) {
+    return Optional.of(files)
+        .filter(all -> all.stream().allMatch(LineSource::isJsonLines))
+        .map(all -> all.stream().map(LineSource::of).toList())
+        .flatMap(sources -> new OnlyNew(servers, batch, sources).trySubmit(cache))
+        .orElseGet(() -> submit(batch, files));
+  }
+
+  /** As {@link #submitOnlyNew(NewBatch, List, Path)}, for JSON Lines in memory. */
+  public Accepted submitOnlyNew(NewBatch batch, byte[] lines, Path cache) {
+    return new OnlyNew(servers, batch, List.of(LineSource.of(lines)))
+        .trySubmit(cache)
+        .orElseGet(() -> submit(batch, lines));
   }
 
   /** Has the cluster take files or folders of the store's inbox, by their URLs, as one batch. */
@@ -197,6 +220,15 @@ public final class Client {
   /** Expires all but the newest {@code keep} versions and the pinned, and reports. */
   public JsonNode clean(int keep) {
     return servers.ask(new Request("POST", "/v1/cleanups").with("keep", keep), JsonNode.class);
+  }
+
+  /** As {@link #clean(int)}, with {@code age} in place of the server's {@code --keep-for}. */
+  public JsonNode clean(int keep, Duration age) {
+    return servers.ask(
+        new Request("POST", "/v1/cleanups")
+            .with("keep", keep)
+            .with("keep_seconds", age.toSeconds()),
+        JsonNode.class);
   }
 
   /** Returns one page of rows. {@link Query#following} asks for the next. */

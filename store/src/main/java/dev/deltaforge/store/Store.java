@@ -1,7 +1,5 @@
 package dev.deltaforge.store;
 
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Charter;
 import dev.deltaforge.store.ledger.Ledger;
@@ -162,7 +160,11 @@ public final class Store implements AutoCloseable {
     return kept.version(number);
   }
 
-  /** Returns a version's state, or throws {@code NOT_FOUND} or {@code EXPIRED}. Cached. */
+  /**
+   * Returns a version's state as it was published, or throws {@code NOT_FOUND} or {@code EXPIRED}.
+   * Cached. Once there is a later version, only its kept input is sure to be in these files: ask
+   * {@link KeptVersions#table} for a table.
+   */
   public State state(long number) {
     return kept.state(number);
   }
@@ -187,10 +189,12 @@ public final class Store implements AutoCloseable {
 
   /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */
   public CleanUp clean(int keepVersions) {
-    if (keepVersions < 1) {
-      throw new DeltaForgeException(ErrorCode.BAD_USAGE, "At least one version must be kept.");
-    }
-    return new Cleaner(storage, ledger, clock.instant()).clean(keepVersions);
+    return clean(Retention.newest(keepVersions));
+  }
+
+  /** Expires all but the retained versions and the pinned, and deletes what nothing can name. */
+  public CleanUp clean(Retention retention) {
+    return new Cleaner(storage, ledger, clock.instant()).clean(retention);
   }
 
   /** Copies the store to an empty directory while it is in use, and returns the copy's head. */

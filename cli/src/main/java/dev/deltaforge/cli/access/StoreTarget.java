@@ -32,6 +32,7 @@ import dev.deltaforge.engine.task.RunnerProvider;
 import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.CleanUp;
 import dev.deltaforge.store.Pin;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -41,6 +42,7 @@ import dev.deltaforge.store.model.RolledBack;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -113,10 +115,10 @@ final class StoreTarget implements Target {
   }
 
   @Override
-  public void tidy(int keepVersions) {
+  public void tidy(Retention retention) {
     try {
       LastFailure.forget(store);
-      store.clean(keepVersions);
+      store.clean(retention);
     } catch (DeltaForgeException e) {
       LOG.warn("Clean-up failed, and will be tried again after the next run. {}", e.getMessage());
     }
@@ -206,8 +208,8 @@ final class StoreTarget implements Target {
   }
 
   @Override
-  public CleanUp clean(int keepVersions) {
-    return store.clean(keepVersions);
+  public CleanUp clean(int keepVersions, Optional<Duration> age) {
+    return store.clean(new Retention(keepVersions, age.orElse(Duration.ZERO)));
   }
 
   @Override
@@ -235,7 +237,8 @@ final class StoreTarget implements Target {
         .map(url -> RunnerProvider.find().connect(url, store, recordBudget))
         .orElseGet(
             () ->
-                new ThreadRunner(store.storage(), THREADS)
+                // A command makes one run, so there is no later one to keep lookups warm for.
+                new ThreadRunner(store.storage(), THREADS, LookupCache.NONE)
                     .withRecordBudget(recordBudget.orElse(Supervision.DEFAULT_RECORD_BUDGET)));
   }
 

@@ -66,7 +66,7 @@ final class QuarantineReader implements AutoCloseable {
   Optional<byte[]> json(RecordKey key) {
     KeptRecords records = new KeptRecords(input.shape(), input.keyShape());
     return key.findIn(reader.set(segments))
-        .map(row -> records.asTableRow(row, QuarantinedRow.recordEnd(row), new RowWriter()))
+        .map(row -> records.asTableRow(row.row(), QuarantinedRow.recordEnd(row), new RowWriter()))
         .map(record -> render(input.shape(), record.bytes()));
   }
 

@@ -76,7 +76,7 @@ final class SparkRunner implements Runner {
   public void expect(State state) {
     homeWorkers = homeCount.workersFor(state);
     application.roster().limitHomes(homeWorkers, Settings.smallRunBytes(conf));
-    application.roster().stock().want(HomeFile.of(state.sets().values()));
+    application.roster().stock().want(HomeFile.of(state));
   }
 
   /** Only work may start an application, which would end that of whoever leads by now. */

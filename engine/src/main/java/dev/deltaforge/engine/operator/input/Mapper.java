@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.json.KeyScales;
@@ -27,14 +28,18 @@ import java.util.List;
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
  * with -1. What a record mapped to is not saved, only a {@link Trace}, which the old record must
- * give again. If the new record gives it, nothing is sent and the old is not mapped at all. A full
- * run maps every record that is left, and takes nothing back.
+ * give again. If the new record gives it, nothing is sent and the old is not even read. A full run
+ * maps every record that is left, and takes nothing back.
  */
-public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T> output)
+public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory<T> output)
     implements Operator {
   @Override
   public String name() {
-    return "map " + input;
+    return "map " + input();
+  }
+
+  public String input() {
+    return source.name();
   }
 
   @Override
@@ -44,12 +49,12 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
 
   @Override
   public List<String> sets() {
-    return List.of(Sets.records(input), Sets.fingerprints(input));
+    return List.of(Sets.records(input()), Sets.fingerprints(input()));
   }
 
   @Override
   public List<String> mirror() {
-    return List.of(Sets.records(input));
+    return List.of(Sets.records(input()));
   }
 
   @Override
@@ -62,12 +67,12 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
     Pass pass = new Pass(step);
     walk(new Group(delta, key), pass, step);
     pass.failed.finish();
-    step.findings().results = pass.keptChange.digest();
+    step.findings().results = pass.kept.finish();
   }
 
   private void walk(Group changes, Pass pass, Step step) {
     if (step.assignment().full()) {
-      KeptAndPending all = new KeptAndPending(step, Sets.records(input), changes, key);
+      KeptAndPending all = new KeptAndPending(step, Sets.records(input()), changes, key);
       while (all.next()) {
         step.withKey(all.keyed(), () -> pass.rebuild(all, changes));
       }
@@ -84,12 +89,10 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
   private final class Pass {
     private final Step step;
     private final MapOutput made;
-    private final FailedRecords failed = new FailedRecords(input, name(), key);
-    private final SetCursor records;
+    private final FailedRecords failed = new FailedRecords(input(), name(), key);
+    private final KeptInput kept;
     private final SetCursor fingerprints;
-    private final SetWriter recordChanges;
     private final SetWriter fingerprintChanges;
-    private final Digest.Sum keptChange = new Digest.Sum();
     private final RowWriter oldRecord = new RowWriter();
     private final RowWriter newRecord = new RowWriter();
     private final RowWriter savedPrint = new RowWriter();
@@ -106,23 +109,22 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment());
       step.divertTo(made);
       sink = output.open(step);
-      records = step.saved(Sets.records(input));
-      fingerprints = step.saved(Sets.fingerprints(input));
-      recordChanges = step.changes(Sets.records(input));
-      fingerprintChanges = step.changes(Sets.fingerprints(input));
+      kept = new KeptInput(step, Sets.records(input()));
+      fingerprints = step.saved(Sets.fingerprints(input()));
+      fingerprintChanges = step.changes(Sets.fingerprints(input()));
     }
 
     void update(Group change) {
       int keyEnd = change.key().length();
       boolean existed = change.in(fingerprints).next();
       copy(existed ? fingerprints : null, savedPrint);
-      replaceRecord(existed && change.in(records).next() ? records : null, change);
+      replaceRecord(existed ? kept.find(change) : null, change);
       if (existed) {
         made.hold();
       }
       Volume fresh = map(newRecord, keyEnd, 1, newPrint);
       if (existed && made.hash() == Trace.outputHash(savedPrint) && made.tryToDrop()) {
-        count(new Work(new Volume(oldRecord.length(), fresh.rows()), fresh, fresh.bytes(), 0));
+        count(new Work(new Volume(kept.replacedLength(), fresh.rows()), fresh, fresh.bytes(), 0));
       } else {
         Volume old = takeBack(keyEnd);
         count(new Work(old, fresh, old.bytes() + fresh.bytes(), made.release()));
@@ -134,14 +136,14 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       if (all.isPending()) {
         replaceRecord(all.kept(), change);
       } else {
-        copy(all.kept(), newRecord);
+        kept.readUnchanged(all.kept(), all.keyed().key().length(), newRecord);
       }
       count(Work.atMost(Volume.NONE, map(newRecord, all.keyed().key().length(), 1, newPrint)));
       fingerprintChanges.replace(savedPrint, newPrint);
     }
 
     private Volume takeBack(int keyEnd) {
-      Volume old = map(oldRecord, keyEnd, -1, oldPrint);
+      Volume old = map(kept.readReplaced(oldRecord), keyEnd, -1, oldPrint);
       if (failed.isEmpty()
           && !Arrays.equals(
               oldPrint.bytes(), 0, oldPrint.length(), savedPrint.bytes(), 0, savedPrint.length())) {
@@ -150,18 +152,14 @@ public record Mapper<T>(String input, Shape key, Codec<T> codec, Sink.Factory<T>
       return old;
     }
 
-    private void replaceRecord(Cursor kept, Group change) {
-      copy(kept, oldRecord);
-      copy(change.next() && change.length() > change.key().length() ? change : null, newRecord);
-      recordChanges.replace(oldRecord, newRecord);
-      note(oldRecord, -1);
-      note(newRecord, 1);
-    }
-
-    private void note(RowWriter record, int weight) {
-      if (record.length() > 0) {
-        keptChange.add(record.bytes(), record.length(), weight);
+    private void replaceRecord(Cursor stored, Group change) {
+      boolean isUpsert = change.next() && change.length() > change.key().length();
+      if (isUpsert && BodyReference.isAt(change)) {
+        BodyReference.read(change, source, step, newRecord);
+      } else {
+        copy(isUpsert ? change : null, newRecord);
       }
+      kept.replace(stored, newRecord, change.key().length());
     }
 
     /** Maps the record, if there is one, and leaves its row of the fingerprints in the print. */
