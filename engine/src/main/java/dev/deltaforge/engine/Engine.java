@@ -8,6 +8,7 @@ import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Explainer;
@@ -60,7 +61,7 @@ public final class Engine {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
-          Run run = Run.on(store, runner, job.get(), progress);
+          Run run = runAfter(head, job.get(), progress);
           List<Batch> batches = pendingAfter(head);
           Choice choice = Choice.before(head, batches, run.job(), mode);
           return advance(head, batches, run, choice, start);
@@ -72,7 +73,7 @@ public final class Engine {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
-          Run run = Run.on(store, runner, job.get(), progress);
+          Run run = runAfter(head, job.get(), progress);
           Choice choice = Choice.afterDamage(file, store.state(head.number()));
           return advance(head, pendingAfter(head), run, choice, start);
         });
@@ -93,10 +94,16 @@ public final class Engine {
     mergeBudget.addAndGet(next.merge(new Merger(runner, job, store.partitions()), budget));
   }
 
-  /** Computes a version again from its input, and compares. */
+  /** As {@link #verify(JobCode, long, Progress)}, in silence. */
   public Verification verify(JobCode job, long number) {
-    return new Verifier(store, Run.on(store, runner.uncached(), job, Progress.IGNORED))
-        .verify(number);
+    return verify(job, number, Progress.IGNORED);
+  }
+
+  /** Computes a version again from its input, and compares. */
+  public Verification verify(JobCode job, long number, Progress progress) {
+    try (Tracker tracker = new Tracker(number, progress)) {
+      return new Verifier(store, Run.on(store, runner.uncached(), job, tracker)).verify(number);
+    }
   }
 
   /** Describes the job's steps, their state, and what the next run would do. */
@@ -116,10 +123,16 @@ public final class Engine {
           new AutoQuarantine(
                   store, head, run.job(), poison, (taken, how) -> next.compute(run, taken, how))
               .run(batches, choice);
-      RunReport report = next.commit(run.job(), result.batches(), result.outcome(), startNanos);
+      RunReport report = next.commit(run, result.batches(), result.outcome(), startNanos);
       mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
       return report;
+    } finally {
+      run.tracker().close();
     }
+  }
+
+  private Run runAfter(Version head, JobCode job, Progress progress) {
+    return Run.on(store, runner, job, new Tracker(head.number() + 1, progress));
   }
 
   private List<Batch> pendingAfter(Version head) {

@@ -86,7 +86,7 @@ final class NextVersion implements AutoCloseable {
         checkUndamaged();
       }
       Restorer.Start start =
-          new Restorer(store, run.runner(), run.job(), run.progress())
+          new Restorer(store, run.runner(), run.job(), run.tracker())
               .start(base, state(), pending, destination());
       Outcome outcome =
           run.compute(start.state(), Pending.of(start.batches()), choice, destination());
@@ -101,11 +101,12 @@ final class NextVersion implements AutoCloseable {
   }
 
   /** Publishes what came of the batches that follow the base, or throws {@code LOST_RACE}. */
-  RunReport commit(JobCode job, List<Batch> batches, Outcome outcome, long startNanos) {
+  RunReport commit(Run run, List<Batch> batches, Outcome outcome, long startNanos) {
+    JobCode job = run.job();
     long number = base.number() + 1;
     long inputVersion = base.inputVersion() + batches.size();
-    RunReport report =
-        outcome.report(number, inputVersion, Duration.ofNanos(System.nanoTime() - startNanos));
+    Duration wall = Duration.ofNanos(System.nanoTime() - startNanos);
+    RunReport report = outcome.report(number, inputVersion, wall, run.tracker().machines());
     draft.commit(
         new Version(
             number,

@@ -4,12 +4,14 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Block;
+import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -27,6 +29,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 
@@ -43,6 +46,7 @@ final class LocalWorkflow implements Workflow {
   private final Duration recordBudget;
   private final Map<Integer, Mailbox> mailboxes = new ConcurrentHashMap<>();
   private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
+  private final AtomicInteger running = new AtomicInteger();
   private volatile boolean abandoned;
 
   /** The blocks for one stage. */
@@ -89,6 +93,12 @@ final class LocalWorkflow implements Workflow {
   }
 
   @Override
+  public WorkflowStatus status() {
+    TaskCounts soFar = counts.get();
+    return new WorkflowStatus(soFar.total(), running.get(), soFar.retried(), 0, Machines.NONE);
+  }
+
+  @Override
   public void close() {
     mailboxes.values().forEach(mailbox -> mailbox.spool().close());
     mailboxes.clear();
@@ -98,6 +108,7 @@ final class LocalWorkflow implements Workflow {
   private <R extends Serializable> R attempt(
       Stage<R> stage, Task<R> task, AtomicReference<Throwable> failure) {
     for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
+      running.incrementAndGet();
       try {
         Context context = new Context(stage.number(), task.lane());
         R result =
@@ -119,6 +130,8 @@ final class LocalWorkflow implements Workflow {
           failure.accumulateAndGet(e, EITHER);
           return null;
         }
+      } finally {
+        running.decrementAndGet();
       }
     }
     return null;

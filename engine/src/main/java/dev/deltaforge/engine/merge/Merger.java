@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Runner;
@@ -30,13 +32,20 @@ public final class Merger {
   private final Thresholds.Compaction thresholds;
   private final JobCode job;
   private final int partitions;
+  private final Tracker tracker;
   private volatile Workflow running;
   private volatile boolean abandoned;
 
   /** The same sets in other segments, and how many bytes it took reading. */
   public record Round(State state, long bytes) {}
 
+  /** Makes one for the time between runs, which nobody watches. */
   public Merger(Runner runner, JobCode job, int partitions) {
+    this(runner, job, partitions, new Tracker(0, Progress.IGNORED));
+  }
+
+  public Merger(Runner runner, JobCode job, int partitions, Tracker tracker) {
+    this.tracker = tracker;
     this.runner = runner;
     this.thresholds = runner.thresholds().compaction();
     this.job = job;
@@ -105,7 +114,9 @@ public final class Merger {
       if (abandoned) {
         workflow.abandon();
       }
-      List<ArrayList<List<Segment>>> made = workflow.run(new Stage<>(0, "merge", List.of(), tasks));
+      String name = destination.equals(Destination.NOWHERE) ? "check the saved files" : "merge";
+      List<ArrayList<List<Segment>>> made =
+          tracker.runExtra(workflow, new Stage<>(0, name, List.of(), tasks));
       StateEdit edit = new StateEdit(state);
       DeadBytes dead = new DeadBytes(state);
       for (int task = 0; task < tasks.size(); task++) {

@@ -1,10 +1,12 @@
 package dev.deltaforge.engine.report;
 
-/** Hears how a run is getting on, on the thread that asked for it. */
+/**
+ * Hears how a run or a verification is getting on: as each stage with work begins, and about once a
+ * second if anything has changed. Calls come from any thread, one at a time, and must not block.
+ */
 @FunctionalInterface
 public interface Progress {
-  Progress IGNORED = (stage, stages, name) -> {};
+  Progress IGNORED = status -> {};
 
-  /** Says that a stage, counted from 0, has begun. Stages with nothing to do are skipped. */
-  void stageBegins(int stage, int stages, String name);
+  void update(RunStatus status);
 }

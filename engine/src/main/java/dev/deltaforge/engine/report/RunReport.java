@@ -2,8 +2,10 @@ package dev.deltaforge.engine.report;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.TaskCounts;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
@@ -15,6 +17,7 @@ import java.util.stream.LongStream;
  * @param cpuS the processor time of the tasks that counted, merges aside
  * @param files how many files those tasks made
  * @param segments how many segments the version names
+ * @param machines those that were slow or excluded during the run
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record RunReport(
@@ -32,7 +35,13 @@ public record RunReport(
     long bytesWritten,
     long files,
     long segments,
-    List<StageReport> stages) {
+    List<StageReport> stages,
+    Machines machines) {
+
+  /** A server of version 0.1 reports no machines. */
+  public RunReport {
+    machines = Objects.requireNonNullElse(machines, Machines.NONE);
+  }
 
   /** Returns the report of a run that found nothing to do. */
   public static RunReport none(long version, long inputVersion) {
@@ -51,7 +60,8 @@ public record RunReport(
         0,
         0,
         0,
-        List.of());
+        List.of(),
+        Machines.NONE);
   }
 
   /** One stage, whose tasks' times are by the wall clock. */

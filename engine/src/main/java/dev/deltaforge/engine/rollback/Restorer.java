@@ -3,8 +3,8 @@ package dev.deltaforge.engine.rollback;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.run.Outcome;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  * <p>A version may name no file that the one before it has dropped, so the old segments are copied
  * from and never adopted.
  */
-public record Restorer(Store store, Runner runner, JobCode job, Progress progress) {
+public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker) {
   /** About how much larger records are than their compressed segments. */
   private static final int EXPANSION = 4;
 
@@ -131,10 +131,10 @@ public record Restorer(Store store, Runner runner, JobCode job, Progress progres
             .filter(task -> !task.differences().isEmpty())
             .toList();
     String name = "restore version " + version;
-    progress.stageBegins(0, 1, name);
     try (Workflow workflow = runner.open(job, lanes.count())) {
       long start = System.nanoTime();
-      List<RestoreTask.Result> results = workflow.run(new Stage<>(0, name, List.of(), tasks));
+      List<RestoreTask.Result> results =
+          tracker.run(workflow, new Stage<>(0, name, List.of(), tasks), 1);
       RunReport.StageReport stage =
           RunReport.StageReport.of(
               name,

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
@@ -71,7 +72,7 @@ public final class Outcome {
         .toList();
   }
 
-  public RunReport report(long version, long inputVersion, Duration wall) {
+  public RunReport report(long version, long inputVersion, Duration wall, Machines machines) {
     List<Segment> written = tally.written();
     List<RunReport.StageReport> stages =
         Stream.concat(Stream.ofNullable(prelude.stage()), tally.stages().stream()).toList();
@@ -91,6 +92,7 @@ public final class Outcome {
         Segment.bytesOf(written) + prelude.bytesWritten(),
         written.stream().map(Segment::file).distinct().count(),
         state.sets().values().stream().mapToLong(List::size).sum(),
-        stages);
+        stages,
+        machines);
   }
 }

@@ -7,7 +7,7 @@ import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.plan.Plan;
-import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
@@ -18,14 +18,14 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 
 /** Computes the state that follows from a state and pending batches. Publishes nothing. */
-public record Run(Runner runner, JobCode job, int partitions, long salt, Progress progress) {
-  public static Run on(Store store, Runner runner, JobCode job, Progress progress) {
+public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker tracker) {
+  public static Run on(Store store, Runner runner, JobCode job, Tracker tracker) {
     long salt = ByteBuffer.wrap(store.secret()).getLong();
-    return new Run(runner, job, store.partitions(), salt, progress);
+    return new Run(runner, job, store.partitions(), salt, tracker);
   }
 
   public Merger merger() {
-    return new Merger(runner, job, partitions);
+    return new Merger(runner, job, partitions, tracker);
   }
 
   /** Returns the audited outcome, whose files are durable. */
@@ -54,7 +54,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Progres
             wish.isFull());
     Choice choice = wish;
     Optional<Width> wider;
-    try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), progress)) {
+    try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), tracker)) {
       wider = width.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
       if (wider.isEmpty()) {
         Findings delta = stages.fetchChanges();

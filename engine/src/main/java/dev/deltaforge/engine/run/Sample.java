@@ -4,8 +4,8 @@ import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.task.Stage;
-import dev.deltaforge.engine.task.Workflow;
 import java.util.List;
+import java.util.function.Function;
 
 /** A dry run of the maps over a few of the changed records. It sends nothing and keeps no file. */
 final class Sample {
@@ -20,7 +20,10 @@ final class Sample {
   private Sample() {}
 
   /** Samples what the map stage's {@code real} tasks are about to do. */
-  static Work take(Workflow workflow, List<StageTask> real, long changedRecords) {
+  static Work take(
+      Function<Stage<TaskResult>, List<TaskResult>> run,
+      List<StageTask> real,
+      long changedRecords) {
     int lanes = Math.min(MOST_LANES, real.size());
     long stride = Math.max(LEAST_STRIDE, changedRecords * lanes / real.size() / MOST_RECORDS);
     List<StageTask> dry =
@@ -29,7 +32,7 @@ final class Sample {
             .map(task -> task.assignment().sampling(Math.toIntExact(stride)))
             .map(assignment -> new StageTask(Plan.MAP, assignment, Destination.NOWHERE, false))
             .toList();
-    return workflow.run(new Stage<>(Plan.MAP, "sample the changes", List.of(), dry)).stream()
+    return run.apply(new Stage<>(Plan.MAP, "sample the changes", List.of(), dry)).stream()
         .flatMap(result -> result.steps().stream())
         .map(step -> step.findings().work)
         .reduce(Work.NONE, Work::plus);

@@ -4,7 +4,7 @@ import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.plan.Plan;
-import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
@@ -17,15 +17,15 @@ import java.util.TreeSet;
 final class Stages implements AutoCloseable {
   private final Plan plan;
   private final Workflow workflow;
-  private final Progress progress;
+  private final Tracker tracker;
   private final Tally tally;
   private Tasks tasks;
 
-  Stages(Tasks tasks, Workflow workflow, Progress progress) {
+  Stages(Tasks tasks, Workflow workflow, Tracker tracker) {
     this.plan = tasks.plan();
     this.tasks = tasks;
     this.workflow = workflow;
-    this.progress = progress;
+    this.tracker = tracker;
     this.tally = new Tally(plan);
   }
 
@@ -43,7 +43,7 @@ final class Stages implements AutoCloseable {
 
   /** Maps a few of the changed records, to no effect. */
   Work sample() {
-    return Sample.take(workflow, tasksOf(Plan.MAP), tally.changes().changedRecords());
+    return Sample.take(this::runTracked, tasksOf(Plan.MAP), tally.changes().changedRecords());
   }
 
   /** Runs the maps and all later stages. The new state has the costs, and what they learned. */
@@ -74,12 +74,15 @@ final class Stages implements AutoCloseable {
   }
 
   private void run(int stage, List<StageTask> busy) {
-    progress.stageBegins(stage, plan.lastStage() + 1, plan.nameOf(stage));
     long start = System.nanoTime();
     List<TaskResult> results =
-        workflow.run(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
+        runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
     Audit.checkOneResultEach(busy, results);
     tally.enter(stage, results, System.nanoTime() - start);
+  }
+
+  private List<TaskResult> runTracked(Stage<TaskResult> stage) {
+    return tracker.run(workflow, stage, plan.lastStage() + 1);
   }
 
   private List<StageTask> tasksOf(int stage) {

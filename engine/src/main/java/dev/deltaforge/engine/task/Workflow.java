@@ -20,6 +20,9 @@ public interface Workflow extends AutoCloseable {
   /** Returns what has been run so far. */
   TaskCounts counts();
 
+  /** Returns how far it has come, without waiting. Any thread may ask, also after it is closed. */
+  WorkflowStatus status();
+
   /** Stops what still runs, and drops all blocks. */
   @Override
   void close();

@@ -16,6 +16,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Storage;
@@ -265,6 +266,11 @@ class ExportTest {
     @Override
     public TaskCounts counts() {
       return TaskCounts.NONE;
+    }
+
+    @Override
+    public WorkflowStatus status() {
+      return WorkflowStatus.NONE;
     }
 
     @Override

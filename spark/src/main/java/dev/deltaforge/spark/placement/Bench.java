@@ -31,11 +31,13 @@ final class Bench {
   private static final int EXECUTORS_PER_SEAT = 10;
 
   private final InstantSource clock;
+  private final Exclusions exclusions;
   private final Map<String, Integer> strikes = new HashMap<>();
   private final Map<String, Integer> termsServed = new HashMap<>();
   private final Map<String, Instant> terms = new HashMap<>();
 
-  Bench(InstantSource clock) {
+  Bench(InstantSource clock, Exclusions exclusions) {
+    this.exclusions = exclusions;
     this.clock = clock;
   }
 
@@ -52,12 +54,18 @@ final class Bench {
   void judge(TaskInfo attempt, TaskEndReason end, Set<String> executors) {
     String executor = attempt.executorId();
     if (end instanceof FetchFailed failure && failure.bmAddress() != null) {
-      Holders.decode(failure.bmAddress()).forEach(holder -> seat(holder.executor(), executors));
+      String reason = "neither " + attempt.host() + " nor its helpers could fetch from it";
+      Holders.decode(failure.bmAddress())
+          .forEach(holder -> seat(holder.executor(), reason, executors));
     } else if (end instanceof ExceptionFailure failure && CutOff.explains(failure)) {
-      seat(executor, executors);
+      seat(executor, "could not reach the machines that hold its input", executors);
     } else if (end instanceof ExceptionFailure || lostToItsTwin(attempt, end)) {
       if (strikes.merge(executor, 1, Integer::sum) >= STRIKES) {
-        seat(executor, executors);
+        String last =
+            end instanceof ExceptionFailure failure
+                ? "threw " + failure.className()
+                : "lost to a speculative attempt";
+        seat(executor, "several attempts in a row failed or stalled; the last " + last, executors);
       }
     } else if (attempt.successful()) {
       strikes.remove(executor);
@@ -76,7 +84,7 @@ final class Bench {
         && killed.reason().matches(".*(another attempt succeeded|Stage finished).*");
   }
 
-  private void seat(String executor, Set<String> executors) {
+  private void seat(String executor, String reason, Set<String> executors) {
     int seats = 1 + executors.size() / EXECUTORS_PER_SEAT;
     if (executors.contains(executor)
         && executors().size() < seats
@@ -84,6 +92,10 @@ final class Bench {
       int doublings = Math.min(MOST_DOUBLINGS, termsServed.merge(executor, 1, Integer::sum) - 1);
       Duration term = FIRST_TERM.multipliedBy(1L << doublings);
       terms.put(executor, clock.instant().plus(term));
+      // The only executor goes on getting tasks.
+      if (executors.size() > 1) {
+        exclusions.benched(executor, reason, terms.get(executor));
+      }
     }
   }
 }

@@ -22,6 +22,7 @@ public final class Roster extends SparkListener {
   private final Shuffles shuffles = new Shuffles();
   private final Ring ring = new Ring();
   private final Attendance attendance;
+  private final Exclusions exclusions;
   private final Bench bench;
   private long fetchFailures;
   private int homeWorkers = Integer.MAX_VALUE;
@@ -36,7 +37,8 @@ public final class Roster extends SparkListener {
   public Roster(InstantSource clock, int partitions) {
     this.partitions = partitions;
     attendance = new Attendance(clock);
-    bench = new Bench(clock);
+    exclusions = new Exclusions(clock);
+    bench = new Bench(clock, exclusions);
   }
 
   /**
@@ -67,6 +69,7 @@ public final class Roster extends SparkListener {
   @Override
   public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
     attendance.add(event.executorId(), event.executorInfo());
+    exclusions.added(event.executorId(), event.executorInfo().executorHost());
   }
 
   @Override
@@ -76,6 +79,7 @@ public final class Roster extends SparkListener {
     silences.forget(event.executorId());
     shuffles.forget(event.executorId());
     bench.forget(event.executorId());
+    exclusions.lost(event.executorId(), event.reason());
   }
 
   @Override
@@ -90,6 +94,10 @@ public final class Roster extends SparkListener {
 
   public Silences silences() {
     return silences;
+  }
+
+  public Exclusions exclusions() {
+    return exclusions;
   }
 
   public Stakes stakes() {

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.spark.exchange.Exchange;
 import dev.deltaforge.spark.exchange.Output;
 import dev.deltaforge.spark.exchange.Routing;
@@ -15,12 +16,14 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.PoisonRecordException;
 import java.io.Serializable;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.function.LongSupplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.util.CollectionAccumulator;
 
@@ -41,6 +44,7 @@ final class SparkWorkflow implements Workflow {
   private final Exchange exchange;
   private final String group = UUID.randomUUID().toString();
   private final Launches launches = new Launches(group);
+  private final Instant opened = Instant.now();
 
   /** The outcomes of the finished stages, to which reruns still add. */
   private final List<CollectionAccumulator<? extends Outcome<?>>> finished = new ArrayList<>();
@@ -49,6 +53,8 @@ final class SparkWorkflow implements Workflow {
   private long tasks;
   private long blocks;
   private volatile boolean abandoned;
+  private volatile LongSupplier tasksDone = () -> 0;
+  private volatile WorkflowStatus statusAtClose;
 
   SparkWorkflow(Application application, JobCode job, int lanes, Reads reads) {
     this.application = application;
@@ -92,6 +98,8 @@ final class SparkWorkflow implements Workflow {
               .formatted(stage.name()),
           e);
     }
+    long tasksBefore = tasks;
+    tasksDone = () -> tasksBefore + firstsOf(outcomes).size();
     tasks += stage.tasks().size();
     running.await(
         () -> {
@@ -105,12 +113,7 @@ final class SparkWorkflow implements Workflow {
     jobs++;
     finished.add(outcomes);
 
-    Map<Integer, Outcome.Done<R>> firsts = new HashMap<>();
-    for (Outcome<R> outcome : outcomes.value()) {
-      if (outcome instanceof Outcome.Done<R> done) {
-        firsts.putIfAbsent(done.lane(), done);
-      }
-    }
+    Map<Integer, Outcome.Done<R>> firsts = firstsOf(outcomes);
     if (firsts.size() != stage.tasks().size()) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
@@ -136,7 +139,16 @@ final class SparkWorkflow implements Workflow {
   }
 
   @Override
+  public WorkflowStatus status() {
+    WorkflowStatus last = statusAtClose;
+    return last != null
+        ? last
+        : launches.status(tasksDone.getAsLong(), application.roster().exclusions().since(opened));
+  }
+
+  @Override
   public void close() {
+    statusAtClose = status();
     application.roster().stakes().ended(this);
     application.roaming().ended(this);
     spark.removeSparkListener(launches);
@@ -154,6 +166,17 @@ final class SparkWorkflow implements Workflow {
         reads,
         Settings.faults(spark.conf()),
         outcomes);
+  }
+
+  private static <R extends Serializable> Map<Integer, Outcome.Done<R>> firstsOf(
+      CollectionAccumulator<Outcome<R>> outcomes) {
+    Map<Integer, Outcome.Done<R>> firsts = new HashMap<>();
+    for (Outcome<R> outcome : outcomes.value()) {
+      if (outcome instanceof Outcome.Done<R> done) {
+        firsts.putIfAbsent(done.lane(), done);
+      }
+    }
+    return firsts;
   }
 
   /** Poison records wait for the stage to end, so that one run names all of them. */

@@ -97,6 +97,8 @@ final class Supervisor implements AutoCloseable {
     backend
         .driverEndpoint()
         .send(
-            new RemoveExecutor(executor, new ExecutorProcessLost("Silent", Option.empty(), false)));
+            new RemoveExecutor(
+                executor,
+                new ExecutorProcessLost("it was silent for too long", Option.empty(), false)));
   }
 }

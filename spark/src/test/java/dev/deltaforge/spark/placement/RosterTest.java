@@ -2,6 +2,7 @@ package dev.deltaforge.spark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.task.Machines.Excluded;
 import dev.deltaforge.spark.fetch.CutOff;
 import dev.deltaforge.spark.fetch.Holders;
 import dev.deltaforge.spark.fetch.Peer;
@@ -229,6 +230,26 @@ class RosterTest {
     end("1", failure(new UncheckedIOException(new BlockMissingException("file", "no node", 0))));
 
     assertThat(roster.benched()).containsExactly("1");
+  }
+
+  @Test
+  void exclusionsNameTheMachineAndTheReasonForAsLongAsTheyTouchARun() {
+    join(40);
+    Instant start = now;
+    end("1", failure(new CutOff("no helper answered")));
+    leave("2");
+    leave("3");
+    now = now.plusSeconds(1);
+    join("40", "host3", 1);
+
+    assertThat(roster.exclusions().since(start))
+        .containsExactlyInAnyOrder(
+            new Excluded("host1", "could not reach the machines that hold its input", true),
+            new Excluded("host2", "lost its executor: killed", true),
+            new Excluded("host3", "lost its executor: killed", false));
+
+    now = now.plus(Bench.FIRST_TERM);
+    assertThat(roster.exclusions().since(now)).extracting(Excluded::host).containsExactly("host2");
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
@@ -104,6 +106,36 @@ class LostWorkersIT {
 
       assertThat(survivors).noneMatch(one -> Files.exists(folder.resolve("killed " + one)));
       assertThat(counted.get()).hasSize(WORKERS).doesNotContain(firsts.get(0));
+    }
+  }
+
+  @Test
+  void statusCountsTasksAndNamesTheMachineThatFroze() throws Exception {
+    connect("exchange.replicateAfter=1h");
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      CompletableFuture<List<String>> counted =
+          CompletableFuture.supplyAsync(
+              () -> workflow.run(stage(0, List.of(), lane -> new Hold(lane, folder + ""))));
+      await(() -> attempts().size() == WORKERS && workflow.status().running() == WORKERS);
+      assertThat(workflow.status().done()).isZero();
+      long victim = Long.parseLong(attempts().get(0).split("-", -1)[2]);
+      List<String> arguments =
+          List.of(Files.readString(Path.of("/proc/" + victim + "/cmdline")).split("\0", -1));
+      String host = arguments.get(arguments.indexOf("--hostname") + 1);
+
+      Standalone.signal("STOP", victim);
+      Files.createFile(folder.resolve("release all"));
+      await(() -> workflow.status().done() >= WORKERS - 1);
+      assertThat(counted.get()).hasSize(WORKERS);
+      await(() -> workflow.status().retried() == 1 && workflow.status().running() == 0);
+
+      Machines machines = workflow.status().machines();
+      assertThat(workflow.status().done()).isEqualTo(WORKERS);
+      assertThat(machines.slowest().get(0).host()).isEqualTo(host);
+      assertThat(machines.excluded())
+          .extracting(Machines.Excluded::host, Machines.Excluded::reason)
+          .containsExactly(tuple(host, "lost its executor: it was silent for too long"));
+      Standalone.signal("KILL", victim);
     }
   }
 

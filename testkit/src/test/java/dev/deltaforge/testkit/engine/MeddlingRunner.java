@@ -9,6 +9,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Spot;
 import java.io.Serializable;
@@ -98,6 +99,11 @@ record MeddlingRunner(Runner runner, Meddler meddler) implements Runner {
       @Override
       public TaskCounts counts() {
         return workflow.counts();
+      }
+
+      @Override
+      public WorkflowStatus status() {
+        return workflow.status();
       }
 
       @Override
