@@ -62,6 +62,22 @@ abstract class TargetContract {
   }
 
   @Test
+  void runAndVerifyReportTheirMachinesAndKeepProgressOffStandardOutput() throws IOException {
+    json("submit", target, book.batch("a", "red fox"));
+
+    Cli.Result ran = run("run", target, "--json");
+    Cli.Result verified = run("verify", target, "--json");
+
+    assertThat(ran.json().get("machines"))
+        .hasToString("{\"slowest\":[],\"excluded\":[],\"excluded_count\":0}");
+    assertThat(json("history", target).at("/versions/0/run/machines"))
+        .isEqualTo(ran.json().get("machines"));
+    assertThat(ran.err()).contains("Running: ");
+    assertThat(verified.json().get("ok").asBoolean()).isTrue();
+    assertThat(verified.err()).contains("Verifying: ");
+  }
+
+  @Test
   void speaksPlainlyToAPerson() throws IOException {
     Path batch = book.batch("a", "red red \\u001b[2J");
 

@@ -121,6 +121,11 @@ public final class Client {
     return servers.ask(new Request("GET", "/v1/status"), Status.class);
   }
 
+  /** Returns the run under way as {@code running}, and the verifications as {@code verifying}. */
+  public JsonNode activity() {
+    return servers.ask(new Request("GET", "/v1/activity"), JsonNode.class);
+  }
+
   /** Waits, for as long as it takes, until there is a version newer than {@code version}. */
   public Status awaitAfter(long version) {
     while (true) {

@@ -4,8 +4,11 @@ import static dev.deltaforge.server.Rig.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.client.Client;
+import dev.deltaforge.client.RecordSelection;
+import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.store.error.ErrorCode;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,60 @@ class ConsoleIT extends ServerCase {
       assertRefused(ErrorCode.USER_CODE, () -> client.run("auto"));
       awaitText(browser, "#problem", HOSTILE);
       awaitText(browser, "#problem", "step 'map documents', at key 2");
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
+  void overviewShowsARunAndAVerificationAtOnceWithTheirMachines() throws Exception {
+    var slow = new Machines.Slow("worker7", 12, 11, 40, new Machines.Straggler("map", 9, 2));
+    var excluded = new Machines.Excluded("worker9", HOSTILE, true);
+    rig.machines = new Machines(List.of(slow), List.of(excluded), 31);
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    submit(client, "1", "a");
+    client.run("auto");
+    submit(client, "2", "b");
+    try (var browser = new Browser()) {
+      browser.open(server.url());
+      awaitText(browser, "#run-machines tr", "worker7\tslow\t11 of 12 attempts");
+
+      var verified = rig.holdMapsOf(new Thread(() -> client.verify(1))::start);
+      var ran = rig.holdMapsOf(new Thread(() -> client.run("incremental"))::start);
+      awaitText(browser, "#progress .card:first-child", "Making version 2");
+      awaitText(browser, "#progress .card:last-child", "Verifying version 1");
+      awaitText(browser, "#progress .card:first-child", "0 of 1 tasks done");
+      awaitText(browser, "#progress .card:first-child", "map documents");
+      awaitText(browser, "#progress tr", "worker9\texcluded\t" + HOSTILE);
+      awaitText(browser, "#progress tr", "and 30 more");
+
+      ran.complete(null);
+      awaitText(browser, "#state", "Verifying");
+      verified.complete(null);
+      awaitText(browser, "#state", "Healthy");
+      assertThat(browser.texts("#progress .card")).isEmpty();
+      assertThat(browser.errors()).isEmpty();
+    }
+  }
+
+  @Test
+  void overviewListsQuarantinedRecordsUntilTheyAreReleased() throws Exception {
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    submit(client, HOSTILE, "a");
+    client.quarantine(RecordSelection.of("documents", HOSTILE), "spam");
+    client.run("auto");
+    try (var browser = new Browser()) {
+      browser.open(server.url());
+      awaitText(browser, "#quarantine-caption", "1 record set aside");
+      awaitText(browser, "#quarantined td", HOSTILE);
+      awaitText(browser, "#quarantined td", "spam");
+
+      client.release(RecordSelection.of("documents", HOSTILE));
+      client.run("auto");
+
+      awaitText(browser, "#runs .chosen td:first-child", "2");
+      assertThat(browser.texts("#quarantine")).isEmpty();
       assertThat(browser.errors()).isEmpty();
     }
   }

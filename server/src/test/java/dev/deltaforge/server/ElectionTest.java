@@ -3,13 +3,14 @@ package dev.deltaforge.server;
 import static dev.deltaforge.server.Rig.submit;
 import static dev.deltaforge.store.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.time.Instant.EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.client.Client;
 import dev.deltaforge.client.Status;
+import dev.deltaforge.engine.report.RunStatus;
+import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
@@ -20,6 +21,8 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -113,7 +116,7 @@ class ElectionTest extends ServerCase {
   }
 
   @Test
-  void anyServerCancelsTheLeadersRunOrVerification() {
+  void anyServerCancelsTheLeadersRunOrVerification() throws Exception {
     Runnable run = () -> viaSecond.run("auto");
     assertCancels("run", run);
     assertThat(viaSecond.status()).isEqualTo(new Status(0, 0, 1, null));
@@ -121,6 +124,46 @@ class ElectionTest extends ServerCase {
     run.run();
     assertCancels("verify", () -> viaSecond.verify(1));
     assertThat(viaSecond.cancel()).isEmpty();
+    await(() -> viaSecond.activity().get("verifying").isEmpty());
+  }
+
+  @Test
+  void anyServerShowsARunAndAVerificationThatAreUnderWayAtOnce() throws Exception {
+    viaSecond.run("auto");
+    submit(viaSecond, "2", "b");
+    var verified = rig.holdMapsOf(new Thread(() -> viaSecond.verify(1))::start);
+    var ran = rig.holdMapsOf(new Thread(() -> viaSecond.run("incremental"))::start);
+
+    await(() -> viaSecond.activity().at("/running/tasks/running").asInt() == 1);
+    await(() -> viaSecond.activity().at("/verifying/0/tasks/running").asInt() == 1);
+    JsonNode both = viaSecond.activity();
+    assertThat(both.at("/running/version").asLong()).isEqualTo(2);
+    assertThat(both.at("/verifying/0/version").asLong()).isEqualTo(1);
+    assertThat(both.at("/running/tasks").toString()).contains("\"total\":1,\"done\":0");
+    assertThat(Rig.raw(second, "GET /metrics").body().lines())
+        .contains(
+            "deltaforge_progress_tasks{operation=\"run\"} 1.0",
+            "deltaforge_progress_attempts_running{operation=\"verify\"} 1.0");
+
+    ran.complete(null);
+    await(() -> viaSecond.activity().get("running").isNull());
+    assertThat(viaSecond.activity().get("verifying")).hasSize(1);
+    verified.complete(null);
+    await(() -> viaSecond.activity().get("verifying").isEmpty());
+  }
+
+  /** A leader posts its news again for as long as what it reads back differs. */
+  @Test
+  void announcementIsEqualAfterItsTripThroughZooKeeper() throws Exception {
+    var slow = new Machines.Slow("a", 3, 2, 0.1 + 0.2, new Machines.Straggler("map", 1e7, 0));
+    var machines = Machines.of(List.of(slow), List.of(new Machines.Excluded("b", "why", true)));
+    var status = new RunStatus(1, Instant.now(), 2, 3, "map", RunStatus.Tasks.NONE, machines);
+    var news = new Activity(status, List.of(status), null, 1.5);
+    viaSecond.run("auto");
+
+    firstCouncil.announce(news);
+
+    await(() -> secondCouncil.activity().equals(news));
   }
 
   /** The map is held by a wait that ignores interrupts, and is never released. */
@@ -179,7 +222,7 @@ class ElectionTest extends ServerCase {
   void leaderCorrectsWhatADeposedOneAnnouncesLate() throws Exception {
     viaSecond.run("auto");
     String board = "/deltaforge-test/news/activity";
-    byte[] stale = WIRE.write(new Activity(new Activity.Running(EPOCH, 0, 1, "old"), null, null));
+    byte[] stale = WIRE.write(new Activity(RunStatus.before("old"), List.of(), null, null));
     try (var deposed =
         CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
       deposed.start();

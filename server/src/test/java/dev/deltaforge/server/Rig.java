@@ -13,6 +13,8 @@ import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
+import dev.deltaforge.engine.task.Machines;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.SoleCouncil;
 import dev.deltaforge.server.http.Address;
@@ -63,6 +65,7 @@ final class Rig implements AutoCloseable {
   Optional<String> exportRoot = Optional.empty();
   int keep = 48;
   PoisonPolicy poison = PoisonPolicy.FAIL;
+  Machines machines = Machines.NONE;
   String step = "count words";
 
   private final Path folder;
@@ -83,12 +86,7 @@ final class Rig implements AutoCloseable {
     var ingest = new Ingest(store, job, 2);
     var server =
         new Server(
-            new Server.Backend(
-                store,
-                store.storage(),
-                ingest,
-                () -> job,
-                () -> new ThreadRunner(store.storage(), 2)),
+            new Server.Backend(store, store.storage(), ingest, () -> job, () -> runner(store)),
             council,
             new Settings(
                 new Address("127.0.0.1", 0, new Tokens(environment), tls),
@@ -166,6 +164,11 @@ final class Rig implements AutoCloseable {
           new String(socket.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
       return new Raw(Integer.parseInt(answer[0].substring(9, 12)), answer[0], answer[1]);
     }
+  }
+
+  private Runner runner(Store store) {
+    Runner threads = new ThreadRunner(store.storage(), 2);
+    return machines.equals(Machines.NONE) ? threads : new TroubledRunner(threads, machines);
   }
 
   private void define(Pipeline pipeline) {

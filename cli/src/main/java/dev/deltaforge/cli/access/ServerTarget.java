@@ -75,8 +75,10 @@ record ServerTarget(Client client) implements Target {
 
   @Override
   public RunReport run(Mode mode, Progress progress) {
-    progress.stageBegins(0, 1, "waiting for the servers");
-    return WIRE.read(client.run(mode.toString()), RunReport.class);
+    return ProgressPoller.during(
+        () -> WIRE.read(client.run(mode.toString()), RunReport.class),
+        () -> Optional.ofNullable(underWay().running()),
+        progress);
   }
 
   @Override
@@ -85,6 +87,11 @@ record ServerTarget(Client client) implements Target {
   @Override
   public Status status() {
     return client.status();
+  }
+
+  @Override
+  public UnderWay underWay() {
+    return WIRE.read(client.activity(), UnderWay.class);
   }
 
   @Override
@@ -129,8 +136,11 @@ record ServerTarget(Client client) implements Target {
   }
 
   @Override
-  public Verification verify(long version) {
-    return WIRE.read(client.verify(version), Verification.class);
+  public Verification verify(long version, Progress progress) {
+    return ProgressPoller.during(
+        () -> WIRE.read(client.verify(version), Verification.class),
+        () -> underWay().verificationOf(version),
+        progress);
   }
 
   @Override

@@ -132,6 +132,11 @@ final class StoreTarget implements Target {
   }
 
   @Override
+  public UnderWay underWay() {
+    return UnderWay.NOTHING;
+  }
+
+  @Override
   public JsonNode history(int limit) {
     return WIRE.tree(
         Map.of("versions", store.kept().history(limit).stream().map(VersionReport::of).toList()));
@@ -183,8 +188,8 @@ final class StoreTarget implements Target {
   }
 
   @Override
-  public Verification verify(long version) {
-    return cancellable("verify", engine -> engine.verify(Jobs.current(store), version));
+  public Verification verify(long version, Progress progress) {
+    return cancellable("verify", engine -> engine.verify(Jobs.current(store), version, progress));
   }
 
   @Override

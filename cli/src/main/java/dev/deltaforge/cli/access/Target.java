@@ -71,6 +71,9 @@ public interface Target extends AutoCloseable {
 
   Status status();
 
+  /** Returns the work in progress. Only servers know of any, since a store records none. */
+  UnderWay underWay();
+
   /** Describes the newest versions, newest first, under {@code versions}. */
   JsonNode history(int limit);
 
@@ -91,7 +94,7 @@ public interface Target extends AutoCloseable {
   /** Accepts a batch that makes all inputs what they were in a kept version. */
   RolledBack rollBack(String id, long toVersion, boolean confirmed);
 
-  Verification verify(long version);
+  Verification verify(long version, Progress progress);
 
   /** Stops the runs and verifications under way. Returns "run" or "verify" for each. */
   List<String> cancel();

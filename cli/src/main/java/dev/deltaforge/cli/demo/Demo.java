@@ -7,8 +7,8 @@ import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.cli.text.ProgressDisplay;
 import dev.deltaforge.cli.text.ReportText;
-import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.corpus.Batch;
 import dev.deltaforge.corpus.Compression;
 import dev.deltaforge.corpus.Corpus;
@@ -16,6 +16,7 @@ import dev.deltaforge.corpus.Load;
 import dev.deltaforge.corpus.Shard;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import java.io.IOException;
@@ -81,7 +82,7 @@ public final class Demo {
 
     progress.show("Computing everything again from scratch");
     start = Cost.soFar();
-    Verification found = target.verify(refresh.version());
+    Verification found = target.verify(refresh.version(), Progress.IGNORED);
     Cost scratchCost = Cost.since(start);
     tell(
         "5. Is it exact?",
@@ -110,7 +111,7 @@ public final class Demo {
   private RunReport publish(String batch, String doing) {
     progress.show("Submitting " + batch);
     target.submit(Submission.fresh().withId(batch), List.of(folder.resolve(batch).toString()));
-    return target.run(Mode.AUTO, RunText.progress(progress, doing));
+    return target.run(Mode.AUTO, new ProgressDisplay(progress, doing));
   }
 
   private static String published(RunReport run, Cost cost) {

@@ -5,9 +5,12 @@ package dev.deltaforge.cli.terminal;
  * and elsewhere as a plain line for each step. Thread-safe.
  */
 public final class ProgressLine implements AutoCloseable {
-  private static final int BAR = 24;
+  private static final int BAR = 12;
   private static final int LONGEST_STEP = 50;
   private static final String ERASE = "\r\u001B[K";
+
+  /** A line that wrapped could not be erased, so the terminal is told to cut it off. */
+  private static final String UNWRAPPED = "\u001B[?7l%s\u001B[?7h";
 
   private final Output err;
   private String shown = "";
@@ -23,17 +26,22 @@ public final class ProgressLine implements AutoCloseable {
 
   /** Shows the step that is under way, and the fraction of the whole that is done. */
   public void show(String step, double done) {
+    int filled = (int) Math.round(BAR * done);
+    String bar = "  " + "█".repeat(filled) + "░".repeat(BAR - filled) + "  ";
+    draw(err.isTerminal() ? bar + step : step);
+  }
+
+  /** Prints a line that stays. */
+  public synchronized void note(String text) {
     if (err.isTerminal()) {
-      int filled = (int) Math.round(BAR * done);
-      draw(
-          "  "
-              + "█".repeat(filled)
-              + "░".repeat(BAR - filled)
-              + "  "
-              + Words.cut(step, LONGEST_STEP));
-    } else {
-      show(step);
+      close();
     }
+    err.println(text);
+  }
+
+  /** Returns whether each step replaces the last, so that frequent ones do no harm. */
+  public boolean redraws() {
+    return err.isTerminal();
   }
 
   /** Takes the line off a terminal. Another step may be shown afterwards. */
@@ -49,7 +57,8 @@ public final class ProgressLine implements AutoCloseable {
   private synchronized void draw(String line) {
     if (!line.equals(shown)) {
       shown = line;
-      err.print(err.isTerminal() ? ERASE + line : line + System.lineSeparator());
+      err.print(
+          err.isTerminal() ? ERASE + UNWRAPPED.formatted(line) : line + System.lineSeparator());
       err.flush();
     }
   }

@@ -2,39 +2,38 @@ package dev.deltaforge.cli.text;
 
 import static dev.deltaforge.cli.terminal.Words.count;
 import static dev.deltaforge.cli.terminal.Words.seconds;
+import static dev.deltaforge.store.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.report.Mode;
-import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.TaskCounts;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.stream.Collectors;
 
 /** The text for a run, for the history of runs, and for the status of a store. */
 public final class RunText {
+  private static final int EXPLAINED_RUNS = 3;
+
   private RunText() {}
 
   public static String of(RunReport run) {
     if (run.mode() == Mode.NONE) {
       return "Nothing to do: version %s already reflects every batch.".formatted(run.version());
     }
-    return "Published version %s (input version %s) in %s.\n"
-            .formatted(run.version(), run.inputVersion(), seconds(run.wallS()))
-        + new TextTable("", "")
+    TextTable facts =
+        new TextTable("", "")
             .add("mode", run.mode() + ": " + run.reason())
             .add("changed", count(run.changedRecords(), "record"))
             .add("holds", count(run.records(), "record") + quarantined(run))
             .add("work", work(run));
-  }
-
-  /** Returns what shows each stage of a run on {@code line}, after a word such as "Running". */
-  public static Progress progress(ProgressLine line, String doing) {
-    return (stage, stages, name) -> line.show(doing + ": " + name, (double) stage / stages);
+    return "Published version %s (input version %s) in %s.\n"
+            .formatted(run.version(), run.inputVersion(), seconds(run.wallS()))
+        + ProgressText.withMachines(facts, run.machines());
   }
 
   /** Returns where the run's time went, and how many changes each step took in and passed on. */
@@ -93,7 +92,29 @@ public final class RunText {
           seconds(run.path("cpu_s").asDouble()),
           batches(version.path("batches")));
     }
-    return table.toString();
+    return table + heldUp(versions);
+  }
+
+  /** Names the slow and excluded machines of the slowest runs that had any. */
+  private static String heldUp(JsonNode versions) {
+    return versions
+        .valueStream()
+        .map(version -> version.path("run"))
+        .filter(
+            run ->
+                !run.at("/machines/slowest").isEmpty() || !run.at("/machines/excluded").isEmpty())
+        .map(run -> WIRE.read(run, RunReport.class))
+        .sorted(Comparator.comparingDouble(RunReport::wallS).reversed())
+        .limit(EXPLAINED_RUNS)
+        .map(
+            run ->
+                "\nVersion %s took %s, with %s:\n%s"
+                    .formatted(
+                        run.version(),
+                        seconds(run.wallS()),
+                        tasks(run.tasks()),
+                        ProgressText.withMachines(new TextTable("", ""), run.machines())))
+        .collect(Collectors.joining());
   }
 
   private static String quarantined(RunReport run) {
@@ -101,16 +122,18 @@ public final class RunText {
     return aside == 0 ? "" : ", and %s in quarantine".formatted(Words.number(aside));
   }
 
-  private static String work(RunReport run) {
-    TaskCounts tasks = run.tasks();
+  private static String tasks(TaskCounts tasks) {
     String again =
         tasks.retried() + tasks.speculated() == 0
             ? ""
             : " (%s retried, %s speculated)".formatted(tasks.retried(), tasks.speculated());
-    return "%s%s, %s of CPU, %s read, %s written"
+    return count(tasks.total(), "task") + again;
+  }
+
+  private static String work(RunReport run) {
+    return "%s, %s of CPU, %s read, %s written"
         .formatted(
-            count(tasks.total(), "task"),
-            again,
+            tasks(run.tasks()),
             seconds(run.cpuS()),
             Words.bytes(run.bytesRead()),
             Words.bytes(run.bytesWritten()));

@@ -1,22 +1,28 @@
 package dev.deltaforge.server.election;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.engine.report.RunStatus;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.RecordAtFault;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What the leader tells everyone. Each part is null where there is none.
  *
+ * @param verifying the verifications under way, oldest first; never null
  * @param lastFailure kept across leaders, until a run succeeds
  * @param lastFreshnessS the longest that a batch waited for this leader's last version
  */
-public record Activity(Running running, Failure lastFailure, Double lastFreshnessS) {
-  public static final Activity NONE = new Activity(null, null, null);
+public record Activity(
+    RunStatus running, List<RunStatus> verifying, Failure lastFailure, Double lastFreshnessS) {
+  public static final Activity NONE = new Activity(null, List.of(), null, null);
 
-  /** A run in progress, and which of its stages, counted from 0, has begun last. */
-  public record Running(Instant started, int stage, int stages, String name) {}
+  /** A leader of version 0.1 announces no verifications. */
+  public Activity {
+    verifying = Objects.requireNonNullElse(verifying, List.of());
+  }
 
   /** Why a run failed, and how many have failed in a row, and which input records are to blame. */
   public record Failure(

@@ -5,6 +5,7 @@ import static io.javalin.http.HandlerType.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.engine.report.RunStatus;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
@@ -13,6 +14,7 @@ import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.Metrics;
+import dev.deltaforge.server.metrics.ProgressGauges;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.model.Version;
@@ -22,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.ToDoubleFunction;
 
@@ -42,7 +45,8 @@ public final class StatusRoutes {
       long freshnessTargetS,
       Double lastFreshnessS,
       Instant pendingSince,
-      Activity.Running running,
+      RunStatus running,
+      List<RunStatus> verifying,
       List<Member> servers) {}
 
   private final Head head;
@@ -69,6 +73,10 @@ public final class StatusRoutes {
     metrics.gauge("storage.up", "Whether the head is confirmed", () -> scraped == null ? 0 : 1);
     metrics.gauge("leader", "Whether this server leads", () -> council.leads() ? 1 : 0);
     metrics.gauge("failed.runs.in.a.row", "0 after a success", this::failuresInARow);
+    ProgressGauges.register(
+        metrics, "run", () -> Optional.ofNullable(council.activity().running()));
+    ProgressGauges.register(
+        metrics, "verify", () -> council.activity().verifying().stream().findFirst());
   }
 
   public List<Route> routes(Gates gates) {
@@ -111,6 +119,7 @@ public final class StatusRoutes {
             activity.lastFreshnessS(),
             pendingSince,
             activity.running(),
+            activity.verifying(),
             council.members()));
   }
 

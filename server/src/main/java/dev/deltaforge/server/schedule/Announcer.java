@@ -1,18 +1,24 @@
 package dev.deltaforge.server.schedule;
 
-import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunStatus;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Activity.Failure;
-import dev.deltaforge.server.election.Activity.Running;
 import dev.deltaforge.server.election.Council;
+import dev.deltaforge.server.election.Order;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.RecordAtFault;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Tells all servers what the leader is doing and how its last run ended. Thread-safe. */
 final class Announcer {
   private final Council council;
   private final Work work;
+  private final Map<Order, RunStatus> verifying = new IdentityHashMap<>();
+  private RunStatus running;
   private Failure lastFailure;
   private boolean closed;
 
@@ -23,14 +29,27 @@ final class Announcer {
     lastFailure = council.activity().lastFailure();
   }
 
+  /** Announces that no run is under way. Verifications may be. */
   void idle() {
-    announce(null);
+    running(null);
   }
 
-  /** Returns what announces each stage of a run that starts now. */
-  Progress running() {
-    Instant started = Instant.now();
-    return (stage, stages, name) -> announce(new Running(started, stage, stages, name));
+  synchronized void running(RunStatus status) {
+    running = status;
+    announce();
+  }
+
+  /** Equal orders may be under way at once, so they are told apart by identity. */
+  synchronized void verifying(Order order, RunStatus status) {
+    verifying.put(order, status);
+    announce();
+  }
+
+  /** Announces the end of an order, if it was a verification. */
+  synchronized void ended(Order order) {
+    if (verifying.remove(order) != null) {
+      announce();
+    }
   }
 
   synchronized void succeeded() {
@@ -53,10 +72,12 @@ final class Announcer {
     closed = true;
   }
 
-  private synchronized void announce(Running running) {
+  private void announce() {
     if (!closed) {
       Double freshnessS = work.lastFreshness().map(wait -> wait.toMillis() / 1e3).orElse(null);
-      council.announce(new Activity(running, lastFailure, freshnessS));
+      List<RunStatus> oldestFirst =
+          verifying.values().stream().sorted(Comparator.comparing(RunStatus::started)).toList();
+      council.announce(new Activity(running, oldestFirst, lastFailure, freshnessS));
     }
   }
 }

@@ -118,7 +118,8 @@ public final class EngineWork implements Work {
       Runner runner = connected().runner();
       return Map.of("workers", runner.workers(), "homes", runner.homes());
     } else if (order instanceof Order.Verify verify) {
-      Supplier<Object> check = () -> connected().engine().verify(job.get(), verify.version());
+      Supplier<Object> check =
+          () -> connected().engine().verify(job.get(), verify.version(), progress);
       return cancellations.during("verify", () -> store.kept().holding(verify.version(), check));
     } else if (order instanceof Order.Cancel) {
       return Map.of("cancelled", cancellations.cancelAll());

@@ -2,7 +2,6 @@ package dev.deltaforge.server.schedule;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.report.Mode;
-import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Leader;
@@ -155,7 +154,7 @@ public final class Scheduler implements Leader {
 
     housekeeping.runStarted();
     try {
-      JsonNode report = work.carryOut(order, announcer.running());
+      JsonNode report = work.carryOut(order, announcer::running);
       housekeeping.mergeSoon();
       return report;
     } finally {
@@ -165,8 +164,11 @@ public final class Scheduler implements Leader {
 
   private void errand(Order order, CompletableFuture<JsonNode> result) {
     try {
-      result.complete(work.carryOut(order, Progress.IGNORED));
+      JsonNode answer = work.carryOut(order, status -> announcer.verifying(order, status));
+      announcer.ended(order);
+      result.complete(answer);
     } catch (Throwable e) {
+      announcer.ended(order);
       result.completeExceptionally(explain(e));
     }
   }

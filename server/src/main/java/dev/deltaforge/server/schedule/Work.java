@@ -15,7 +15,7 @@ public interface Work extends AutoCloseable {
   /** Returns how many batches seem to be waiting. Cheap enough to ask many times a second. */
   long seemsPending();
 
-  /** Carries out an order, and tells {@code progress} how a run gets on. */
+  /** Carries out an order, and tells {@code progress} how a run or a verification gets on. */
   JsonNode carryOut(Order order, Progress progress);
 
   /** Returns the longest that a batch waited for the last version published here. */

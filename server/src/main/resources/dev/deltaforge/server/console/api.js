@@ -30,6 +30,10 @@ export async function getRows(table, query) {
   return JSON.parse(await response.text(), keepDigits);
 }
 
+export async function getQuarantined(limit) {
+  return JSON.parse(await (await request("quarantined", { limit })).text(), keepDigits);
+}
+
 /** Returns the first changes, and leaves the rest of the stream unread. */
 export async function getChanges(table, from, to, most) {
   const response = await request(`tables/${encodeURIComponent(table)}/changes`, { from, to });

@@ -3,6 +3,8 @@ import { get, useToken } from "./api.js";
 import { byId } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { drawHotKeys, drawMembers, drawRuns, drawTiles } from "./overview.js";
+import { drawProgress, drawRunMachines } from "./progress.js";
+import { drawQuarantine } from "./quarantine.js";
 import { drawTables } from "./tables.js";
 
 const POLL_MS = 1000;
@@ -16,6 +18,7 @@ const view = () => (location.hash === "#tables" ? "tables" : "overview");
 function choose(version) {
   model.chosen = version === model.chosen ? null : version;
   drawRuns(model, choose);
+  drawRunMachines(model);
   drawGraph(model);
 }
 
@@ -69,13 +72,18 @@ async function refresh() {
   const failure = status.last_failure;
   if (failure) showState("bad", "Failing", `The last run failed: ${failure.message}`);
   else if (activity.running) showState("live", "Running");
+  else if (activity.verifying.length) showState("live", "Verifying");
   else showState("good", "Healthy");
   byId("job").textContent = model.versions[0]?.job.split(" ")[0].split(".").pop() ?? "";
   drawTiles(model);
   drawMembers(model);
-  if (isNew) drawRuns(model, choose);
-  if (isNew) showView();
-  else if (stageMoved) drawGraph(model);
+  drawProgress(model);
+  if (isNew) {
+    drawRuns(model, choose);
+    drawRunMachines(model);
+    drawQuarantine(model);
+    showView();
+  } else if (stageMoved) drawGraph(model);
 }
 
 async function poll() {

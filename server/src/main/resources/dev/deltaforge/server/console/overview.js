@@ -1,5 +1,6 @@
 import { byId, empty, h, meter, table, titled } from "./dom.js";
 import { clock, compact, count, duration, percent, plural, secondsBetween } from "./format.js";
+import { shareDone } from "./progress.js";
 
 const SPARKLINE_RUNS = 32;
 const LISTED_HOT_KEYS = 5;
@@ -39,7 +40,7 @@ function liveRun({ activity: { running, now }, versions }) {
   if (running) {
     const note = `Stage ${running.stage + 1} of ${running.stages}: ${running.name}`;
     const elapsed = duration(secondsBetween(running.started, now));
-    return tile("Running", elapsed, meter((running.stage + 0.5) / running.stages), note);
+    return tile("Running", elapsed, meter(shareDone(running)), note);
   }
   const runs = versions.slice(0, SPARKLINE_RUNS).map((version) => version.run).reverse();
   if (runs.length === 0) return tile("Last run", "None yet", null, "");

@@ -5,6 +5,7 @@ import dev.deltaforge.cli.command.KeepOption;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.WorkCommand;
 import dev.deltaforge.cli.terminal.ProgressLine;
+import dev.deltaforge.cli.text.ProgressDisplay;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
@@ -49,7 +50,7 @@ public final class RunCommand extends WorkCommand {
     int versions = keep.versions();
     RunReport run;
     try (ProgressLine line = new ProgressLine(err())) {
-      run = target.run(Mode.valueOf(mode.name()), RunText.progress(line, "Running"));
+      run = target.run(Mode.valueOf(mode.name()), new ProgressDisplay(line, "Running"));
     }
     report(run, () -> RunText.of(run) + (steps ? "\n" + RunText.steps(run) : ""));
     target.tidy(versions);

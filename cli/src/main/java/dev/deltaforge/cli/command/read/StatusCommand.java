@@ -1,16 +1,37 @@
 package dev.deltaforge.cli.command.read;
 
+import static dev.deltaforge.store.json.Json.WIRE;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.access.UnderWay;
 import dev.deltaforge.cli.command.TargetCommand;
+import dev.deltaforge.cli.text.ProgressText;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.client.Status;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
-@Command(name = "status", header = "Show the newest version, pending batches and the last failure.")
+@Command(
+    name = "status",
+    header = "Show the newest version, pending batches, work under way and the last failure.")
 public final class StatusCommand extends TargetCommand {
   @Override
   protected int call(Target target) {
     Status status = target.status();
-    return report(status, () -> RunText.of(status));
+    UnderWay work = target.underWay();
+    ObjectNode both = (ObjectNode) WIRE.tree(status);
+    both.setAll((ObjectNode) WIRE.tree(work));
+    return report(both, () -> RunText.of(status) + "\n" + text(work));
+  }
+
+  private static String text(UnderWay work) {
+    return Stream.concat(
+            Stream.ofNullable(work.running())
+                .map(run -> ProgressText.of("Making version " + run.version(), run)),
+            work.verifying().stream()
+                .map(check -> ProgressText.of("Verifying version " + check.version(), check)))
+        .collect(Collectors.joining());
   }
 }

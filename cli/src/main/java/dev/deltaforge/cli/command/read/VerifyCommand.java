@@ -4,6 +4,7 @@ import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.WorkCommand;
 import dev.deltaforge.cli.terminal.ProgressLine;
+import dev.deltaforge.cli.text.ProgressDisplay;
 import dev.deltaforge.cli.text.ReportText;
 import dev.deltaforge.engine.report.Verification;
 import java.time.Duration;
@@ -33,7 +34,7 @@ public final class VerifyCommand extends WorkCommand {
     Verification found;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Computing version " + number + " from scratch");
-      found = target.verify(number);
+      found = target.verify(number, new ProgressDisplay(progress, "Verifying"));
     }
     report(found, () -> ReportText.of(found));
     return found.ok() ? DONE : FAILED;

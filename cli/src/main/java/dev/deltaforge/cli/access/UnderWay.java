@@ -1,0 +1,27 @@
+package dev.deltaforge.cli.access;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.engine.report.RunStatus;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * What the servers' leader is working on.
+ *
+ * @param running null if no run is under way
+ */
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public record UnderWay(RunStatus running, List<RunStatus> verifying) {
+  static final UnderWay NOTHING = new UnderWay(null, List.of());
+
+  /** A server of version 0.1 lists no verifications. */
+  public UnderWay {
+    verifying = Objects.requireNonNullElse(verifying, List.of());
+  }
+
+  /** Returns the latest verification of that version to have begun. */
+  Optional<RunStatus> verificationOf(long version) {
+    return verifying.stream().filter(it -> it.version() == version).reduce((older, newer) -> newer);
+  }
+}
