@@ -11,5 +11,5 @@ known when they were written; `docs/` says how things are now.
 | the cluster | [the server](server.md), [the launcher](launcher.md), [Spark's exchange](spark-exchange.md), [a tick's cost](spark-tick.md), [homes and the cache](spark-homes-and-cache.md), [slow workers](spark-slow-workers.md), [253 workers](scale.md), [three of its misses](after-253.md), [wide builds](wide-builds.md), [cold workers](cold-workers.md), [a damaged network](damaged-network.md) |
 | speed | [ingest](ingest.md), [gzip](gzip.md), [extraction](extraction.md), [the Spark baseline](baseline.md), [the web crawl, DuckDB and a fair comparison](web-crawl.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md), [shortlists](shortlists.md) |
 | a job's code | [its class loader, its plan, and when it changes](job-identity.md) |
-| using it | [quarantine](quarantine.md), [what a first user met](first-use.md) |
+| using it | [quarantine](quarantine.md), [showing a run's progress](progress.md), [what a first user met](first-use.md) |
 | faults | [the checker](fault-checker.md), [earlier campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md), [hostile records](hostile-records.md) |
