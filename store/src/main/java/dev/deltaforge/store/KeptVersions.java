@@ -5,8 +5,12 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SignedSegments;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,6 +51,35 @@ public final class KeptVersions {
     }
   }
 
+  /**
+   * Returns the version whose derived files a kept version is now read from, or throws {@code
+   * EXPIRED}. Only a version that is its own base has its operators' state. Confirmed.
+   */
+  public long baseOf(long version) {
+    return baseIn(ledger.upkeep().get(), version);
+  }
+
+  /**
+   * Returns the segments that now add up to a kept version's table. Clean-up may delete them at any
+   * time unless the version is pinned, and then this returns others or throws {@code EXPIRED}.
+   * Confirmed.
+   */
+  public SignedSegments table(long version, String name) {
+    requirePublished(version);
+    return tableFrom(baseOf(version), version, name);
+  }
+
+  /**
+   * As {@link #table}, but usually without a barrier, so that it also works while the storage can
+   * confirm nothing. The segments always add up to the table, but clean-up may have deleted some
+   * already. A reader starts on these, and asks {@link #table} if it misses a file.
+   */
+  public SignedSegments peekTable(long version, String name) {
+    requirePublished(version);
+    boolean isOld = ledger.versions().isSuperseded(version);
+    return tableFrom(isOld ? baseIn(ledger.upkeep().peek(), version) : version, version, name);
+  }
+
   /** As {@link #reading}, for a read so long that the version is pinned meanwhile. */
   public <T> T holding(long version, Supplier<T> read) {
     requirePublished(version);
@@ -60,8 +93,12 @@ public final class KeptVersions {
    * the store.
    */
   public Pin pin(long version, Duration lease) {
+    return pin(version, lease, Pin.Reach.VERSION);
+  }
+
+  Pin pin(long version, Duration lease, Pin.Reach reach) {
     requirePublished(version);
-    Pin pin = new Pin(ledger.upkeep(), clock, version);
+    Pin pin = new Pin(ledger.upkeep(), clock, version, reach);
     pin.renew(lease);
     return pin;
   }
@@ -102,6 +139,21 @@ public final class KeptVersions {
     ledger.upkeep().get().checkKept(version);
   }
 
+  private static long baseIn(Upkeep upkeep, long version) {
+    upkeep.checkKept(version);
+    return upkeep.checkpointsOrAll().baseOf(version);
+  }
+
+  private SignedSegments tableFrom(long base, long version, String name) {
+    String set = Table.setOf(name);
+    List<Segment> since = new ArrayList<>();
+    for (long later = version + 1; later <= base; later++) {
+      since.addAll(entryFor(version, later, ledger.versions()::delta).segments(set));
+    }
+    List<Segment> ofBase = entryFor(version, base, ledger.versions()::state).segments(set);
+    return SignedSegments.of(ofBase).minus(SignedSegments.of(since));
+  }
+
   private void requirePublished(long number) {
     if (!ledger.versions().has(number)) {
       long newest = ledger.versions().head().number();
@@ -117,8 +169,13 @@ public final class KeptVersions {
     if (ledger.versions().isSuperseded(number)) {
       ledger.upkeep().peek().checkKept(number);
     }
+    return entryFor(number, number, lookup);
+  }
+
+  /** Reads from the entry {@code number}, which is there for as long as {@code version} is kept. */
+  private <T> T entryFor(long version, long number, LongFunction<Optional<T>> lookup) {
     return reading(
-        number,
+        version,
         () ->
             lookup
                 .apply(number)

@@ -68,7 +68,7 @@ class VersionsTest {
       segments.add(
           new Segment(file, random.nextInt(), 1L << 33, 90, i, i + 8, 1 << 20, 1 << 24, digest));
     }
-    State state = new State(Map.of("set", segments), Map.of("note", new byte[] {0, -1}));
+    State state = new State(Map.of("set", segments), Map.of(), Map.of("note", new byte[] {0, -1}));
     Table table =
         new Table("t", (Shape.Struct) Codec.of(Row.class).shape(), 1, state.digest("set"));
     Version version =
@@ -143,6 +143,25 @@ class VersionsTest {
     assertFails(ErrorCode.EXPIRED, () -> other.kept().pin(7, Duration.ofHours(1)));
     assertThat(other.kept().history(5)).extracting(Version::number).containsExactly(10L, 9L, 8L);
     assertNoGarbage(store, disk);
+  }
+
+  @Test
+  void aVersionsAgeCountsFromWhenItWasReplaced() {
+    Instant now = Instant.now();
+    for (int hoursAgo : new int[] {90, 80, 3, 1, 0}) {
+      try (Draft draft = store.draft(store.head())) {
+        Version next = Fixtures.after(draft.base(), List.of());
+        Instant published = now.minus(Duration.ofHours(hoursAgo));
+        draft.commit(
+            new Version(next.number(), 0, published, List.of(), "", List.of(), next.report()),
+            State.EMPTY);
+      }
+    }
+
+    assertThat(store.clean(new Retention(1, Duration.ofHours(10))).oldestKept()).isEqualTo(2);
+    assertThat(store.clean(new Retention(1, Duration.ofHours(2))).oldestKept()).isEqualTo(3);
+    assertThat(openLater(disk).clean(new Retention(2, Duration.ofHours(2))).oldestKept())
+        .isEqualTo(4);
   }
 
   @Test
@@ -247,6 +266,6 @@ class VersionsTest {
 
   private State stateOf(Draft draft) {
     Segment merged = write(storage, draft.stateFolder() + "/merged", "merged");
-    return new State(Map.of(Fixtures.WORDS, List.of(merged)), Map.of());
+    return new State(Map.of(Fixtures.WORDS, List.of(merged)), Map.of(), Map.of());
   }
 }

@@ -17,12 +17,14 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.store.CleanUp;
+import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.BatchList;
 import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +56,16 @@ public interface Target extends AutoCloseable {
   /** Accepts the files and folders at these paths or URLs as one batch. */
   Submitted submit(Submission submission, List<String> locations);
 
+  /** Returns whether submitting these paths or URLs would upload their files to a server. */
+  default boolean uploads(List<String> locations) {
+    return false;
+  }
+
+  /** As {@link #submit}, but if that would upload files, omits the records that the store has. */
+  default Submitted submitOnlyNew(Submission submission, List<String> locations, Path cache) {
+    return submit(submission, locations);
+  }
+
   Submitted quarantine(QuarantineRequest request);
 
   /** Releases the records that the request names, or all of its input's if it names none. */
@@ -67,7 +79,7 @@ public interface Target extends AutoCloseable {
   RunReport run(Mode mode, Progress progress);
 
   /** Cleans up after a run, unless servers see to that. Never fails. */
-  void tidy(int keepVersions);
+  void tidy(Retention retention);
 
   Status status();
 
@@ -103,7 +115,7 @@ public interface Target extends AutoCloseable {
 
   void pin(long version, Duration lease);
 
-  CleanUp clean(int keepVersions);
+  CleanUp clean(int keepVersions, Optional<Duration> age);
 
   @Override
   void close();

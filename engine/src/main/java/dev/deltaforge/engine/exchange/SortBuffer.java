@@ -9,17 +9,19 @@ import java.util.Arrays;
 /**
  * Collects one channel's rows, to give them back sorted and summed. They are kept in buckets of
  * neighbouring partitions, so that each is sorted within the processor's cache. A row that was
- * added a moment ago is found by its hash and only changes weight, which is how a record's old and
- * new output cancel before either is sorted.
+ * added a moment ago is found by its hash and only changes weight, as long as a {@link Trial} finds
+ * enough such rows: the search often misses the cache.
  */
 final class SortBuffer {
   private static final int BUCKET_BITS = 8;
   private static final int FEWEST_RECENT = 1 << 10;
   private static final int MOST_RECENT = 1 << 13;
+  private static final double LEAST_SHARE_OF_TWINS = 0.125;
   private static final Hasher64 HASH = Hashing.komihash5_0();
 
   private final Bucket[] buckets;
   private final int shift;
+  private final Trial trial;
   private int rows;
   private int lowestPartition = Partitions.MAX;
   private int highestPartition;
@@ -27,14 +29,14 @@ final class SortBuffer {
   /** Each slot is the high half of a row's hash, and the row's offset in its bucket; or zero. */
   private long[] recent = new long[FEWEST_RECENT];
 
-  SortBuffer(int partitions) {
+  SortBuffer(int partitions, int trialRows) {
+    trial = new Trial(trialRows, LEAST_SHARE_OF_TWINS);
     shift = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(partitions - 1) - BUCKET_BITS);
     buckets = new Bucket[(partitions - 1 >> shift) + 1];
   }
 
   /** Adds a row, and returns how much more memory the buffer needs for it. */
   int add(byte[] row, int length, long weight) {
-    long hash = HASH.hashBytesToLong(row, 0, length);
     int partition = Partitions.of(row);
     lowestPartition = Math.min(lowestPartition, partition);
     highestPartition = Math.max(highestPartition, partition);
@@ -43,16 +45,23 @@ final class SortBuffer {
       buckets[number] = new Bucket();
     }
     Bucket bucket = buckets[number];
+    if (!trial.admitsRow()) {
+      bucket.add(row, 0, length, weight);
+      return Bucket.HEADER + length;
+    }
+    long hash = HASH.hashBytesToLong(row, 0, length);
     // An offset means something only in its own bucket, so the bucket is part of what must match.
     long tag = hash >>> Integer.SIZE + BUCKET_BITS << BUCKET_BITS | number;
     long known = recent[(int) hash & recent.length - 1];
-    if (known >>> Integer.SIZE == tag && bucket.addToTwin((int) known, row, length, weight)) {
+    if (known >>> Integer.SIZE == tag && bucket.addToTwin((int) known, row, 0, length, weight)) {
+      trial.countHelped(1);
       return 0;
     }
     if (++rows == recent.length && rows < MOST_RECENT) {
       recent = new long[MOST_RECENT];
     }
-    recent[(int) hash & recent.length - 1] = tag << Integer.SIZE | bucket.add(row, length, weight);
+    recent[(int) hash & recent.length - 1] =
+        tag << Integer.SIZE | bucket.add(row, 0, length, weight);
     return Bucket.HEADER + length;
   }
 
@@ -103,6 +112,7 @@ final class SortBuffer {
       for (next = 0, count = 0; count == 0 && nextBucket < buckets.length; nextBucket++) {
         Bucket bucket = buckets[nextBucket];
         if (bucket != null) {
+          bucket.trim();
           arena = bucket.arena();
           offsets = sorter.offsetsFor(bucket.rows());
           count = bucket.drainInto(offsets);

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
@@ -14,7 +15,9 @@ import java.util.Set;
  *
  * @param full whether derived sets start empty, so that all kept input is to be mapped
  * @param saved the segments that hold the lane's rows, by set
- * @param parts the lane's share of each input's pending parts, by their place in the input's order
+ * @param blobs the blob files that those rows point to, by set
+ * @param parts the lane's share of each input's pending parts, by their place in the input's order.
+ *     For the sieve and the maps, the parts of all lanes whose records the maps read where they lie
  * @param replaced the inputs whose pending parts are all that they are now to hold
  * @param timelines by input, the pending snapshots, quarantines and releases
  * @param spreadKeys by operator, the sorted hashes of keys that have values away from home
@@ -27,6 +30,7 @@ public record Assignment(
     int lane,
     boolean full,
     Map<String, List<Segment>> saved,
+    Map<String, List<BlobFile>> blobs,
     Map<String, Map<Integer, Part>> parts,
     Set<String> replaced,
     Map<String, Timeline> timelines,
@@ -40,6 +44,17 @@ public record Assignment(
 
   public Assignment sampling(int stride) {
     return new Assignment(
-        thresholds, lanes, lane, full, saved, parts, replaced, timelines, spreadKeys, salt, stride);
+        thresholds,
+        lanes,
+        lane,
+        full,
+        saved,
+        blobs,
+        parts,
+        replaced,
+        timelines,
+        spreadKeys,
+        salt,
+        stride);
   }
 }

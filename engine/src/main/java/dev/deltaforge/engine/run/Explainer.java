@@ -5,6 +5,7 @@ import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.join.Relay;
+import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
@@ -13,7 +14,6 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
-import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -109,8 +109,7 @@ public final class Explainer {
             .map(Operator::name)
             .toList(),
         operator.kind().costOfChange(),
-        ownsItsSets
-            ? operator.sets().stream().map(state::segments).mapToLong(Segment::bytesOf).sum()
-            : 0);
+        ownsItsSets ? operator.sets().stream().mapToLong(state::bytesOf).sum() : 0,
+        operator instanceof Totals<?> totals && totals.takesBags());
   }
 }

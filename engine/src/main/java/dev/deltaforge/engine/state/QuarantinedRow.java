@@ -7,9 +7,10 @@ import dev.deltaforge.store.sorted.Cursor;
 import java.nio.ByteBuffer;
 
 /**
- * The layout of a row of {@link Sets#quarantined}: the record's row exactly as {@link Sets#records}
- * would hold it, followed by a trailer. The trailer is a {@link QuarantineNote} and then its own
- * length in four bytes, so a record moves between the two sets without its body being decoded.
+ * The layout of a row of {@link Sets#quarantined}: the record's row as {@link Sets#records} would
+ * hold it, but always with its body inline, followed by a trailer. The trailer is a {@link
+ * QuarantineNote} and then its own length in four bytes, so a record moves between the two sets
+ * without its body being decoded.
  */
 public final class QuarantinedRow {
   private static final Codec<QuarantineNote> NOTE = Codec.of(QuarantineNote.class);

@@ -1,33 +1,44 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.blob.BlobDictionary;
+import dev.deltaforge.store.blob.DictionaryCodec;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Layout;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
 /**
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
- * one for all else, so that damage to derived state never takes input with it.
+ * one for all else, so that damage to derived state never takes input with it. An attempt that
+ * writes many record bodies has further files for those. Tables get a file of their own if the
+ * {@link Destination} says so.
  */
 public final class TaskFiles implements AutoCloseable {
   private final FileSystem files;
   private final Destination destination;
   private final String name;
   private final long segmentBytes;
-  private final Map<Optional<String>, SegmentFile> byFolder = new HashMap<>();
+  private final List<SegmentFile> further = new ArrayList<>();
+  private int blobFiles;
+  private final Map<Place, SegmentFile> byPlace = new HashMap<>();
+
+  private record Place(Optional<String> folder, String prefix) {}
 
   public TaskFiles(FileSystem files, Destination destination, int lane, long segmentBytes) {
     this.segmentBytes = segmentBytes;
     this.files = files;
     this.destination = destination;
-    this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "") + ".seg";
+    this.name = lane + "-" + UUID.randomUUID().toString().replace("-", "");
   }
 
   /** Starts to write rows that will be added to {@code set}. */
@@ -38,12 +49,13 @@ public final class TaskFiles implements AutoCloseable {
 
   /** Makes all finished segments durable. */
   public void finish() {
-    byFolder.values().forEach(SegmentFile::finish);
+    byPlace.values().forEach(SegmentFile::finish);
   }
 
   @Override
   public void close() {
-    byFolder.values().forEach(SegmentFile::close);
+    byPlace.values().forEach(SegmentFile::close);
+    further.forEach(SegmentFile::close);
   }
 
   /** Adds a segment that belongs to {@code set}, and returns the copy. */
@@ -51,13 +63,40 @@ public final class TaskFiles implements AutoCloseable {
     return fileOf(set).copy(segment, reader);
   }
 
-  private SegmentFile fileOf(String set) {
-    return byFolder.computeIfAbsent(
-        destination.folderOf(set),
-        folder ->
-            folder.isPresent()
-                ? new SegmentFile(files, folder.get() + "/" + name)
-                : new SegmentFile(new Discarded(), name));
+  SegmentFile fileOf(String set) {
+    String prefix = destination.separatesTables() && Table.isSet(set) ? "tables-" : "";
+    return byPlace.computeIfAbsent(
+        new Place(destination.folderOf(set), prefix),
+        place -> create(place.folder, prefix + name + ".seg"));
+  }
+
+  /** Starts a file for bodies alone, which the caller must give to {@link #finishEarly}. */
+  SegmentFile another(String set) {
+    SegmentFile file = create(destination.folderOf(set), name + "-" + ++blobFiles + ".blob");
+    further.add(file);
+    return file;
+  }
+
+  void finishEarly(SegmentFile file) {
+    file.finish();
+    file.close();
+    further.remove(file);
+  }
+
+  /** Returns the codec for the set's dictionary, or null if it has none. */
+  DictionaryCodec codecOf(String set) {
+    BlobDictionary dictionary = destination.dictionaries().get(set);
+    return dictionary == null ? null : dictionary.load(files);
+  }
+
+  long segmentBytes() {
+    return segmentBytes;
+  }
+
+  private SegmentFile create(Optional<String> folder, String fileName) {
+    return folder.isPresent()
+        ? new SegmentFile(files, folder.get() + "/" + fileName)
+        : new SegmentFile(new Discarded(), fileName);
   }
 
   private static final class Discarded implements FileSystem, NewFile {

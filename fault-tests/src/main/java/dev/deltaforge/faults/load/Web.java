@@ -1,6 +1,7 @@
 package dev.deltaforge.faults.load;
 
 import dev.deltaforge.faults.oracle.Json;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -15,13 +16,16 @@ final class Web {
   private static final int DOMAINS = 24;
   private static final int WORDS = 120;
   private static final int CONTENTS = 4;
+  private static final int TOKEN_BYTES = 1500;
 
   /** The last two sort one way in UTF-8, and the other way in Java. */
   private static final List<String> STEMS = List.of("w", "W", "É", "ｗ", "𝒘");
 
   private final String tag;
+  private final Pages pages;
 
-  Web(String tag) {
+  Web(String tag, Pages pages) {
+    this.pages = pages;
     this.tag = tag;
   }
 
@@ -78,6 +82,11 @@ final class Web {
     }
     for (int left = random.nextInt(7); left > 0; left--) {
       html.append("<a href='%s'>%s</a> ".formatted(url(anyPage(random)), word(random)));
+    }
+    if (pages == Pages.MIXED && (page + content) % 2 == 0) {
+      byte[] token = new byte[TOKEN_BYTES];
+      random.nextBytes(token);
+      html.append("<!--").append(HexFormat.of().formatHex(token)).append("-->");
     }
     return Json.write(Map.of("url", url(page), "html", html.toString())) + "\n";
   }

@@ -13,10 +13,16 @@ import java.util.function.Supplier;
  */
 final class AnyThresholds implements Supplier<Thresholds> {
   private final Random random;
+  private final Random forBlobs;
   private final Thresholds.Layout layout;
+
+  /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
+  private final Random forExchange;
 
   AnyThresholds(long seed) {
     this.random = new Random(seed);
+    this.forBlobs = new Random(~seed);
+    this.forExchange = new Random(31 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -41,7 +47,9 @@ final class AnyThresholds implements Supplier<Thresholds> {
             16 * upTo(1 << 10),
             upTo(64),
             64 * upTo(1 << 12),
-            256L * upTo(1 << 12)),
+            256L * upTo(1 << 12),
+            upTo(forExchange, 64),
+            anyBags()),
         new Thresholds.Compaction(
             64L * upTo(1 << 12),
             1 + upTo(5),
@@ -50,11 +58,33 @@ final class AnyThresholds implements Supplier<Thresholds> {
             256L * upTo(1 << 10),
             0.05 + random.nextDouble(),
             random.nextDouble() / 2,
-            random.nextDouble()));
+            random.nextDouble()),
+        blobs());
+  }
+
+  Thresholds.Blobs blobs() {
+    return new Thresholds.Blobs(
+        forBlobs.nextBoolean() ? 0 : forBlobs.nextInt(24),
+        16 << forBlobs.nextInt(8),
+        2 + forBlobs.nextInt(4),
+        forBlobs.nextDouble(),
+        forBlobs.nextDouble());
+  }
+
+  private Thresholds.Bags anyBags() {
+    return new Thresholds.Bags(
+        8 * upTo(forExchange, 128),
+        upTo(forExchange, 3),
+        upTo(forExchange, 8) - 1,
+        8L * upTo(forExchange, 1 << 8));
+  }
+
+  private int upTo(int most) {
+    return upTo(random, most);
   }
 
   /** Returns a number from 1 to {@code most}, with each order of magnitude equally likely. */
-  private int upTo(int most) {
+  private static int upTo(Random random, int most) {
     return (int) StrictMath.pow(most + 1, random.nextDouble());
   }
 }

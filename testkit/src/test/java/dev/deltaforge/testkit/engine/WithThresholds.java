@@ -24,8 +24,18 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.blockBytes(),
             usual.smallBlocks(),
             0,
-            0),
-        Thresholds.Compaction.DEFAULT);
+            0,
+            usual.trialRows(),
+            usual.bags()),
+        Thresholds.Compaction.DEFAULT,
+        Thresholds.Blobs.DEFAULT);
+  }
+
+  /** Returns these thresholds, and the usual others. */
+  static Thresholds of(Thresholds.Blobs blobs) {
+    Thresholds usual = Thresholds.DEFAULT;
+    return new Thresholds(
+        usual.layout(), usual.skew(), usual.topK(), usual.spills(), usual.compaction(), blobs);
   }
 
   @Override

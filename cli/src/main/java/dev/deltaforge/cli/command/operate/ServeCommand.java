@@ -103,7 +103,7 @@ public final class ServeCommand extends Subcommand {
     Optional<Address.Tls> tls = keystore.map(file -> new Address.Tls(file, password));
     var address = new Address(host, port, new Tokens(environment), tls);
     var settings =
-        new Settings(address, Schedule.parse(every), keep.versions(), exportRoot, poison.policy());
+        new Settings(address, Schedule.parse(every), keep.retention(), exportRoot, poison.policy());
 
     Optional<Duration> budget = recordBudget.budget();
 
