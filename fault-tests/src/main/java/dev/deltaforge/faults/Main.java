@@ -60,6 +60,10 @@ public final class Main {
       @Option(names = "--minutes", paramLabel = "N", defaultValue = "20") double minutes,
       @Option(names = "--seed", paramLabel = "N", defaultValue = "1") long seed,
       @Option(names = "--overlap", paramLabel = "N", defaultValue = "1") int overlap,
+      @Option(
+              names = "--repairs",
+              description = "Also roll back, quarantine, cancel and send a poison page.")
+          boolean repairs,
       @Option(names = "--only", paramLabel = "REGEX", defaultValue = "") Pattern only,
       @Option(names = "--pages", paramLabel = "small|mixed", defaultValue = "small") Pages pages,
       @Option(names = "--errands", description = "Also send snapshots, pin, back up and deploy.")
@@ -70,7 +74,15 @@ public final class Main {
     Duration length = Duration.ofSeconds((long) (minutes * 60));
     LongRun run =
         new LongRun(
-            Cli.in(home), folder.toAbsolutePath(), seed, length, overlap, only, errands, pages);
+            Cli.in(home),
+            folder.toAbsolutePath(),
+            seed,
+            length,
+            overlap,
+            only,
+            errands,
+            repairs,
+            pages);
     return verdict(
         target == Target.CLUSTER
             ? run.onCluster(settings == null ? List.of() : settings)

@@ -19,6 +19,7 @@ import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.engine.watch.TaskWatch;
 import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
 import java.lang.management.ManagementFactory;
@@ -56,7 +57,7 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     FileSystem target = handsOver ? handovers.holdingFiles() : store;
     long memory = context.memoryBytes();
     try (var unused = ContextLoader.set(graph.loader());
-        SegmentReader reader = new SegmentReader(store);
+        SegmentReader reader = new SegmentReader(store, cacheOf(context));
         TaskFiles files = new TaskFiles(target, destination, lane(), segmentBytes);
         Spool spool = new Spool(context.scratch(), new AtomicLong(memory / 8))) {
       List<Addition> copies = handovers.saveReceived(files);
@@ -78,6 +79,20 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
       return new TaskResult(
           stage, lane(), steps, sent, handed, copies, reader.bytesRead(), cpu, wall);
     }
+  }
+
+  /**
+   * A full run, as in a repair or a verification, trusts only the files. It also empties the cache,
+   * which gives the indexes' heap back and lets the next run see any damage that is left.
+   */
+  private LookupCache cacheOf(TaskContext context) {
+    LookupCache cache = context.lookupCache();
+    if (assignment.full()) {
+      cache.clear();
+      return LookupCache.NONE;
+    }
+    cache.beginRun(destination);
+    return cache;
   }
 
   @Override

@@ -106,12 +106,14 @@ public record Supervision(Duration recordBudget, Runnable checkWanted, Witness w
         throw e;
       } else if (e instanceof PoisonRecordException || e instanceof OutOfHeapException) {
         throw e;
-      } else if (watch.isTainted() && !isolated) {
+      } else if (watch.mayHaveMetTaint() && !isolated) {
         throw new Disturbed(watch.ranOutOfMemory());
       } else if (e instanceof ThreadDeath) {
         checkWanted.run();
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "A task was stopped. Nothing was published; run again.");
+      } else if (JobClasses.areTaintedBy(e) || JobClasses.areTaintedBy(e.getCause())) {
+        watch.taint();
       }
       throw e;
     }

@@ -34,8 +34,10 @@ public final class TaskWatch implements AutoCloseable {
 
   private volatile Raised raised;
   private volatile boolean unwanted;
+  private volatile boolean overdue;
   private volatile JobClasses classes;
   private boolean ranOutOfMemory;
+  private boolean causedTaint;
   private boolean wasStopped;
   private boolean closed;
   private Future<?> watchdog;
@@ -66,6 +68,18 @@ public final class TaskWatch implements AutoCloseable {
     }
   }
 
+  /**
+   * As {@link #check}, for a call that a function of the job's makes into the engine. To throw here
+   * cuts that function short, which taints its classes. So a task that is merely unwanted, such as
+   * a speculative attempt that has lost, is first given time to reach its next key.
+   */
+  public void checkWithinFunction() {
+    if (overdue || (raised != null && alarmAt(position()) != null)) {
+      taint();
+      throw new ThreadDeath();
+    }
+  }
+
   /** Says whose code the task is about to run. */
   public void uses(ClassLoader loader) {
     classes = loader instanceof JobClasses reloadable ? reloadable : null;
@@ -74,6 +88,17 @@ public final class TaskWatch implements AutoCloseable {
   /** Returns whether the task's {@link JobClasses} are tainted, by itself or by another task. */
   public boolean isTainted() {
     return classes != null && classes.isTainted();
+  }
+
+  /** Says that a failure of this task's is about to be thrown through a function of the job's. */
+  public void noteCutShort() {
+    causedTaint |= !isTainted();
+    taint();
+  }
+
+  /** Returns whether the task's failure may come from classes that were tainted before it. */
+  public boolean mayHaveMetTaint() {
+    return isTainted() && !causedTaint;
   }
 
   /** Says that the job's code has met a full heap, whether or not it caught the error. */
@@ -135,7 +160,7 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Sorts and sends the rows of many records, which is no fault of the one under way. */
   public void flush(Runnable flush) {
-    check();
+    checkWithinFunction();
     boolean reported = supervision.witness() != null && position() % 2 == 1;
     if (reported) {
       supervision.witness().outsideRecords();
@@ -184,6 +209,7 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Stops code that will not stop by itself, provided that it is still meant to. */
   synchronized void force(Thread task) {
+    overdue = unwanted;
     if (unwanted || alarmAt(position()) != null) {
       stop(task);
     }
@@ -198,7 +224,8 @@ public final class TaskWatch implements AutoCloseable {
     }
   }
 
-  private void taint() {
+  /** Says that the job's code was cut short, and may have left its static fields half updated. */
+  public void taint() {
     if (classes != null) {
       classes.taint();
     }

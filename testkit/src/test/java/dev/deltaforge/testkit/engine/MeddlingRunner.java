@@ -12,6 +12,7 @@ import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Spot;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +28,11 @@ record MeddlingRunner(Runner runner, Meddler meddler) implements Runner {
     @Override
     public FileSystem files() {
       return real.files();
+    }
+
+    @Override
+    public LookupCache lookupCache() {
+      return real.lookupCache();
     }
 
     @Override
