@@ -35,13 +35,12 @@ public final class Guard {
       sink.accept(row, weight);
     } catch (RuntimeException | AssertionError | LinkageError e) {
       failure = e;
-    } catch (Exception e) {
-      // Kotlin and Scala throw checked exceptions without declaring them.
-      failure = new UndeclaredThrowableException(e, e.toString());
     } catch (Error e) {
       failure = e;
       watch.noteCutShort();
       throw e;
+    } catch (Throwable e) {
+      failure = undeclared(e);
     }
   }
 
@@ -57,6 +56,11 @@ public final class Guard {
       failure = e;
       watch.noteCutShort();
       throw e;
+    } catch (Throwable e) {
+      RuntimeException unchecked = undeclared(e);
+      failure = unchecked;
+      watch.noteCutShort();
+      throw unchecked;
     }
   }
 
@@ -80,7 +84,7 @@ public final class Guard {
   private void enter() {
     if (Thread.currentThread() != task) {
       failure = new IllegalStateException("rows were read or passed on in another thread");
-      check();
+      cutShort();
     }
     watch.checkWithinFunction();
   }
@@ -88,5 +92,10 @@ public final class Guard {
   private void cutShort() {
     watch.noteCutShort();
     check();
+  }
+
+  /** Kotlin and Scala throw checked exceptions without declaring them. */
+  private static RuntimeException undeclared(Throwable checked) {
+    return new UndeclaredThrowableException(checked, checked.toString());
   }
 }

@@ -41,10 +41,11 @@ class CutShortTest {
         static int dive(int depth) { return dive(depth + 1) + 1; }
 
         @SuppressWarnings("unchecked")
-        static <E extends Exception> void sneak(Exception checked) throws E { throw (E) checked; }
+        static <E extends Throwable> void sneak(Throwable checked) throws E { throw (E) checked; }
 
         static Note check(Note note) {
           if (note.text().equals("a later map sneaks")) Mine.<RuntimeException>sneak(new Exception());
+          if (note.text().equals("a later map breaks")) Mine.<RuntimeException>sneak(new Throwable());
           if (note.text().equals("a later map asserts")) throw new AssertionError("unsound");
           return note;
         }
@@ -64,6 +65,8 @@ class CutShortTest {
                 out.accept(new Note("", "a later map throws"));
                 dive(0);
               }
+              case " emits in another thread" ->
+                  java.util.concurrent.CompletableFuture.runAsync(() -> out.accept(note)).join();
               case " floods" -> {
                 while (true) out.accept(new Note("", "a later map throws"));
               }
@@ -121,6 +124,9 @@ class CutShortTest {
         "a later map throws",
         "a later map asserts",
         "a later map sneaks",
+        "a later map breaks",
+        "map emits in another thread",
+        "reducer emits in another thread",
         "map overflows after a failure"
       })
   void afterAFailure(String behaviour) throws IOException {
