@@ -128,8 +128,7 @@ public final class Merger {
                 tasks.add(
                     new MergeTask(lane, finest, destination, thresholds.segmentBytes(), own)));
     String name = destination.equals(Destination.NOWHERE) ? "check the saved files" : "merge";
-    List<ArrayList<List<Segment>>> made =
-        runStage(new Stage<>(0, name, List.of(), tasks), lanes);
+    List<ArrayList<List<Segment>>> made = runStage(new Stage<>(0, name, List.of(), tasks), lanes);
     StateEdit edit = new StateEdit(state);
     DeadBytes dead = new DeadBytes(state);
     for (int task = 0; task < tasks.size(); task++) {

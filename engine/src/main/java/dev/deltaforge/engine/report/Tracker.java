@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
 
 /**
  * Follows one run or verification through its workflows, which come one after another, and tells a
@@ -113,7 +114,11 @@ public final class Tracker implements AutoCloseable {
             sum.machines());
     if (!closed && !status.equals(told)) {
       told = status;
-      progress.update(status);
+      try {
+        progress.update(status);
+      } catch (RuntimeException e) {
+        LoggerFactory.getLogger(Tracker.class).warn("Cannot show progress: {}", e.toString());
+      }
     }
   }
 

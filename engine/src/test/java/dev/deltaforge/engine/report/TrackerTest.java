@@ -61,6 +61,23 @@ class TrackerTest {
   }
 
   @Test
+  void aListenerThatThrowsNeitherFailsTheStageNorEndsTheSampling() {
+    Progress broken =
+        status -> {
+          // The tasks can end only after the timer has called twice.
+          RELEASE.release(status.tasks().running());
+          throw new IllegalStateException("The display is broken.");
+        };
+    try (Runner runner = new ThreadRunner(new LocalStorage(folder), 3);
+        Tracker tracker = new Tracker(7, broken);
+        Workflow workflow = runner.open(JOB, 5)) {
+      assertThat(tracker.run(workflow, stage(0), 1)).hasSize(5);
+    } finally {
+      RELEASE.drainPermits();
+    }
+  }
+
+  @Test
   void aThousandTroubledMachinesMakeAShortReportWithTheWorstFirst() {
     var straggler = new Machines.Straggler("map", 9, 2);
     Machines all =
