@@ -17,6 +17,9 @@ The lists of machines are cut to 5 and 20, and the metrics name no machine. With
 ranking the machines took 0.7 ms (the median of 100 samples; 24 ms for the first), and their lists were 2.5 kB of JSON.
 On a local cluster, a full run of 12 s made 24 ZooKeeper transactions in all, including those of the request and its answer.
 
+An independent review found that the cached announcement outlived its truth: with ZooKeeper down, every server went on showing a `verify` that had ended.
+A server that is not connected now shows no work under way.
+
 ## Which machine is slow
 
 The mean time of a machine's finished tasks would never name a frozen machine, which finishes none. So running, failed and killed attempts count too.

@@ -14,6 +14,7 @@ import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Council;
 import dev.deltaforge.server.election.Member;
+import dev.deltaforge.server.election.Order;
 import dev.deltaforge.server.election.ZooKeeperCouncil;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
@@ -150,6 +151,19 @@ class ElectionTest extends ServerCase {
     assertThat(viaSecond.activity().get("verifying")).hasSize(1);
     verified.complete(null);
     await(() -> viaSecond.activity().get("verifying").isEmpty());
+  }
+
+  @Test
+  void serverThatIsCutOffFromZooKeeperShowsNoWorkUnderWay() throws Exception {
+    viaSecond.run("auto");
+    var verified = rig.holdMapsOf(new Thread(() -> firstCouncil.ask(new Order.Verify(1)))::start);
+    await(() -> !secondCouncil.activity().verifying().isEmpty());
+
+    zookeeper.stop();
+    verified.complete(null);
+
+    await(() -> secondCouncil.activity().verifying().isEmpty());
+    await(() -> !firstCouncil.leads() && firstCouncil.activity().verifying().isEmpty());
   }
 
   /** A leader posts its news again for as long as what it reads back differs. */

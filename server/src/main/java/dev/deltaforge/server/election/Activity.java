@@ -24,6 +24,10 @@ public record Activity(
     verifying = Objects.requireNonNullElse(verifying, List.of());
   }
 
+  Activity withoutWork() {
+    return new Activity(null, List.of(), lastFailure, lastFreshnessS);
+  }
+
   /** Why a run failed, and how many have failed in a row, and which input records are to blame. */
   public record Failure(
       Instant at,

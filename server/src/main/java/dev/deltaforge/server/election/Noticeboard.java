@@ -54,9 +54,15 @@ final class Noticeboard implements AutoCloseable {
     post(ARRIVAL, new byte[0]);
   }
 
+  /**
+   * Without ZooKeeper, a server would never hear that the work which it last heard of has ended.
+   */
   Activity activity() {
     Activity here = own;
-    return here != null ? here : posted();
+    if (here != null) {
+      return here;
+    }
+    return zookeeper.getZookeeperClient().isConnected() ? posted() : posted().withoutWork();
   }
 
   @Override
