@@ -41,6 +41,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -103,6 +104,20 @@ class BlobsTest {
         .hasMessageContaining(file)
         .hasMessageContaining("fails its checksum");
     assertThat(store.head().number()).isEqualTo(1);
+  }
+
+  @Test
+  void theCompactionAndTheCheckOfBlobFilesShowAsProgress() {
+    publish(0, PAGES, 1, 0);
+    publish(0, PAGES * 9 / 10, 2, 1);
+    submit(0, 1, 3, 1);
+    List<String> stages = new CopyOnWriteArrayList<>();
+
+    driver.engine().run(driver::job, Mode.INCREMENTAL, status -> stages.add(status.name()));
+    driver.engine().verify(driver.job(), 3, status -> stages.add(status.name()));
+
+    assertThat(stages)
+        .containsSubsequence("compact blob files", "check the saved files", "check the blob files");
   }
 
   @ParameterizedTest(name = "in the quiet: {0}")
