@@ -69,6 +69,22 @@ abstract class TargetContract {
   }
 
   @Test
+  void runAndVerifyReportTheirMachinesAndKeepProgressOffStandardOutput() throws IOException {
+    json("submit", target, book.batch("a", "red fox"));
+
+    Cli.Result ran = run("run", target, "--json");
+    Cli.Result verified = run("verify", target, "--json");
+
+    assertThat(ran.json().get("machines"))
+        .hasToString("{\"slowest\":[],\"excluded\":[],\"excluded_count\":0}");
+    assertThat(json("history", target).at("/versions/0/run/machines"))
+        .isEqualTo(ran.json().get("machines"));
+    assertThat(ran.err()).contains("Running: ");
+    assertThat(verified.json().get("ok").asBoolean()).isTrue();
+    assertThat(verified.err()).contains("Verifying: ");
+  }
+
+  @Test
   void onlyNewGivesTheResultOfSendingEverything() throws IOException {
     Path cache = folder.resolve("cache");
     json("submit", target, book.batch("a", "ant", "b", "bee", "c", "cat"), "--only-new", cache);

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Runner;
@@ -31,13 +33,20 @@ public final class Merger {
   private final Thresholds.Compaction thresholds;
   private final JobCode job;
   private final int partitions;
+  private final Tracker tracker;
   private volatile Workflow running;
   private volatile boolean abandoned;
 
   /** The same sets in other segments, and how many bytes it took reading. */
   public record Round(State state, long bytes) {}
 
+  /** Makes one for the time between runs, which nobody watches. */
   public Merger(Runner runner, JobCode job, int partitions) {
+    this(runner, job, partitions, new Tracker(0, Progress.IGNORED));
+  }
+
+  public Merger(Runner runner, JobCode job, int partitions, Tracker tracker) {
+    this.tracker = tracker;
     this.runner = runner;
     this.thresholds = runner.thresholds().compaction();
     this.job = job;
@@ -118,8 +127,8 @@ public final class Merger {
             (lane, own) ->
                 tasks.add(
                     new MergeTask(lane, finest, destination, thresholds.segmentBytes(), own)));
-    List<ArrayList<List<Segment>>> made =
-        runStage(new Stage<>(0, "merge", List.of(), tasks), lanes);
+    String name = destination.equals(Destination.NOWHERE) ? "check the saved files" : "merge";
+    List<ArrayList<List<Segment>>> made = runStage(new Stage<>(0, name, List.of(), tasks), lanes);
     StateEdit edit = new StateEdit(state);
     DeadBytes dead = new DeadBytes(state);
     for (int task = 0; task < tasks.size(); task++) {
@@ -139,9 +148,11 @@ public final class Merger {
     Lanes lanes = new Lanes(runner.lanes(BlobJob.bytesOf(jobs), partitions), partitions);
     BlobCompaction compaction = new BlobCompaction(state, jobs);
     List<BlobTask> tasks = compaction.tasks(lanes, destination, thresholds.segmentBytes());
+    String name =
+        destination.equals(Destination.NOWHERE) ? "check the blob files" : "compact blob files";
     return tasks.isEmpty()
         ? state
-        : compaction.apply(runStage(new Stage<>(0, "compact blob files", List.of(), tasks), lanes));
+        : compaction.apply(runStage(new Stage<>(0, name, List.of(), tasks), lanes));
   }
 
   private <R extends Serializable> List<R> runStage(Stage<R> stage, Lanes lanes) {
@@ -150,7 +161,7 @@ public final class Merger {
       if (abandoned) {
         workflow.abandon();
       }
-      return workflow.run(stage);
+      return tracker.runExtra(workflow, stage);
     }
   }
 

@@ -25,6 +25,7 @@ public final class Roster extends SparkListener {
   private final Shuffles shuffles = new Shuffles();
   private final Ring ring = new Ring();
   private final Attendance attendance;
+  private final Exclusions exclusions;
   private final Bench bench;
   private final Rests rests;
   private long fetchFailures;
@@ -40,7 +41,8 @@ public final class Roster extends SparkListener {
   public Roster(InstantSource clock, int partitions) {
     this.partitions = partitions;
     attendance = new Attendance(clock);
-    bench = new Bench(clock);
+    exclusions = new Exclusions(clock);
+    bench = new Bench(clock, exclusions);
     rests = new Rests(clock);
   }
 
@@ -112,6 +114,7 @@ public final class Roster extends SparkListener {
   @Override
   public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
     attendance.add(event.executorId(), event.executorInfo());
+    exclusions.added(event.executorId(), event.executorInfo().executorHost());
   }
 
   @Override
@@ -122,6 +125,7 @@ public final class Roster extends SparkListener {
     shuffles.forget(event.executorId());
     bench.forget(event.executorId());
     rests.forget(event.executorId());
+    exclusions.lost(event.executorId(), event.reason());
   }
 
   @Override
@@ -140,6 +144,10 @@ public final class Roster extends SparkListener {
 
   public Rests rests() {
     return rests;
+  }
+
+  public Exclusions exclusions() {
+    return exclusions;
   }
 
   public Stakes stakes() {
