@@ -21,9 +21,12 @@ These are arithmetic, and not measured at that size. We had aimed at a third of 
 Most of an idle executor's time was its pulse: a call to the driver every second, Java serialization both ways, and a look at the disk. A slower pulse for all would delay the discovery of a frozen home, so the driver
 decides for each executor. One that is neither a home, a stand-in, an understudy nor an heir, and has had no task for 15 s, is told that its next pulse may come 14 s late.
 
-The rest ends on both sides without a message. The driver counts the executor's silence from the moment that it launches a task there, and the executor sends a pulse as soon as a task starts. So a frozen executor holds up a task no
-longer than one that froze at that moment. No rest begins during a large run, when any executor may hold a replica. The price is that an idle executor which freezes is replaced after up to 25 s instead of 10.
-In one trial we froze a resting executor as a full run began. It was given up 6.9 s later, no other executor was, and `verify` agreed with the result.
+An executor ends its rest when a task starts, and no rest begins during a large run, when any executor may hold a replica.
+The price is that a resting executor which freezes is given up as much as 14 s later than another.
+
+At first the driver counted the silence from the moment that it launched a task there (`16644da`). In one trial, an executor that we froze as a full run began was then given up after 6.9 s.
+An independent review found that this could also give up a healthy one. Spark tells our plug-in nothing of a speculative attempt that is killed before it starts, so that executor rests on.
+And a driver that launches 1,000 tasks on cold executors may need more than the 5 s of patience to get the last one started. So the driver now always waits until the pulse is due.
 
 The driver gives nobody up quickly if most executors are silent, since the fault is then probably its own. That rule must leave out those that rest. Otherwise a driver that was briefly cut off would see three quarters of the cluster in order, and replace every home.
 

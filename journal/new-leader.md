@@ -56,9 +56,11 @@ The other choice was to save the list of workers in the store. That would be one
 On six workers with one home, one other worker was frozen as the leader was killed. From the election until the new leader was ready took 12.4 s before and 6.5 s now, once each, without the archive, and with the
 other changes of this page included. The home stayed the same. `RosterTest` checks that for 994 workers.
 
+A large run may now start while other executors are still on their way. For 30 s those count as present when the run is cut into lanes, or it would stay on the homes to its end.
+
 ## A rehearsal
 
-A follower starts a Spark inside its own process, runs three stages of empty tasks, and stops it. That took 6 s on the busy machine, once in the life of the process. A server that is elected meanwhile waits for it to end.
+A follower starts a Spark inside its own process, runs three stages of empty tasks, and stops it. It listens only on the loopback address. That took 6 s on the busy machine, once in the life of the process. A server that is elected meanwhile waits for it to end.
 
 The first version made the follower unable to lead at all. In local mode Spark makes up a secret and keeps it in the process's Hadoop credentials, where it won over the cluster's secret, so the masters refused the driver.
 The rehearsal now puts the right secret back. Turning authentication off for it would have opened an unprotected port.

@@ -20,6 +20,9 @@ import org.apache.spark.scheduler.cluster.ExecutorInfo;
 final class Attendance {
   static final Duration GRACE = Duration.ofMinutes(5);
 
+  /** How long after the master listed a worker its executor is thought to be starting. */
+  static final Duration START = Duration.ofSeconds(30);
+
   private record Absence(String host, int cores, Instant until) {
     Worker asWorker(String name) {
       return new Worker(name, host, cores, List.of());
@@ -34,6 +37,7 @@ final class Attendance {
   /** By host, the workers that the master has listed and whose first executor has not come yet. */
   private final Map<String, Absence> expected = new HashMap<>();
 
+  private Instant expectedSince = Instant.MIN;
   private boolean changed;
 
   Attendance(InstantSource clock) {
@@ -42,10 +46,18 @@ final class Attendance {
 
   /** Replaces the workers that are expected. Each must be the only one on its host. */
   void expect(Map<String, Integer> coresByHost) {
-    Instant until = clock.instant().plus(GRACE);
+    expectedSince = clock.instant();
+    Instant until = expectedSince.plus(GRACE);
     expected.clear();
     coresByHost.forEach((host, cores) -> expected.put(host, new Absence(host, cores, until)));
     changed = true;
+  }
+
+  /** Returns the cores of the workers that were expected a moment ago, and not listed as here. */
+  int coresOnTheirWay() {
+    return clock.instant().isBefore(expectedSince.plus(START))
+        ? expected.values().stream().mapToInt(Absence::cores).sum()
+        : 0;
   }
 
   void add(String executor, ExecutorInfo info) {

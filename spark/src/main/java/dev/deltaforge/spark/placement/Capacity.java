@@ -8,6 +8,7 @@ import java.util.OptionalInt;
  * <p>With 2,000 partitions, 994 cores and 128 of them as homes, a small run has 125 lanes, a large
  * incremental one 667, and a full run 2,000.
  *
+ * @param coresHere those that have an executor, or will in a moment
  * @param coresKnown those that are here, and those of workers that have just left
  * @param homeCores how many of those cache the saved state and do the small runs
  * @param smallRunBytes the most input that each home maps before a run moves to other workers

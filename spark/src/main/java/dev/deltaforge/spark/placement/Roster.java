@@ -87,7 +87,8 @@ public final class Roster extends SparkListener {
 
   /**
    * Returns how long an executor that has just been heard may put off its next pulse. Only one that
-   * no small run depends on may do so, and only until it is sent a task.
+   * no small run depends on may do so. A task does not shorten that time, since the executor may
+   * hear of it late, or kill it before our code learns of it.
    */
   public synchronized Duration restFor(String executor, boolean isBusy) {
     if (!attendance.isIntroduced(executor)) {
@@ -107,7 +108,6 @@ public final class Roster extends SparkListener {
     String executor = event.taskInfo().executorId();
     if (attendance.isIntroduced(executor)) {
       rests.busy(executor);
-      silences.wake(executor);
     }
   }
 
@@ -206,8 +206,10 @@ public final class Roster extends SparkListener {
   public synchronized Capacity capacity() {
     int known = workers().stream().mapToInt(Worker::cores).sum();
     long largest = workers().stream().mapToInt(Worker::cores).max().orElse(1);
-    return new Capacity(
-        cores(), known, (int) Math.min(known, homeWorkers * largest), smallRunBytes);
+    int homeCores = (int) Math.min(known, homeWorkers * largest);
+    // Only the homes were waited for. The others take a large run's tasks as they come.
+    int coming = homeCores < known ? attendance.coresOnTheirWay() : 0;
+    return new Capacity(cores() + coming, known, homeCores, smallRunBytes);
   }
 
   /** Returns whether a run of so many lanes is too large to care where the state is cached. */

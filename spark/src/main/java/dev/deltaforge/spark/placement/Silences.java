@@ -50,13 +50,6 @@ public final class Silences {
     resting.add(executor);
   }
 
-  /** Ends an executor's rest, if it has one: its silence counts from now at the latest. */
-  synchronized void wake(String executor) {
-    if (resting.remove(executor) && byExecutor.get(executor).isNegative()) {
-      byExecutor.put(executor, Duration.ZERO);
-    }
-  }
-
   public synchronized void forget(String executor) {
     byExecutor.remove(executor);
     resting.remove(executor);

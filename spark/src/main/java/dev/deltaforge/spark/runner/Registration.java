@@ -115,13 +115,14 @@ final class Registration {
     List<WorkerInfo> alive = Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).toList();
     Map<String, Integer> coresByHost =
         alive.stream().collect(Collectors.toMap(WorkerInfo::host, WorkerInfo::cores, Integer::sum));
-    knowsHomes =
+    boolean allWillCome =
         coresByHost.size() == alive.size()
             && !spark.conf().contains("spark.cores.max")
             && !spark.conf().contains("spark.executor.cores")
             && Arrays.stream(state.activeApps())
                 .allMatch(application -> application.desc().name().equals(spark.appName()));
-    roster.expect(knowsHomes ? coresByHost : Map.of());
+    roster.expect(allWillCome ? coresByHost : Map.of());
+    knowsHomes = allWillCome;
   }
 
   private boolean isOwn(ApplicationInfo application) {

@@ -25,6 +25,7 @@ import org.apache.spark.SparkConf;
 final class Rehearsal {
   private static final JobCode NO_JOB = new JobCode("none", null, "none", List.of());
   private static final String SECRET = "spark.authenticate.secret";
+  private static final String LOOPBACK = "127.0.0.1";
   private static final int STAGES = 3;
   private static final int MOST_LANES = 32;
 
@@ -34,6 +35,8 @@ final class Rehearsal {
     SparkConf local =
         settings
             .clone()
+            .set("spark.driver.host", LOOPBACK)
+            .set("spark.driver.bindAddress", LOOPBACK)
             .set("spark.driver.port", "0")
             .set("spark.driver.blockManager.port", "0")
             .set("spark.ui.enabled", "false")

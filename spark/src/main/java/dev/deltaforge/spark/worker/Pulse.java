@@ -61,7 +61,7 @@ final class Pulse implements AutoCloseable {
     beats.execute(this::keepBeating);
   }
 
-  /** Ends a rest, since the driver counts this executor's silence from the task's launch. */
+  /** Ends a rest, since a task needs fresh helpers and news of departed peers. */
   void taskStarted() {
     tasksSinceBeat.release();
   }

@@ -398,21 +398,43 @@ class RosterTest {
   }
 
   @Test
-  void aRestingExecutorThatIsSentATaskIsGivenUpAsSoonAsAnyOther() {
+  void aLargeRunThatStartsWhenOnlyTheHomesHaveComeIsCutForTheWholeCluster() {
+    roster.limitHomes(128, SMALL_RUN);
+    roster.expect(
+        IntStream.range(0, 994).boxed().collect(Collectors.toMap(i -> "host" + i, i -> 1)));
+    join(128);
+
+    assertThat(roster.capacity().lanes(16L << 30, PARTITIONS)).isEqualTo(667);
+    assertThat(roster.capacity().roamingLanes(16L << 30, PARTITIONS)).isEqualTo(667);
+    assertThat(roster.capacity().lanes(TICK, PARTITIONS)).isEqualTo(125);
+
+    now = now.plus(Attendance.START);
+    assertThat(roster.capacity().lanes(16L << 30, PARTITIONS)).isEqualTo(125);
+  }
+
+  /** Spark tells an executor's plug-in nothing of an attempt that is killed before it starts. */
+  @Test
+  void aRestingExecutorThatIsSentATaskIsGivenUpOnlyOnceItsPulseIsOverdue() {
     join(10);
     roster.limitHomes(2, SMALL_RUN);
     now = now.plus(Rests.IDLE_BEFORE).plusSeconds(1);
-    String frozen = resting(10).get(0);
+    String silent = resting(10).get(0);
+    TaskInfo twin = new TaskInfo(0, 0, 0, 0, 0, silent, "", TaskLocality.ANY(), true);
+    roster.onTaskStart(new SparkListenerTaskStart(0, 0, twin));
 
-    TaskInfo task = new TaskInfo(0, 0, 0, 0, 0, frozen, "", TaskLocality.ANY(), false);
-    roster.onTaskStart(new SparkListenerTaskStart(0, 0, task));
-    roster.silences().listened(Duration.ofSeconds(6));
-    IntStream.range(0, 10)
+    hearAllBut(silent, 10, Rests.LENGTH.plusSeconds(1));
+    assertThat(roster.silences().overdue(Duration.ofSeconds(1))).isEmpty();
+
+    hearAllBut(silent, 10, Duration.ofSeconds(5));
+    assertThat(roster.silences().overdue(Duration.ofSeconds(1))).containsExactly(silent);
+  }
+
+  private void hearAllBut(String silent, int workers, Duration after) {
+    roster.silences().listened(after);
+    IntStream.range(0, workers)
         .mapToObj(String::valueOf)
-        .filter(executor -> !executor.equals(frozen))
+        .filter(executor -> !executor.equals(silent))
         .forEach(executor -> roster.heard(executor, 0));
-
-    assertThat(roster.silences().overdue(Duration.ofSeconds(6))).containsExactly(frozen);
   }
 
   /** Has each executor send a pulse while it is idle, and returns those that may then rest. */

@@ -138,12 +138,13 @@ public final class ServeCommand extends Subcommand {
     var stop = new CountDownLatch(1);
     List.of("TERM", "INT")
         .forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown()));
-    try (var server = new Server(backend, council(store), settings)) {
+    Council council = council(store);
+    try (var server = new Server(backend, council, settings)) {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
       if (spark.isPresent() && zookeeper.isPresent()) {
         CompletableFuture.delayedExecutor(SECONDS_BEFORE_REHEARSAL, TimeUnit.SECONDS)
-            .execute(() -> rehearse(store));
+            .execute(() -> rehearseUnlessLeading(store, council));
       }
       stop.await();
     }
@@ -173,7 +174,10 @@ public final class ServeCommand extends Subcommand {
   }
 
   /** Prepares a follower to take over quickly. */
-  private static void rehearse(Store store) {
+  private static void rehearseUnlessLeading(Store store, Council council) {
+    if (council.leads()) {
+      return;
+    }
     try {
       RunnerProvider.find().rehearse(store);
       Jobs.current(store);
