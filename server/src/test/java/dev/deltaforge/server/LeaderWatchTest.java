@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 /** No ZooKeeper session expires here, so only the watch can change the leader. */
 class LeaderWatchTest extends ServerCase {
   private static final String ELECTION = "/deltaforge-test/election";
+  private static final int SEVERAL_LOOKS_MILLIS = 3000;
 
   private TestingServer zookeeper;
   private CuratorFramework client;
@@ -47,11 +48,7 @@ class LeaderWatchTest extends ServerCase {
     Socket watching;
     try (ServerSocket port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       String url = "http://127.0.0.1:" + port.getLocalPort();
-      client
-          .create()
-          .creatingParentsIfNeeded()
-          .withMode(CreateMode.EPHEMERAL_SEQUENTIAL)
-          .forPath(ELECTION + "/lock-", url.getBytes(UTF_8));
+      standAs(url);
       rig.start(follower);
 
       port.accept().close();
@@ -61,6 +58,23 @@ class LeaderWatchTest extends ServerCase {
     watching.close();
 
     await(follower::leads);
+  }
+
+  /** Otherwise a firewall in front of every server would cause one election after another. */
+  @Test
+  void aLeaderWhosePortHasAlwaysRefusedIsLeftInOffice() throws Exception {
+    String url;
+    try (ServerSocket port = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      url = "http://127.0.0.1:" + port.getLocalPort();
+    }
+    standAs(url);
+    Council follower = council();
+    rig.start(follower);
+    await(() -> follower.members().size() == 2);
+
+    Thread.sleep(SEVERAL_LOOKS_MILLIS);
+
+    assertThat(follower.members()).contains(new Member(url, true));
   }
 
   @Test
@@ -76,6 +90,14 @@ class LeaderWatchTest extends ServerCase {
     client.delete().forPath(ELECTION + "/" + node);
 
     await(() -> second.leads() && !first.leads() && second.members().size() == 2);
+  }
+
+  private void standAs(String url) throws Exception {
+    client
+        .create()
+        .creatingParentsIfNeeded()
+        .withMode(CreateMode.EPHEMERAL_SEQUENTIAL)
+        .forPath(ELECTION + "/lock-", url.getBytes(UTF_8));
   }
 
   private Council council() {
