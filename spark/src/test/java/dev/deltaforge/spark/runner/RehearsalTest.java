@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -31,6 +32,15 @@ class RehearsalTest {
 
       assertThat(files()).isEqualTo(before);
       assertThat(SparkContext$.MODULE$.getActive().isEmpty()).isTrue();
+    }
+  }
+
+  @Test
+  void doesNotListenOnTheDriversAddress() {
+    // No machine has this address, so nothing can listen on it.
+    SparkConf settings = Standalone.settings().set("spark.driver.host", "192.0.2.1");
+    try (Store store = Store.create(new LocalStorage(folder), 4)) {
+      assertThatNoException().isThrownBy(() -> Rehearsal.run(store, settings));
     }
   }
 
