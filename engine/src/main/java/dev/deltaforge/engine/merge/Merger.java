@@ -113,12 +113,7 @@ public final class Merger {
     if (jobs.isEmpty()) {
       return state;
     }
-    // Only a check writes nothing that a later run will look up.
-    int count =
-        destination.equals(Destination.NOWHERE)
-            ? runner.lanes(bytesOf(jobs), partitions)
-            : runner.homeLanes(bytesOf(jobs), partitions);
-    Lanes lanes = new Lanes(count, partitions);
+    Lanes lanes = lanesFor(bytesOf(jobs), destination);
     Lanes finest = finestLanes(state);
     List<MergeTask> tasks = new ArrayList<>();
     jobs.stream()
@@ -145,7 +140,7 @@ public final class Merger {
     if (jobs.isEmpty()) {
       return state;
     }
-    Lanes lanes = new Lanes(runner.lanes(BlobJob.bytesOf(jobs), partitions), partitions);
+    Lanes lanes = lanesFor(BlobJob.bytesOf(jobs), destination);
     BlobCompaction compaction = new BlobCompaction(state, jobs);
     List<BlobTask> tasks = compaction.tasks(lanes, destination, thresholds.segmentBytes());
     String name =
@@ -163,6 +158,14 @@ public final class Merger {
       }
       return tracker.runExtra(workflow, stage);
     }
+  }
+
+  /** Compaction stays on the homes, which will read what it writes. A check writes nothing. */
+  private Lanes lanesFor(long bytes, Destination destination) {
+    boolean isCheck = destination.equals(Destination.NOWHERE);
+    return new Lanes(
+        isCheck ? runner.lanes(bytes, partitions) : runner.homeLanes(bytes, partitions),
+        partitions);
   }
 
   private Lanes finestLanes(State state) {

@@ -32,7 +32,10 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {
     pending.checkDeclaredIn(job.graph());
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
-    long bytes = pending.bytes() + (readsAll ? costsOf(base).kept().bytes() : shardedBytes(base));
+    long bytes =
+        readsAll
+            ? pending.bytes() + costsOf(base).kept().bytes()
+            : Forecast.bytesOf(pending, base, runner.thresholds()) + shardedBytes(base);
     return compute(base, pending, wish, destination, Width.first(runner, partitions, wish, bytes));
   }
 
