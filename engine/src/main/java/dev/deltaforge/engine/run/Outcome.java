@@ -5,6 +5,7 @@ import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
@@ -76,7 +77,7 @@ public final class Outcome {
         .toList();
   }
 
-  public RunReport report(long version, long inputVersion, Duration wall) {
+  public RunReport report(long version, long inputVersion, Duration wall, Machines machines) {
     List<RunReport.StageReport> stages =
         Stream.concat(Stream.ofNullable(prelude.stage()), tally.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
@@ -95,6 +96,7 @@ public final class Outcome {
         tally.bytesWritten() + prelude.bytesWritten(),
         tally.filesWritten(),
         state.sets().values().stream().mapToLong(List::size).sum(),
-        stages);
+        stages,
+        machines);
   }
 }

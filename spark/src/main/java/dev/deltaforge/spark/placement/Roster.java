@@ -1,7 +1,9 @@
 package dev.deltaforge.spark.placement;
 
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -10,6 +12,7 @@ import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.scheduler.SparkListenerTaskStart;
 
 /**
  * What the driver hears of one application's workers, and where that puts each lane. Thread-safe.
@@ -22,7 +25,9 @@ public final class Roster extends SparkListener {
   private final Shuffles shuffles = new Shuffles();
   private final Ring ring = new Ring();
   private final Attendance attendance;
+  private final Exclusions exclusions;
   private final Bench bench;
+  private final Rests rests;
   private long fetchFailures;
   private int homeWorkers = Integer.MAX_VALUE;
   private long smallRunBytes = Long.MAX_VALUE;
@@ -36,7 +41,9 @@ public final class Roster extends SparkListener {
   public Roster(InstantSource clock, int partitions) {
     this.partitions = partitions;
     attendance = new Attendance(clock);
-    bench = new Bench(clock);
+    exclusions = new Exclusions(clock);
+    bench = new Bench(clock, exclusions);
+    rests = new Rests(clock);
   }
 
   /**
@@ -55,6 +62,20 @@ public final class Roster extends SparkListener {
   /** Notes that an executor is ready, and has its cache in that folder of its host. */
   public synchronized void introduce(String executor, String cache) {
     attendance.introduce(executor, cache);
+    rests.busy(executor);
+  }
+
+  /**
+   * Counts these workers as away until their executors come. So the lanes have the homes that they
+   * had under the last leader, in whatever order the executors arrive.
+   */
+  public synchronized void expect(Map<String, Integer> coresByHost) {
+    attendance.expect(coresByHost);
+  }
+
+  /** Returns how many of the homes are here. */
+  public synchronized Turnout turnout() {
+    return homes().turnout();
   }
 
   /** Notes a sign of life, unless it comes from an executor that was given up. */
@@ -65,9 +86,36 @@ public final class Roster extends SparkListener {
     }
   }
 
+  /**
+   * Returns how long an executor that has just been heard may put off its next pulse. Only one that
+   * no small run depends on may do so. A task does not shorten that time, since the executor may
+   * hear of it late, or kill it before our code learns of it.
+   */
+  public synchronized Duration restFor(String executor, boolean isBusy) {
+    if (!attendance.isIntroduced(executor)) {
+      return Duration.ZERO;
+    } else if (isBusy) {
+      rests.busy(executor);
+    }
+    if (!rests.isEarnedBy(executor) || homes().dependOn(executor)) {
+      return Duration.ZERO;
+    }
+    silences.rests(executor, Rests.LENGTH);
+    return Rests.LENGTH;
+  }
+
+  @Override
+  public synchronized void onTaskStart(SparkListenerTaskStart event) {
+    String executor = event.taskInfo().executorId();
+    if (attendance.isIntroduced(executor)) {
+      rests.busy(executor);
+    }
+  }
+
   @Override
   public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
     attendance.add(event.executorId(), event.executorInfo());
+    exclusions.added(event.executorId(), event.executorInfo().executorHost());
   }
 
   @Override
@@ -77,6 +125,8 @@ public final class Roster extends SparkListener {
     silences.forget(event.executorId());
     shuffles.forget(event.executorId());
     bench.forget(event.executorId());
+    rests.forget(event.executorId());
+    exclusions.lost(event.executorId(), event.reason());
   }
 
   @Override
@@ -91,6 +141,14 @@ public final class Roster extends SparkListener {
 
   public Silences silences() {
     return silences;
+  }
+
+  public Rests rests() {
+    return rests;
+  }
+
+  public Exclusions exclusions() {
+    return exclusions;
   }
 
   public Stakes stakes() {
@@ -149,8 +207,10 @@ public final class Roster extends SparkListener {
   public synchronized Capacity capacity() {
     int known = workers().stream().mapToInt(Worker::cores).sum();
     long largest = workers().stream().mapToInt(Worker::cores).max().orElse(1);
-    return new Capacity(
-        cores(), known, (int) Math.min(known, homeWorkers * largest), smallRunBytes);
+    int homeCores = (int) Math.min(known, homeWorkers * largest);
+    // Only the homes were waited for. The others take a large run's tasks as they come.
+    int coming = homeCores < known ? attendance.coresOnTheirWay() : 0;
+    return new Capacity(cores() + coming, known, homeCores, smallRunBytes);
   }
 
   /** Returns whether a run of so many lanes is too large to care where the state is cached. */

@@ -2,16 +2,19 @@ package dev.deltaforge.spark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.engine.task.Machines.Excluded;
 import dev.deltaforge.spark.fetch.CutOff;
 import dev.deltaforge.spark.fetch.Holders;
 import dev.deltaforge.spark.fetch.Peer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.BlockMissingException;
@@ -23,6 +26,7 @@ import org.apache.spark.TaskState;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.TaskInfo;
 import org.apache.spark.scheduler.TaskLocality;
 import org.apache.spark.scheduler.cluster.ExecutorInfo;
@@ -232,6 +236,26 @@ class RosterTest {
   }
 
   @Test
+  void exclusionsNameTheMachineAndTheReasonForAsLongAsTheyTouchARun() {
+    join(40);
+    Instant start = now;
+    end("1", failure(new CutOff("no helper answered")));
+    leave("2");
+    leave("3");
+    now = now.plusSeconds(1);
+    join("40", "host3", 1);
+
+    assertThat(roster.exclusions().since(start))
+        .containsExactlyInAnyOrder(
+            new Excluded("host1", "could not reach the machines that hold its input", true),
+            new Excluded("host2", "lost its executor: killed", true),
+            new Excluded("host3", "lost its executor: killed", false));
+
+    now = now.plus(Bench.FIRST_TERM);
+    assertThat(roster.exclusions().since(now)).extracting(Excluded::host).containsExactly("host2");
+  }
+
+  @Test
   void nobodyIsBlamedForNotReachingAnExecutorThatHasLeft() {
     join(40);
 
@@ -325,6 +349,99 @@ class RosterTest {
 
     assertThat(share.reserveWithin(400)).containsExactly(file);
     assertThat(share.reserveWithin(300)).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderHasTheOldHomesBeforeTheOtherWorkersHaveCome() {
+    join(994);
+    roster.limitHomes(128, SMALL_RUN);
+    List<String> before = homes(125);
+
+    roster = new Roster(() -> now, PARTITIONS);
+    roster.limitHomes(128, SMALL_RUN);
+    roster.expect(
+        IntStream.range(0, 994).boxed().collect(Collectors.toMap(i -> "host" + i, i -> 1)));
+    before.stream().skip(1).forEach(host -> join(host.replace("host", ""), host, 1));
+    assertThat(roster.turnout()).isEqualTo(new Turnout(125, 124, 0));
+    join(before.get(0).replace("host", ""), before.get(0), 1);
+
+    assertThat(roster.turnout()).isEqualTo(new Turnout(125, 125, 0));
+    assertThat(homes(125)).isEqualTo(before);
+    assertThat(roster.capacity().coresKnown()).isEqualTo(994);
+  }
+
+  @Test
+  void anExpectedWorkerThatNeverComesIsForgotten() {
+    roster.expect(Map.of("host0", 1, "host1", 1));
+    join(1);
+    assertThat(roster.capacity().coresKnown()).isEqualTo(2);
+
+    now = now.plus(Attendance.GRACE).plusSeconds(1);
+
+    assertThat(roster.capacity().coresKnown()).isOne();
+  }
+
+  @Test
+  void onlyIdleWorkersRestThatAreNeitherHomesNorUnderstudies() {
+    join(994);
+    roster.limitHomes(128, SMALL_RUN);
+    assertThat(resting(994)).isEmpty();
+
+    now = now.plus(Rests.IDLE_BEFORE).plusSeconds(1);
+    List<String> resting = resting(994);
+    assertThat(resting).hasSize(994 - 2 * 125);
+    assertThat(homes(125)).noneMatch(host -> resting.contains(host.replace("host", "")));
+    assertThat(roster.restFor(resting.get(0), true)).isZero();
+
+    roster.rests().largeRunBegan(this);
+    assertThat(resting(994)).isEmpty();
+  }
+
+  @Test
+  void aLargeRunThatStartsWhenOnlyTheHomesHaveComeIsCutForTheWholeCluster() {
+    roster.limitHomes(128, SMALL_RUN);
+    roster.expect(
+        IntStream.range(0, 994).boxed().collect(Collectors.toMap(i -> "host" + i, i -> 1)));
+    join(128);
+
+    assertThat(roster.capacity().lanes(16L << 30, PARTITIONS)).isEqualTo(667);
+    assertThat(roster.capacity().roamingLanes(16L << 30, PARTITIONS)).isEqualTo(667);
+    assertThat(roster.capacity().lanes(TICK, PARTITIONS)).isEqualTo(125);
+
+    now = now.plus(Attendance.START);
+    assertThat(roster.capacity().lanes(16L << 30, PARTITIONS)).isEqualTo(125);
+  }
+
+  /** Spark tells an executor's plug-in nothing of an attempt that is killed before it starts. */
+  @Test
+  void aRestingExecutorThatIsSentATaskIsGivenUpOnlyOnceItsPulseIsOverdue() {
+    join(10);
+    roster.limitHomes(2, SMALL_RUN);
+    now = now.plus(Rests.IDLE_BEFORE).plusSeconds(1);
+    String silent = resting(10).get(0);
+    TaskInfo twin = new TaskInfo(0, 0, 0, 0, 0, silent, "", TaskLocality.ANY(), true);
+    roster.onTaskStart(new SparkListenerTaskStart(0, 0, twin));
+
+    hearAllBut(silent, 10, Rests.LENGTH.plusSeconds(1));
+    assertThat(roster.silences().overdue(Duration.ofSeconds(1))).isEmpty();
+
+    hearAllBut(silent, 10, Duration.ofSeconds(5));
+    assertThat(roster.silences().overdue(Duration.ofSeconds(1))).containsExactly(silent);
+  }
+
+  private void hearAllBut(String silent, int workers, Duration after) {
+    roster.silences().listened(after);
+    IntStream.range(0, workers)
+        .mapToObj(String::valueOf)
+        .filter(executor -> !executor.equals(silent))
+        .forEach(executor -> roster.heard(executor, 0));
+  }
+
+  /** Has each executor send a pulse while it is idle, and returns those that may then rest. */
+  private List<String> resting(int workers) {
+    List<String> all = IntStream.range(0, workers).mapToObj(String::valueOf).toList();
+    all.forEach(executor -> roster.heard(executor, 0));
+    return all.stream().filter(executor -> !roster.restFor(executor, false).isZero()).toList();
   }
 
   /** Returns the reserves that are not empty, by host. */
