@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.retry.RetryOneTime;
 import org.apache.curator.test.InstanceSpec;
@@ -132,6 +133,34 @@ class ElectionTest extends ServerCase {
       await(() -> firstCouncil.uploads() == 1);
     }
     await(() -> firstCouncil.uploads() == 0);
+  }
+
+  @Test
+  void manyUploadsShareAWriteToZooKeeper() throws Exception {
+    try (Council observer = council(zookeeper.getConnectString())) {
+      var heard = new AtomicInteger();
+      observer.listen(heard::incrementAndGet);
+      long start = System.nanoTime();
+      for (int i = 0; i < 400; i++) {
+        secondCouncil.countUploads(1);
+        Thread.sleep(5);
+      }
+      await(() -> observer.uploads() == 400);
+
+      // A slower machine only allows more. The constant is for the leader's own announcements.
+      assertThat((long) heard.get()).isLessThan(10 + (System.nanoTime() - start) / 50_000_000);
+    }
+  }
+
+  @Test
+  void uploadsAreAcceptedWithoutZooKeeperAndCountedAgainOnceItIsBack() throws Exception {
+    zookeeper.stop();
+    secondCouncil.countUploads(1);
+    submit(viaSecond, "2", "b");
+
+    zookeeper.restart();
+
+    await(() -> firstCouncil.uploads() == 1);
   }
 
   @Test

@@ -3,6 +3,9 @@ package dev.deltaforge.server.election;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.zookeeper.CreateMode;
@@ -11,12 +14,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells all servers how many uploads each has under way. A server's count is an ephemeral node, and
- * every write to it also means that a batch may have been accepted. Only one write is in flight at
- * a time, so the uploads of a burst share them. A count that is lost or stale costs only some
+ * every write to it also means that a batch may have been accepted. Writes are at least 50 ms
+ * apart, so the uploads of a burst share them. A count that is lost or stale costs only some
  * waiting. Thread-safe.
  */
 final class UploadCounts {
   private static final Logger LOG = LoggerFactory.getLogger(UploadCounts.class);
+
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS, Runnable::run);
 
   private final CuratorFramework zookeeper;
   private final CuratorCache posted;
@@ -70,12 +76,12 @@ final class UploadCounts {
           .orSetData()
           .creatingParentsIfNeeded()
           .withMode(CreateMode.EPHEMERAL)
-          .inBackground((client, outcome) -> landed())
-          .withUnhandledErrorListener((message, failure) -> landed())
+          .inBackground((client, outcome) -> AFTER_A_PAUSE.execute(this::landed))
+          .withUnhandledErrorListener((message, failure) -> AFTER_A_PAUSE.execute(this::landed))
           .forPath(ownPath, count);
     } catch (Exception e) {
       LOG.debug("The other servers miss some news.", e);
-      landed();
+      AFTER_A_PAUSE.execute(this::landed);
     }
   }
 

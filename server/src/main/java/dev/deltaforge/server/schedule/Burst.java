@@ -8,10 +8,11 @@ import java.time.Instant;
  * all the others wait for it, and then for their own.
  *
  * <p>It waits until no server has an upload under way, and no batch has come for an eighth of the
- * last run's time. Two limits keep that from taking for ever. After twice that run's time, it waits
+ * last run's time. Limits keep that from taking for ever. After twice that run's time, it waits
  * only for as many batches as had been begun by then, so a steady stream is cut off. And uploads of
  * which none has begun or ended for a run's time are no longer waited for, since a run of their own
- * would cost no more.
+ * would cost no more. Uploads that are refused begin and end without adding a batch, so a late run
+ * also starts when no batch has come for a run's time, and after half a minute in any case.
  */
 final class Burst {
   /** A longer run counts as this long, since a big build says nothing of the small run after it. */
@@ -19,6 +20,8 @@ final class Burst {
 
   /** How long a leader that has not timed a run yet waits for slow uploads. */
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
 
   private Duration run = Duration.ZERO;
   private Duration patience = FIRST_PATIENCE;
@@ -48,7 +51,13 @@ final class Burst {
     if (waiting == 0) {
       return false;
     }
-    return isLate ? coming == 0 || pending >= expected : coming == 0 && isQuiet(now);
+    if (!isLate) {
+      return coming == 0 && isQuiet(now);
+    }
+    return coming == 0
+        || pending >= expected
+        || hasPassed(patience, latest, now)
+        || hasPassed(LONGEST_WAIT, first, now);
   }
 
   Duration nextLook(Duration usual) {

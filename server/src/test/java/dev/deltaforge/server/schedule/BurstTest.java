@@ -70,6 +70,16 @@ class BurstTest {
     assertThat(firstDue(0, accepted, t -> 1000 - accepted.applyAsInt(t))).isEqualTo(80 + PAUSE);
   }
 
+  @Test
+  void uploadsThatAreAllRefusedDoNotPutARunOff() {
+    assertThat(firstDue(0, t -> 1, t -> 1 + t % 2)).isEqualTo(2 * RUN);
+  }
+
+  @Test
+  void aTrickleBesideManyStalledUploadsIsCutOffAfterHalfAMinute() {
+    assertThat(firstDue(0, t -> 1 + t / 30, t -> 500)).isEqualTo(300);
+  }
+
   private int firstDue(int from, IntUnaryOperator pending, IntUnaryOperator uploads) {
     return IntStream.range(from, 1000)
         .filter(
