@@ -25,7 +25,7 @@ public final class UploadPlacement implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Threads.named("placement"));
 
-  /** The version at which homes were last named. Only {@link #thread} uses it. */
+  /** The version at which the leader was last asked. Only {@link #thread} uses it. */
   private long placedAt = -1;
 
   public UploadPlacement(Store store, Council council) {
@@ -45,6 +45,8 @@ public final class UploadPlacement implements AutoCloseable {
     try {
       long version = store.peekHead();
       if (version != placedAt) {
+        // Only one try: a question makes a leader without a cluster connect again.
+        placedAt = version;
         List<String> hosts = new ArrayList<>();
         // A worker's name is its host, followed by the path of its cache.
         council
@@ -52,7 +54,6 @@ public final class UploadPlacement implements AutoCloseable {
             .path("homes")
             .forEach(home -> hosts.add(home.asText().split("/", 2)[0]));
         store.storage().sendUploadsTo(hosts);
-        placedAt = hosts.isEmpty() ? -1 : version;
       }
     } catch (RuntimeException e) {
       LOG.debug("Uploads go where they went before.", e);

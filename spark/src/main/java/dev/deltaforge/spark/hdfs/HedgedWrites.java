@@ -4,6 +4,7 @@ import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
@@ -75,12 +76,13 @@ final class HedgedWrites {
       return race(path, bytes, length, then, List.of());
     }
     Pipeline pipeline = pipelines.take(path, length);
+    long start = System.nanoTime();
     SyncedFile file = race(path, bytes, length, then, pipeline.nodes);
     if (file.path().equals(path)) {
       if (pipeline.nodes.isEmpty()) {
         pipeline.nodes = file.holders();
       }
-      pipelines.giveBack(path, pipeline);
+      pipelines.giveBack(path, pipeline, Duration.ofNanos(System.nanoTime() - start));
     }
     return file;
   }

@@ -15,6 +15,12 @@ final class Pipeline {
   boolean isBusy;
   long bytes;
 
+  /** Whether a write on it has ended. */
+  boolean isWarm;
+
+  /** How often the readers were named anew during its last write, which never ends if it failed. */
+  int renewalsMissed;
+
   Pipeline(List<InetSocketAddress> nodes, boolean isToReaders) {
     this.isToReaders = isToReaders;
     this.nodes = nodes;

@@ -3,12 +3,15 @@ package dev.deltaforge.spark.hdfs;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.store.io.Folders;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -18,10 +21,10 @@ import java.util.stream.IntStream;
  *
  * <p>An upload goes to three of the hosts that will read it, if such a triple is idle, so a few
  * readers never hold a burst up. Any other file takes a pipeline that has just worked and is idle,
- * or else lets the NameNode choose a new one. A pipeline is dropped when a write on it fails or is
- * overtaken, and when it has had its share of bytes, so that disks fill evenly. All this is only a
- * request: the NameNode replaces a DataNode that is silent or full, or that would break its rule on
- * racks. Thread-safe.
+ * or else lets the NameNode choose a new one. A pipeline is dropped when a write on it fails, is
+ * slow or is overtaken, and when it has had its share of bytes, so that disks fill evenly. All this
+ * is only a request: the NameNode replaces a DataNode that is silent or full, or that would break
+ * its rule on racks. Thread-safe.
  */
 final class Pipelines {
   static final long MOST_BYTES = 128 << 20;
@@ -29,8 +32,15 @@ final class Pipelines {
   /** What a tiny file counts as, so that a pipeline with a dead DataNode is not kept for long. */
   private static final int LEAST_BYTES = 256 << 10;
 
+  /** A triple with a broken link would otherwise delay an upload again after every version. */
+  static final int RENEWALS_TO_SIT_OUT = 64;
+
+  /** A DataNode that is this slow starts no twin, yet would delay hundreds of files in a row. */
+  private static final Duration SLOW = Duration.ofMillis(250);
+
   private static final int WIDTH = 3;
 
+  /** The one that was taken longest ago comes first. */
   private final List<Pipeline> toReaders = new ArrayList<>();
 
   /** Log entries have their own, so that they do not queue behind data. */
@@ -38,7 +48,10 @@ final class Pipelines {
 
   private final Deque<Pipeline> idleForData = new ArrayDeque<>();
 
-  /** Cuts the DataNodes into triples, the same ones in every process. Each gets a fresh share. */
+  /**
+   * Cuts the DataNodes into triples, the same ones in every process. Each gets a fresh share, but
+   * one that failed stays out.
+   */
   synchronized void sendUploadsTo(Collection<InetSocketAddress> readers) {
     // By hash, because hosts with neighbouring names tend to fail together.
     List<InetSocketAddress> hosts =
@@ -48,15 +61,21 @@ final class Pipelines {
                 Comparator.comparingLong(
                     node -> Hashing.komihash5_0().hashCharsToLong(node.toString())))
             .toList();
-    toReaders.clear();
+    Set<List<InetSocketAddress>> triples = new LinkedHashSet<>();
     for (int first = 0; hosts.size() >= WIDTH && first < hosts.size(); first += WIDTH) {
-      toReaders.add(
-          new Pipeline(
-              IntStream.range(first, first + WIDTH)
-                  .mapToObj(i -> hosts.get(i % hosts.size()))
-                  .toList(),
-              true));
+      triples.add(
+          IntStream.range(first, first + WIDTH)
+              .mapToObj(i -> hosts.get(i % hosts.size()))
+              .toList());
     }
+    toReaders.removeIf(
+        old -> !triples.contains(old.nodes) || old.renewalsMissed >= RENEWALS_TO_SIT_OUT);
+    for (Pipeline kept : toReaders) {
+      triples.remove(kept.nodes);
+      kept.bytes = 0;
+      kept.renewalsMissed += kept.isBusy ? 1 : 0;
+    }
+    triples.forEach(nodes -> toReaders.add(new Pipeline(nodes, true)));
   }
 
   /** Returns a pipeline for a file, which is used again only if it is given back. */
@@ -64,15 +83,25 @@ final class Pipelines {
     Pipeline taken = path.startsWith(Folders.UPLOADS + "/") ? idleToReaders() : null;
     if (taken == null) {
       taken = idleFor(path).isEmpty() ? new Pipeline(List.of(), false) : idleFor(path).pop();
+    } else {
+      toReaders.remove(taken);
+      toReaders.add(taken);
     }
     taken.isBusy = true;
     taken.bytes += Math.max(bytes, LEAST_BYTES);
     return taken;
   }
 
-  synchronized void giveBack(String path, Pipeline pipeline) {
+  /** The first write on a pipeline may be slow, since it pays for the first contacts. */
+  synchronized void giveBack(String path, Pipeline pipeline, Duration took) {
+    boolean isSlow = pipeline.isWarm && took.compareTo(SLOW) > 0;
+    pipeline.isWarm = true;
     pipeline.isBusy = false;
-    if (!pipeline.isToReaders && pipeline.bytes < MOST_BYTES && !pipeline.nodes.isEmpty()) {
+    pipeline.renewalsMissed = 0;
+    if (!pipeline.isToReaders
+        && !isSlow
+        && pipeline.bytes < MOST_BYTES
+        && !pipeline.nodes.isEmpty()) {
       idleFor(path).push(pipeline);
     }
   }
