@@ -16,7 +16,7 @@ Core-seconds cover 12 s, with the reads and the run.
 | --- | --- | --- | --- | --- | --- |
 | 64, 32 | before (`4c999cd`) | 4 to 6 | 6.9, 7.5, 6.1, 6.4, 6.6 | 190, 240, 150, 200, 160 | 125 to 130 |
 | 64, 32 | uploads on the homes, four at once for each triple | 1 | 8.1, 8.1, 8.2, 7.5 | 96, 91, 88, 120 | 120 to 126 |
-| 125, 125 | **as it is now** | 1 | 5.8, 5.7, 7.2 | 170, 150, 160 | 120 to 134 |
+| 125, 125 | **as it was before the review** | 1 | 5.8, 5.7, 7.2 | 170, 150, 160 | 120 to 134 |
 | | with a longer pause between commits, as in the next three rows | 1 | 6.0, 5.7 | 120, 170 | 124 to 135 |
 | | HDFS chooses the DataNodes | 1 | 5.6, 6.1, 6.6 | 160, 140, 160 | 124 to 127 |
 | | 64 writes and 12 senders at once, for 32 and 8 | 1 | 6.2, 5.4 | 190, 150 | 125 to 126 |
@@ -30,7 +30,7 @@ The leader used to look only at accepted batches. It started a run after a gap o
 But acknowledgements come in lumps, with gaps of up to a second, and a burst can outlast two short runs.
 
 Now each server keeps its count of uploads under way in ZooKeeper, and `Burst` waits for the sum to reach zero. To wait for that alone would
-let a steady stream, or one stalled client, put a run off for ever, so it has [two limits](../docs/http.md#who-runs-and-when). The price is that a batch which
+let a steady stream, or one stalled client, put a run off for ever, so it has [limits](../docs/http.md#who-runs-and-when). The price is that a batch which
 arrives beside a slow upload may wait for up to one run's time, once. Before, all 14 warm bursts fell into three to six runs. Afterwards no warm one did.
 After 74,924 batches, `verify` found all four tables equal to a run from scratch.
 
@@ -53,6 +53,19 @@ A worker's state files could have followed the ring of [helpers](damaged-network
 A read of the latest version needs a barrier that began after it arrived. Barriers ran one after another, so a read waited for up to two. Now the next one starts
 20 ms after the last, if that has not ended. Which barrier may answer which read is unchanged. A lease would avoid the barrier, but clocks would then decide
 what is safe, so we again did not build one. Reads stayed under 100 ms only while slow DataNodes held the servers back.
+
+## What an independent review changed
+
+Each of these was found by reading. The table above was not measured again afterwards.
+
+- **Refused uploads could put a run off for ever.** Two clients that kept sending a bad batch changed the count without adding a batch, and so escaped both limits.
+  A late run now also starts when no batch has come for a run's time, and after 30 s in any case.
+- **The count was written to ZooKeeper for nearly every upload,** because a write ends sooner than the next upload begins. Writes are now 50 ms apart.
+- **Every new version made all triples of homes fresh again.** A lone upload therefore always took the first triple, and would have waited for a twin each time if a link in it was broken.
+  Triples now take turns, and one that failed is left out for 64 versions.
+- **A DataNode that was slow, but too quick to start a twin, could delay 512 log entries in a row.** A pipeline is now dropped if any write but its first takes over 250 ms.
+  Under a heavy burst that drops healthy pipelines too, and HDFS then chooses as it used to. Triples of homes are exempt, since each takes only its turn.
+- **Servers asked the leader for its homes every 3 s while it had none.** They now ask once for each version.
 
 ## What is left
 
