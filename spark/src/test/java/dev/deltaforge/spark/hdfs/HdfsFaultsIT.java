@@ -14,6 +14,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.log.Log;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Channel;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.hdfs.DFSOutputStream;
@@ -370,6 +372,42 @@ class HdfsFaultsIT {
   }
 
   /** From now on the client soon repeats a call, and starts no twins. */
+  @Test
+  void overlappingBarriersNeverGoBackThroughFailovers() {
+    Log.create(storage, "logs/test", BYTES, BYTES);
+    Log writer = new Log(storage, "logs/test");
+    var newestShown = new AtomicLong();
+    var done = new AtomicBoolean();
+    try (Storage other = hdfs.connect("store")) {
+      Log reader = new Log(other, "logs/test");
+      Runnable read =
+          () -> {
+            while (!done.get()) {
+              long before = newestShown.get();
+              long head = reader.headUnshared();
+              assertThat(head).isGreaterThanOrEqualTo(before);
+              newestShown.accumulateAndGet(head, Math::max);
+            }
+          };
+      var readers =
+          Stream.generate(() -> CompletableFuture.runAsync(read, task -> new Thread(task).start()))
+              .limit(8)
+              .toList();
+      try {
+        for (int slot = 1; slot <= 40; slot++) {
+          assertThat(writer.append(slot, BYTES, BYTES)).isEqualTo(Log.Outcome.WON);
+          newestShown.accumulateAndGet(slot, Math::max);
+          if (slot % 15 == 0) {
+            hdfs.failOver();
+          }
+        }
+      } finally {
+        done.set(true);
+      }
+      readers.forEach(CompletableFuture::join);
+    }
+  }
+
   private void connectImpatiently() {
     hdfs.client.set("ipc.client.rpc-timeout.ms", "1000");
     hdfs.client.set("deltaforge.hdfs.hedge-write-after", "5m");
