@@ -34,7 +34,7 @@ final class Canceller {
       return;
     }
     String server = calls.anyServer();
-    String path = "/v1/versions/%d/verifications".formatted(calls.newestVersion());
+    String path = "/v1/versions/%s/verifications".formatted(calls.newestVersion());
     boolean isTheOnlyOne = Clock.nowUs() > lingersUntilUs;
     var verifying =
         CompletableFuture.supplyAsync(

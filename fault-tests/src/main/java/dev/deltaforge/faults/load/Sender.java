@@ -59,7 +59,7 @@ final class Sender {
     boolean confirmed = kind == Kind.ROLLBACK;
     Sent batch = batchOf(new Operation(kind, null, to));
     String path =
-        "/v1/rollbacks/%s?to=%d&confirm=%s".formatted(batch.id(), to.version(), confirmed);
+        "/v1/rollbacks/%s?to=%s&confirm=%s".formatted(batch.id(), to.version(), confirmed);
     return send(
         new Request(
             batch, path, confirmed ? Set.of(EXPIRED) : Set.of(EXPIRED, NEEDS_CONFIRMATION)));
