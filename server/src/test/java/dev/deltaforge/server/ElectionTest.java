@@ -24,6 +24,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,7 @@ import org.apache.curator.retry.RetryOneTime;
 import org.apache.curator.test.InstanceSpec;
 import org.apache.curator.test.TestingServer;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZKUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -161,6 +163,29 @@ class ElectionTest extends ServerCase {
     zookeeper.restart();
 
     await(() -> firstCouncil.uploads() == 1);
+  }
+
+  /** As happens when a session expires after its successor has written the count. */
+  @Test
+  void aCountWhoseNodeIsDeletedIsWrittenAgain() throws Exception {
+    secondCouncil.countUploads(1);
+    await(() -> firstCouncil.uploads() == 1);
+
+    try (var client =
+        CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
+      client.start();
+      for (String path : ZKUtil.listSubTreeBFS(client.getZookeeperClient().getZooKeeper(), "/")) {
+        if (path.contains("/uploads-")
+            && Arrays.equals(client.getData().forPath(path), new byte[] {'1'})) {
+          client.delete().forPath(path);
+          while (client.checkExists().forPath(path) == null) {
+            Thread.sleep(10);
+          }
+          return;
+        }
+      }
+    }
+    throw new AssertionError("No node held the count.");
   }
 
   @Test

@@ -106,7 +106,7 @@ class PlantedBugsIT {
 
   @Test
   void theFilesOfABatchInTheWrongOrder() throws IOException {
-    String accept = "answer(request, ingest.accept(submission, files));";
+    String accept = "answer(request, () -> ingest.accept(submission, files));";
     String reversed = "java.util.Collections.reverse(files);" + accept;
     assertThat(brokenBy(new Bug("server", "BatchRoutes", accept, reversed)))
         .contains(Promise.EXACT, Promise.CHANGES);

@@ -38,6 +38,15 @@ final class UploadCounts {
     this.posted = posted;
     this.prefix = prefix;
     ownPath = prefix + UUID.randomUUID();
+    // A new session may have written to the old one's node, which goes when that session expires.
+    posted
+        .listenable()
+        .addListener(
+            (type, before, after) -> {
+              if (after == null && before != null && before.getPath().equals(ownPath)) {
+                repeat();
+              }
+            });
   }
 
   /** Changes this server's count, and tells the others, even if the change is 0. */
