@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -188,8 +189,8 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
-  public List<List<String>> listEach(List<String> folders) {
-    return callers.each(folders, this::list);
+  public <R> List<R> each(List<String> names, Function<String, R> work) {
+    return callers.each(names, work);
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -35,11 +36,19 @@ public record Mirror(Storage source, Storage target, Predicate<String> leftOut) 
             .filter(it -> !names.contains(it))
             .map((to + "/")::concat)
             .toList());
-    boolean whole = true;
-    for (String name : names) {
-      whole &= update(from + "/" + name, to + "/" + name);
-    }
-    return whole;
+    Function<String, Boolean> child = name -> update(from + "/" + name, to + "/" + name);
+    List<Boolean> whole =
+        isWide(from) ? source.each(List.copyOf(names), child) : names.stream().map(child).toList();
+    return !whole.contains(false);
+  }
+
+  /**
+   * Returns whether several of a folder's children may be copied at once. That is so at one level
+   * of each tree: for the entries of a log's epoch, and otherwise for the top folder. Logs and
+   * their epochs are still copied in order.
+   */
+  private static boolean isWide(String folder) {
+    return folder.split("/").length == (folder.startsWith(Folders.LOGS) ? 3 : 1);
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -101,9 +102,14 @@ public interface Storage extends FileSystem, AutoCloseable {
             });
   }
 
+  /** Works on many names, several at a time if that takes calls to a server. Keeps their order. */
+  default <R> List<R> each(List<String> names, Function<String, R> work) {
+    return names.stream().map(work).toList();
+  }
+
   /** Lists many folders, several at a time if each listing is a call to a server. */
   default List<List<String>> listEach(List<String> folders) {
-    return folders.stream().map(this::list).toList();
+    return each(folders, this::list);
   }
 
   /** Returns those of the files that are seen to have a writer. */
