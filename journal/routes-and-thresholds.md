@@ -65,7 +65,8 @@ On the fixed code 4,000 seeds passed, and nothing else appeared.
 
 An independent review then made the remaining thresholds of compaction, handovers, held rows and hot keys settable, which changed what each seed draws.
 So it put the bug back, and did not tune the generator again: seeds 17, 27 and 74 of the 80 fail, and 11 of 400 with the mark removed as well.
-It also added `ManySendersTest`, where maps, a join and totals send equal values to the same keys. One of its 10 seeds finds the bug.
+After later changes to the draws, another review repeated this at `b25c046`: seeds 3, 14, 34 and 72 fail, with or without the mark.
+The first review also added `ManySendersTest`, where maps, a join and totals send equal values to the same keys. One of its 10 seeds finds the bug.
 
 **Wrong guess.** We expected low thresholds to be enough. But a key that has been spread stays so, and a family that was too big stays fully listed, so with thresholds that are always low
 everything crosses once, in the first run, and never again. The generator names no particular sequence of events, but we did tune it while knowing the bug.
