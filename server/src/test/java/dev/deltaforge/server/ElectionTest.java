@@ -174,7 +174,9 @@ class ElectionTest extends ServerCase {
     try (var client =
         CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
       client.start();
-      for (String path : ZKUtil.listSubTreeBFS(client.getZookeeperClient().getZooKeeper(), "/")) {
+      var session = client.getZookeeperClient().getZooKeeper();
+      session.addAuthInfo("digest", "deltaforge:secret".getBytes(UTF_8));
+      for (String path : ZKUtil.listSubTreeBFS(session, "/deltaforge-test/news")) {
         if (path.contains("/uploads-")
             && Arrays.equals(client.getData().forPath(path), new byte[] {'1'})) {
           client.delete().forPath(path);
