@@ -18,8 +18,6 @@ final class Inflate {
   static final int LONGEST_MATCH = 258;
   private static final int HISTORY = 32 << 10;
   private static final int FULL = HISTORY + (96 << 10);
-  private static final int LITERAL_MASK = (1 << BlockCodes.LITERAL_TABLE_BITS) - 1;
-  private static final int DISTANCE_MASK = (1 << BlockCodes.DISTANCE_TABLE_BITS) - 1;
 
   private enum State {
     BEFORE_BLOCK,
@@ -119,8 +117,11 @@ final class Inflate {
   }
 
   /**
-   * Takes a step, and goes on until the window is full, the block ends, or the input reaches {@code
-   * stopBit}. A step is a match or up to three literals. Returns the new end of the window.
+   * Decodes a literal or a match, and goes on until the window is full, the block ends, or the
+   * input reaches {@code stopBit}. Returns the new end of the window.
+   *
+   * <p>Each symbol's place depends on the symbol before, so the speed is that of this chain. The
+   * next symbol is looked up from the bits that are left over, while the input is loaded again.
    */
   private int decode(int stopBit) throws ZipException {
     byte[] input = in.bytes;
@@ -129,10 +130,9 @@ final class Inflate {
     int[] distances = codes.distances.table;
     int position = in.position;
     int out = end;
+    long bits = bitsAt(input, position);
+    int entry = lookUp(literals, bits);
     do {
-      // These are 57 bits at least, and the longest match takes 48.
-      long bits = (long) LONGS.get(input, position >>> 3) >>> (position & 7);
-      int entry = literals[(int) bits & LITERAL_MASK];
       if (entry == 0) {
         entry = codes.literalsAndLengths.search(bits);
       }
@@ -140,16 +140,8 @@ final class Inflate {
       if (entry < 0) {
         window[out++] = (byte) (entry >>> VALUE_SHIFT);
         // A shift of a long uses only the six lowest bits of the entry.
-        bits >>>= entry;
-        if ((entry = literals[(int) bits & LITERAL_MASK]) < 0) {
-          window[out++] = (byte) (entry >>> VALUE_SHIFT);
-          position += entry & 0xFF;
-          bits >>>= entry;
-          if ((entry = literals[(int) bits & LITERAL_MASK]) < 0) {
-            window[out++] = (byte) (entry >>> VALUE_SHIFT);
-            position += entry & 0xFF;
-          }
-        }
+        entry = lookUp(literals, bits >>> entry);
+        bits = bitsAt(input, position);
         continue;
       }
       if ((entry & (BlockCodes.END_OF_BLOCK | BlockCodes.INVALID)) != 0) {
@@ -161,8 +153,11 @@ final class Inflate {
       }
       int length = valueOf(entry, bits);
       bits >>>= entry;
-      entry = distances[(int) bits & DISTANCE_MASK];
+      entry = lookUp(distances, bits);
       if (entry == 0) {
+        // A length takes up to 20 of the 57 bits, and a distance from the table up to 22. A longer
+        // one might not leave the 11 that the next lookup needs.
+        bits = bitsAt(input, position);
         entry = codes.distances.search(bits);
       }
       position += entry & 0xFF;
@@ -170,11 +165,23 @@ final class Inflate {
       if (distance > out || (entry & BlockCodes.INVALID) != 0) {
         throw corrupt("it has an invalid distance");
       }
+      entry = lookUp(literals, bits >>> entry);
+      bits = bitsAt(input, position);
       copyMatch(window, out, distance, length);
       out += length;
     } while (out < FULL && position < stopBit);
     in.position = position;
     return out;
+  }
+
+  /** Returns at least 57 bits. */
+  private static long bitsAt(byte[] input, int position) {
+    return (long) LONGS.get(input, position >>> 3) >>> (position & 7);
+  }
+
+  /** A mask that comes from the table's length lets the compiler drop the bounds check. */
+  private static int lookUp(int[] table, long bits) {
+    return table[(int) bits & table.length - 1];
   }
 
   /**
@@ -187,18 +194,23 @@ final class Inflate {
   /** May write up to 15 bytes too many, which the next step overwrites. */
   private static void copyMatch(byte[] window, int to, int distance, int length) {
     int from = to - distance;
-    if (distance < Long.BYTES) {
-      for (int i = 0; i < length; i++) {
-        window[to + i] = window[from + i];
-      }
+    if ((distance - length | 2 * Long.BYTES - length) < 0) {
+      copyLongOrOverlapping(window, from, to, to + length);
       return;
     }
-    int stop = to + length;
-    do {
-      LONGS.set(window, to, (long) LONGS.get(window, from));
-      LONGS.set(window, to + 8, (long) LONGS.get(window, from + 8));
-      from += 16;
-      to += 16;
-    } while (to < stop);
+    long second = (long) LONGS.get(window, from + Long.BYTES);
+    long first = (long) LONGS.get(window, from);
+    LONGS.set(window, to + Long.BYTES, second);
+    LONGS.set(window, to, first);
+  }
+
+  /** A match that overlaps its source repeats it, so each copy can be twice as long as the last. */
+  private static void copyLongOrOverlapping(byte[] window, int from, int to, int stop) {
+    int at = to;
+    while (at - from < stop - at) {
+      System.arraycopy(window, from, window, at, at - from);
+      at += at - from;
+    }
+    System.arraycopy(window, from, window, at, stop - at);
   }
 }
