@@ -195,7 +195,7 @@ final class Inflate {
   private static void copyMatch(byte[] window, int to, int distance, int length) {
     int from = to - distance;
     if ((distance - length | 2 * Long.BYTES - length) < 0) {
-      copyLongOrOverlapping(window, from, to, to + length);
+      copyLongOrOverlapping(window, from, to, length);
       return;
     }
     long second = (long) LONGS.get(window, from + Long.BYTES);
@@ -204,13 +204,13 @@ final class Inflate {
     LONGS.set(window, to, first);
   }
 
-  /** A match that overlaps its source repeats it, so each copy can be twice as long as the last. */
-  private static void copyLongOrOverlapping(byte[] window, int from, int to, int stop) {
-    int at = to;
-    while (at - from < stop - at) {
-      System.arraycopy(window, from, window, at, at - from);
-      at += at - from;
+  private static void copyLongOrOverlapping(byte[] window, int from, int to, int length) {
+    if (to - from >= length) {
+      System.arraycopy(window, from, window, to, length);
+      return;
     }
-    System.arraycopy(window, from, window, at, stop - at);
+    for (int i = 0; i < length; i++) {
+      window[to + i] = window[from + i];
+    }
   }
 }
