@@ -90,6 +90,7 @@ public final class Scheduler implements Leader {
     errands.cancelAll();
     housekeeping.close();
     work.close();
+    news.ring();
   }
 
   /** However this ends, the server resigns, since nobody else starts a run while it leads. */
@@ -99,7 +100,7 @@ public final class Scheduler implements Leader {
       while (!threads.isShutdown()) {
         long heard = news.rings();
         if (!runNext()) {
-          news.await(heard, timetable.nextLook(council.pollInterval()));
+          news.await(heard, timetable.nextLook(Instant.now(), council.pollInterval()));
         }
       }
     } catch (InterruptedException e) {

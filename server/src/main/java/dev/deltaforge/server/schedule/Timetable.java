@@ -18,6 +18,9 @@ final class Timetable {
   /** The schedule "now" has no period, and a failure may be mended without a batch: by a deploy. */
   private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
 
+  /** The clock may be set forward meanwhile, or the server's term may end. */
+  private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
+
   private final Schedule schedule;
   private final IntSupplier uploads;
   private final Burst burst = new Burst();
@@ -70,9 +73,17 @@ final class Timetable {
     return true;
   }
 
-  /** Returns how long to wait before asking again, if {@code usual} is too long. */
-  Duration nextLook(Duration usual) {
-    return burst.nextLook(usual);
+  /**
+   * Returns how long to wait before asking again. That is {@code usual} if a batch can make a run
+   * due, since another process may accept one without telling this one.
+   */
+  Duration nextLook(Instant now, Duration usual) {
+    if (schedule.equals(Schedule.NOW) || retry != null) {
+      return burst.nextLook(usual);
+    }
+    return nextTick.isBefore(now.plus(LONGEST_SLEEP))
+        ? Duration.between(now, nextTick)
+        : LONGEST_SLEEP;
   }
 
   void succeeded(Duration took) {
