@@ -28,6 +28,8 @@ final class CachedBlocks extends LookupCache.Entry {
   private final Map<Integer, long[]> slotsByChunk = new HashMap<>();
   private final List<ByteBuffer> pages = new ArrayList<>();
   private long end;
+  boolean eager;
+  static final int EAGER = Integer.getInteger("eager", 0);
 
   CachedBlocks(LookupCache cache) {
     this.cache = cache;
@@ -91,7 +93,7 @@ final class CachedBlocks extends LookupCache.Entry {
     if (slots == null || slots[block] > 0) {
       // The entry was dropped, or another thread came first.
       return true;
-    } else if (slots[block] == NEVER_READ) {
+    } else if (slots[block] == NEVER_READ && !eager) {
       slots[block] = READ_ONCE;
       return true;
     } else if (end + size > (long) pages.size() * PAGE_BYTES) {
