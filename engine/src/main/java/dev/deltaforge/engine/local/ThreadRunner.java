@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** Runs tasks in this process, within a share of its heap. */
 public final class ThreadRunner implements Runner {
   /** A task is not worth starting for less input than this. */
-  private static final long LEAST_LANE_BYTES = Integer.getInteger("lane", 512) << 10;
+  private static final long LEAST_LANE_BYTES = 512 << 10;
 
   /** Threads with this much input each take it in several tasks, so that they end together. */
   private static final long LONG_LANE_BYTES = 64 << 20;

@@ -9,7 +9,7 @@ import java.util.List;
 record Stack(String set, List<Segment> segments) {
 
   /** A segment is rewritten only with so many times its weight in lighter ones. */
-  private static final int GROWTH = Integer.getInteger("growth", 2);
+  private static final int GROWTH = 2;
 
   /** Returns the stack at each partition where a segment starts: only there can one get deeper. */
   static List<Stack> allOf(String set, List<Segment> segments) {

@@ -143,7 +143,7 @@ public record Thresholds(
       double overdueDeadShare)
       implements Serializable {
     public static final Compaction DEFAULT =
-        new Compaction(16 << 20, Integer.getInteger("fan", 6), 20, 32 << 20, 32 << 20, 0.7, 0.1, 0.5);
+        new Compaction(16 << 20, 6, 20, 32 << 20, 32 << 20, 0.7, 0.1, 0.5);
   }
 
   /**

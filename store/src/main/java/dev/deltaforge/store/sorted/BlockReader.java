@@ -32,9 +32,6 @@ final class BlockReader {
   BlockReader(SegmentReader reader, Segment segment, int atOnce, LookupCache cache) {
     this.cachedIndexes = cache.entry(segment, CachedIndexes.class, CachedIndexes::new);
     this.cachedBlocks = cache.entry(segment, CachedBlocks.class, CachedBlocks::new);
-    if (cachedBlocks != null) {
-      cachedBlocks.eager = segment.bytes() < CachedBlocks.EAGER;
-    }
     this.atOnce = atOnce;
     this.reader = reader;
     this.segment = segment;

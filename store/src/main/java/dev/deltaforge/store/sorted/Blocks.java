@@ -56,10 +56,6 @@ final class Blocks {
     return rawSize - packedSize >= rawSize / (rowsAreShort ? 2 : 4);
   }
 
-  boolean triesNext() {
-    return respite <= 0;
-  }
-
   static boolean isSound(byte[] bytes, int offset, int size, int segmentId) {
     int covered = size - Integer.BYTES;
     return (checksum(bytes, offset, covered) ^ segmentId)

@@ -28,8 +28,6 @@ final class CachedBlocks extends LookupCache.Entry {
   private final Map<Integer, long[]> slotsByChunk = new HashMap<>();
   private final List<ByteBuffer> pages = new ArrayList<>();
   private long end;
-  boolean eager;
-  static final int EAGER = Integer.getInteger("eager", 0);
 
   CachedBlocks(LookupCache cache) {
     this.cache = cache;
@@ -93,7 +91,7 @@ final class CachedBlocks extends LookupCache.Entry {
     if (slots == null || slots[block] > 0) {
       // The entry was dropped, or another thread came first.
       return true;
-    } else if (slots[block] == NEVER_READ && !eager) {
+    } else if (slots[block] == NEVER_READ) {
       slots[block] = READ_ONCE;
       return true;
     } else if (end + size > (long) pages.size() * PAGE_BYTES) {

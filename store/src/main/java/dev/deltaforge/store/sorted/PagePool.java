@@ -15,7 +15,7 @@ import java.util.Deque;
 final class PagePool {
   static final int PAGE_BYTES = 8 << 10;
 
-  private static final int PAGES_AT_ONCE = Integer.getInteger("slab", 32);
+  private static final int PAGES_AT_ONCE = 32;
 
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private long allocatedBytes;

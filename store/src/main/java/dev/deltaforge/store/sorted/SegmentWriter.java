@@ -11,10 +11,6 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class SegmentWriter {
   static final int CHUNK_BYTES = 256 << 10;
 
-  private static final int PACKED = Integer.getInteger("packed", 4096);
-  private static final int PLAIN = Integer.getInteger("plain", 4096);
-  private static final int YOUNG = Integer.getInteger("young", 0);
-
   private final SegmentFile file;
   private final Layout layout;
   private final int id = ThreadLocalRandom.current().nextInt();
@@ -70,7 +66,7 @@ public final class SegmentWriter {
     blockRows++;
     blockRetracts |= weight < 0;
     digest.add(row, length, weight);
-    if (block.length() >= (layout != Layout.PROBED ? layout.blockBytes : blocks.triesNext() && size() >= YOUNG ? PACKED : PLAIN)) {
+    if (block.length() >= layout.blockBytes) {
       endBlock();
       if (chunk.length() >= CHUNK_BYTES) {
         endChunk();
@@ -115,7 +111,7 @@ public final class SegmentWriter {
             separator,
             offset,
             blocks.pack(
-                block, blockRows, layout == Layout.PROBED && size() < YOUNG ? Compression.NONE : blockRetracts ? layout.interim : layout.compression, chunk)));
+                block, blockRows, blockRetracts ? layout.interim : layout.compression, chunk)));
     blockRetracts = false;
     blockRows = 0;
     block.truncate(0);
