@@ -40,7 +40,7 @@ public final class ClaimCheck {
 
   private final Store store;
   private final RecentWrites recent;
-  private final PageCache pages;
+  private final CheckCaches caches;
   private final Input<?> input;
   private final Shape key;
   private final Claims claims;
@@ -58,7 +58,7 @@ public final class ClaimCheck {
   public ClaimCheck(Store store, CheckCaches caches, Input<?> input, Claims claims, Spool spool) {
     this.store = store;
     recent = caches.recent();
-    pages = caches.pages();
+    this.caches = caches;
     this.input = input;
     this.key = input.keyShape();
     this.claims = claims;
@@ -121,6 +121,7 @@ public final class ClaimCheck {
       return Optional.empty();
     }
     recent.notePublished(head.inputVersion());
+    caches.blocks().beginRun(head.number());
     Rewind pending = Rewind.of(recent.between(head.inputVersion(), accepted));
     State base = store.state(pending.toVersion().orElse(head.number()));
     List<Batch> batches = new ArrayList<>();
@@ -137,7 +138,7 @@ public final class ClaimCheck {
   }
 
   private KeptFingerprints keptIn(State state) {
-    return new KeptFingerprints(store.partitions(), pages, state, input.name());
+    return new KeptFingerprints(store.partitions(), caches, state, input.name());
   }
 
   private void addKept(State state) {

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -25,12 +26,13 @@ final class KeptFingerprints implements AutoCloseable {
 
   private final int partitions;
   private final FileSystem files;
+  private final LookupCache blocks;
   private final List<List<Segment>> sets;
   private SegmentReader reader;
   private List<SetCursor> cursors;
   private int range = -1;
 
-  KeptFingerprints(int partitions, PageCache pages, State state, String input) {
+  KeptFingerprints(int partitions, CheckCaches caches, State state, String input) {
     this.partitions = partitions;
     // A version whose job did not declare the input has its records, but no fingerprints.
     List<Segment> live = state.segments(Sets.fingerprints(input));
@@ -38,7 +40,8 @@ final class KeptFingerprints implements AutoCloseable {
         List.of(
             live.isEmpty() ? state.segments(Sets.records(input)) : live,
             state.segments(Sets.quarantined(input)));
-    files = pages.viewOf(sets.stream().flatMap(List::stream).toList());
+    blocks = caches.blocks();
+    files = caches.pages().viewOf(sets.stream().flatMap(List::stream).toList());
   }
 
   /** Makes {@code out} the key's fingerprint, or empty if it has none. Keys should ascend. */
@@ -74,7 +77,7 @@ final class KeptFingerprints implements AutoCloseable {
     if (partition / PARTITIONS_PER_READER != range) {
       close();
       range = partition / PARTITIONS_PER_READER;
-      reader = new SegmentReader(files);
+      reader = new SegmentReader(files, blocks);
       cursors = sets.stream().map(reader::set).toList();
     }
     return cursors;
