@@ -22,6 +22,9 @@ final class BlobPolicy {
   /** To find the live bodies takes a scan of the rows, which may be so many times their size. */
   private static final int MOST_SCAN_COST = 16;
 
+  /** To join small files frees no disk, so it waits until the scan is much cheaper than that. */
+  private static final int MOST_SCAN_COST_TO_JOIN = 2;
+
   /** So many times the fan-in of small files are joined whatever the scan costs. */
   private static final int INTOLERABLE_DEPTH = 8;
 
@@ -87,12 +90,12 @@ final class BlobPolicy {
         over.add(files.get(next++));
       }
       List<BlobFile> dead = over.stream().filter(file -> liveShare(file) < leastLiveShare).toList();
-      if (isWorthAScan(dead, partition)) {
+      if (isWorthAScan(dead, partition, MOST_SCAN_COST)) {
         mostlyDead.addAll(dead);
       }
       over.sort(Comparator.comparingDouble(file -> density(file) * liveShare(file)));
       List<BlobFile> tier = tier(over);
-      if (isWorthAScan(tier, partition) || tier.size() >= INTOLERABLE_DEPTH * fanIn) {
+      if (isWorthAScan(tier, partition, MOST_SCAN_COST_TO_JOIN) || tier.size() >= INTOLERABLE_DEPTH * fanIn) {
         tiers.add(tier);
       }
     }
@@ -125,9 +128,9 @@ final class BlobPolicy {
     return tier.subList(0, count);
   }
 
-  private boolean isWorthAScan(List<BlobFile> group, int partition) {
+  private boolean isWorthAScan(List<BlobFile> group, int partition, int mostCost) {
     double bytes = group.stream().mapToDouble(BlobPolicy::density).sum();
-    return !group.isEmpty() && MOST_SCAN_COST * bytes >= rowBytes[partition];
+    return !group.isEmpty() && mostCost * bytes >= rowBytes[partition];
   }
 
   /** Once a scan is paid for, it serves other files in its partitions, up to its own size. */
