@@ -20,4 +20,12 @@ public enum Layout {
     this.blockBytes = blockBytes;
     this.compression = compression;
   }
+
+  /**
+   * Returns whether a segment records the digest of its rows. Passing rows belong to a batch and to
+   * no set, so no audit adds them up, and the checksums of their blocks protect them.
+   */
+  boolean hasDigest() {
+    return this != PASSING;
+  }
 }

@@ -10,6 +10,7 @@ import java.util.Collection;
  * @param lastPartition inclusive
  * @param entries how many different rows it holds
  * @param bytes how much of the file it takes
+ * @param digest of its rows; empty if its layout is {@link Layout#PASSING}
  */
 public record Segment(
     String file,

@@ -65,7 +65,9 @@ public final class SegmentWriter {
     last.truncate(shared).writeBytes(row, shared, length);
     blockRows++;
     blockRetracts |= weight < 0;
-    digest.add(row, length, weight);
+    if (layout.hasDigest()) {
+      digest.add(row, length, weight);
+    }
     if (block.length() >= layout.blockBytes) {
       endBlock();
       if (chunk.length() >= CHUNK_BYTES) {
