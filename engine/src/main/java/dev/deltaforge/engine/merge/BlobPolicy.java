@@ -95,7 +95,8 @@ final class BlobPolicy {
       }
       over.sort(Comparator.comparingDouble(file -> density(file) * liveShare(file)));
       List<BlobFile> tier = tier(over);
-      if (isWorthAScan(tier, partition, MOST_SCAN_COST_TO_JOIN) || tier.size() >= INTOLERABLE_DEPTH * fanIn) {
+      if (isWorthAScan(tier, partition, MOST_SCAN_COST_TO_JOIN)
+          || tier.size() >= INTOLERABLE_DEPTH * fanIn) {
         tiers.add(tier);
       }
     }

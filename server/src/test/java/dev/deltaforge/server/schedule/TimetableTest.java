@@ -19,6 +19,19 @@ class TimetableTest {
   }
 
   @Test
+  void leaderPollsOnlyWhileABatchOrARetryCanMakeARunDue() {
+    Duration poll = Duration.ofMillis(20);
+    var periodic = new Timetable(Schedule.parse("1m"), EPOCH);
+
+    assertThat(new Timetable(Schedule.NOW, EPOCH).nextLook(EPOCH, poll)).isEqualTo(poll);
+    assertThat(new Timetable(Schedule.OFF, EPOCH).nextLook(EPOCH, poll)).hasSeconds(1);
+    assertThat(periodic.nextLook(EPOCH, poll)).hasSeconds(1);
+    assertThat(periodic.nextLook(EPOCH.plusMillis(59_700), poll)).hasMillis(300);
+    periodic.failed(EPOCH, 1);
+    assertThat(periodic.nextLook(EPOCH, poll)).isEqualTo(poll);
+  }
+
+  @Test
   void backOffDoublesUpToALimitAndEndsWithSuccess() {
     var timetable = new Timetable(Schedule.NOW, EPOCH);
 

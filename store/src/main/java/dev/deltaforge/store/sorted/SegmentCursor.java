@@ -140,7 +140,9 @@ public final class SegmentCursor extends Cursor {
     int at = in.position;
     while (at < blockEnd) {
       int size = bytes[at + 1];
-      if (size < 0 || (bytes[at] << 9) - (bytes[at + 2] & 0xFF) <= stop || bytes[at + 2 + size] < 0) {
+      if (size < 0
+          || (bytes[at] << 9) - (bytes[at + 2] & 0xFF) <= stop
+          || bytes[at + 2 + size] < 0) {
         break;
       }
       at += size + 3;

@@ -11,7 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param blocks of the fingerprints of a local store, whose pages the operating system caches
  * @param budget the bytes that are left for uploads' claims and filters
  */
-public record CheckCaches(RecentWrites recent, PageCache pages, LookupCache blocks, AtomicLong budget) {
+public record CheckCaches(
+    RecentWrites recent, PageCache pages, LookupCache blocks, AtomicLong budget) {
   /** Takes at most an eighth of the heap. For a local store, half of that lies outside it. */
   public static CheckCaches of(Store store, boolean isRemote, long heapBytes) {
     return new CheckCaches(
