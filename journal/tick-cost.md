@@ -4,7 +4,7 @@
 
 A tick of the synthetic crawl uploads 20,833 of a million pages, of which about 420 have changed. We wanted it to cost at most 0.7 of what it cost in 0.1,
 and 0.4 with `submit --only-new`. With blob files, bags, the new gzip decoder and the lookup cache together, it cost about as much as before.
-**We found one saving of 8%, and missed both targets.**
+**We found one saving of 8%, and missed both targets.** [A second pass](#a-second-pass) saved about a tenth more, and has the current profile.
 
 ## Where the time goes
 
@@ -74,3 +74,82 @@ One round of `benchmarks/run --only new,old,only-new --loads tickx48` against 0.
 In core-seconds, the p99 against the median was 1.26 for 0.1, 1.56 for this work, and 2.56 with `--only-new`, which misses the limit of 2. All three ended with equal digests.
 So few ticks say little about the p99, and we have still not traced the tail that [an earlier measurement](warm-lookups.md#the-result) showed.
 To reach 0.4, a run would have to look up and write far fewer rows, since even free compaction, clean-up and commits would save only about 0.1 core-seconds.
+
+## A second pass
+
+We came back with 5 cores of our own, on a virtual machine whose other cores were busy. **A tick now costs 0.84 of 0.1, so the target of 0.7 is still missed.**
+
+### Where every millisecond goes
+
+These are the means of ticks 13 to 48 on a million pages, after 30 days, in milliseconds of CPU time. async-profiler sampled all threads and the kernel once a millisecond,
+and its samples add up to 95% of what Linux charged the process. Both servers started two days before the ticks, on copies of one store, and took the batches in turns.
+A server that had also run the build and all 30 days spent 67 ms in the JIT compiler.
+
+| part | before (`dfae5c8`) | of that in the kernel | after (`36d32db4`) |
+| --- | --- | --- | --- |
+| lookups in saved state | 228 | 32 | 217 |
+| compaction | 110 | 20 | 92 |
+| the JIT compiler | 98 | 5 | 83 |
+| upload: gzip | 81 | 1 | 75 |
+| the operators' own work | 70 | 3 | 66 |
+| the maps, and the records' bodies | 55 | 4 | 50 |
+| upload: writing and syncing the lines | 50 | 29 | 52 |
+| upload: HTTP, buffers and accepting the batch | 44 | 10 | 43 |
+| the exchange | 40 | 1 | 36 |
+| upload: JSON, checks and fingerprints | 38 | 0 | 40 |
+| writing the run's segments | 27 | 8 | 22 |
+| the leader: scheduling, the audit and the commit | 27 | 6 | 17 |
+| setting tasks up | 22 | 4 | 17 |
+| clean-up, and choosing compactions | 22 | 12 | 20 |
+| the collector, and the rest of the JVM | 8 | 3 | 7 |
+| **all** | **922** | 138 | **838** |
+
+Lookups are the largest part. A tick visits about 75,000 blocks, at 3 µs each. Four in five come from the lookup cache, and a copy from it takes 1 µs.
+That time hardly fell when we made the blocks smaller, so we take it for the latency of main memory. To save much, a run must visit fewer blocks.
+
+### What we kept
+
+| change | saves in a tick, ms | what it costs elsewhere |
+| --- | --- | --- |
+| The forecast counts the keys of unchanged records at a sixteenth of their size, so a tick takes 2 lanes | about 70 against 5 lanes, spread over all parts. On 8 cores it took 4 lanes, so expect less there | **the median wait rose from 0.23 s to 0.33 s** |
+| A leader on a period, or with `--every off`, sleeps for up to a second. It used to wake every 20 ms | 10, and more the longer a server is idle | |
+| The gzip decoder looks the next symbol up before it copies a match, and copies long matches in bulk | 6. Timed alone it was 13% faster on synthetic pages, and 11 to 13% on saved ones | a long match that overlaps itself is copied byte by byte |
+| Skipping a row in a block takes one comparison, where two could not be predicted | 7 | |
+| A batch's uncompressed rows get no digest, since nothing read it | 6, estimated from the profile | |
+| The check of an only-new upload has a block cache on a local disk | 12 of the check's 41 | up to a sixteenth of the heap's size, outside the heap |
+| Small blob files are joined once they are half as large as the rows that must be scanned, and not a sixteenth | about 8, estimated. The scan comes about every 70 ticks instead of every 32, so a benchmark of 48 ticks may see none | about twice as many small blob files |
+
+### What lost
+
+Variants took turns on the same batches, and only the figures of one row can be compared. The switches are in `caef62b8` and `762c62e5`.
+
+| tried | result |
+| --- | --- |
+| Blocks of 1 KiB where they are not compressed, and of 2 KiB elsewhere | Lookups took 179 ms against 180, in separate profiles. Skipping rows fell by 10, and searching the indexes rose by 13 |
+| The first 64 KiB of a segment uncompressed, and small segments cached from their first read | the tasks took 443 ms against 442 |
+| Cache pages in slabs of 64 MiB, with glibc asking for huge pages | a tick cost 1.081 against 1.076 under the profiler |
+| A fan-in of 3 and a growth of 1 | 0.896 against 0.914, where the second also counted its blocks |
+| Five to eight times the thresholds for the optimizing compiler | 0.799 against 0.799. The compiler saved 24 ms, and the tasks lost 33 |
+| gzip without a branch between literals and matches; with larger tables; with `Unsafe` (not committed) | 1.60, 1.67 and 1.60 ns a byte, against 1.33 for the same loop without, and 1.63 before |
+
+### The result
+
+One round of `benchmarks/run --only new,old,only-new --loads tickx48,recrawl --seed 4711` at `4b77399d`, on 5 cores and with equal digests. It has no days before the ticks.
+
+| core-seconds | 0.1 | this work | share | target | `--only-new` | share | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| tick | 0.885 | 0.744 | 0.84 | 0.7 | 0.526 | 0.60 | 0.4 |
+| recrawl | 20.6 | 17.1 | 0.83 | 0.8 | 7.99 | 0.39 | 0.35 |
+
+A tick's median wait was 0.29 s against 0.24. A recrawl's cost depends much on whether a compaction falls due, and on what fresh pages
+cost the kernel: writing the upload took between 0.9 and 4.0 core-seconds in three profiles.
+
+### What might come next
+
+1. **Write only the bodies that are likely to have changed.** A server could remember a few bits of each key's fingerprint, copy the bodies that differ, and keep the compressed upload,
+   which is a third of the size, in case it guessed wrong. Each part would need a place from which decompression can resume. We estimate 25 ms of a tick and at least 6% of a recrawl.
+2. **Filters that are stored in the segments.** [Filters built in memory lost](warm-lookups.md#filters-and-sums-in-memory) on 200,000 pages, but at 3 µs a block a probe should now be far cheaper
+   than a visit. The writer and compaction would have to know where a row's key ends. Sparing half of the visits would save a tenth of a tick.
+3. **Join blob files without scanning old segments.** In one profile of 18 only-new ticks after 28 days, those scans took 79 ms a tick. A tick's blob file spans all partitions, so each join scans all rows.
+
+None of these brings an only-new tick to 0.4. Its upload is only about 70 ms, and the rest is the run.
