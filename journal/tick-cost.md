@@ -144,6 +144,9 @@ One round of `benchmarks/run --only new,old,only-new --loads tickx48,recrawl --s
 A tick's median wait was 0.29 s against 0.24. A recrawl's cost depends much on whether a compaction falls due, and on what fresh pages
 cost the kernel: writing the upload took between 0.9 and 4.0 core-seconds in three profiles.
 
+On edited copies of saved pages (`--html FOLDER --loads recrawl --seed 4712`), one recrawl straight after the build cost 16.2 against 21.9, or 0.74 of 0.1, where the target is 0.9.
+We did not run the earlier code beside it, so we cannot say how much of that is this work.
+
 ### What might come next
 
 1. **Write only the bodies that are likely to have changed.** A server could remember a few bits of each key's fingerprint, copy the bodies that differ, and keep the compressed upload,
