@@ -17,14 +17,14 @@ final class Forecast {
 
   private Forecast() {}
 
-  /** Returns the bytes that are likely to be mapped, plus a little for comparing all keys. */
+  /** Returns the bytes of all keys and of the records that are likely to have changed. */
   static long bytesOf(Pending pending, State base, Thresholds thresholds) {
     long all = pending.bytes();
     if (all > thresholds.spills().forecastBatchBytes()) {
       return all;
     }
     double share = MAPPED_SHARE.readFrom(base).orElse(1.0);
-    return Math.min(all, pending.indexBytes() / Width.COMPARING_SHARE + (long) (share * all));
+    return Math.min(all, pending.indexBytes() + (long) (share * all));
   }
 
   /** Returns the state with what an incremental run found. */

@@ -16,7 +16,7 @@ record Width(Runner runner, Lanes lanes, long expectedBytes) {
   private static final int SURPRISE = 4;
 
   /** Finding that a line has not changed costs at most this fraction of mapping it. */
-  static final int COMPARING_SHARE = 16;
+  private static final int COMPARING_SHARE = 16;
 
   /** Returns the width at which to start on so many bytes of batches. */
   static Width first(Runner runner, int partitions, Choice wish, long bytes) {
