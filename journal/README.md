@@ -12,4 +12,4 @@ known when they were written; `docs/` says how things are now.
 | speed | [ingest](ingest.md), [gzip](gzip.md), [extraction](extraction.md), [the Spark baseline](baseline.md), [the web crawl, DuckDB and a fair comparison](web-crawl.md), [the engine](speed.md), [fewer copies and stages](fewer-copies.md), [shortlists](shortlists.md), [bags](bags.md), [sending only what is new](only-new.md), [warm lookups and the cost of compaction](warm-lookups.md), [what a tick costs](tick-cost.md), [the cost of a day](cost-of-a-day.md) |
 | a job's code | [its class loader, its plan, and when it changes](job-identity.md) |
 | using it | [quarantine](quarantine.md), [showing a run's progress](progress.md), [what a first user met](first-use.md) |
-| faults | [the checker](fault-checker.md), [earlier campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md), [hostile records](hostile-records.md) |
+| faults | [the checker](fault-checker.md), [earlier campaigns](fault-campaigns.md), [separate machines](separate-machines.md), [a review of the safety core](safety-review.md), [a forgotten application](forgotten-application.md), [hostile records](hostile-records.md), [a crowd at a cold server](slow-start.md) |

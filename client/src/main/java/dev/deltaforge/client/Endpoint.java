@@ -2,6 +2,7 @@ package dev.deltaforge.client;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.SlowStart;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -23,6 +24,8 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 final class Endpoint {
   private static final long CHECK_EVERY_MILLIS = 500;
+  private static final SlowStart FIRST_READS = new SlowStart();
+  private static final SlowStart FIRST_WRITES = new SlowStart();
 
   private final HttpClient http;
   private final URI url;
@@ -58,6 +61,17 @@ final class Endpoint {
    * @throws IOException if the connection broke, or the server was silent for {@code silence}
    */
   <T> T send(Request request, BodyHandler<T> success, Duration silence)
+      throws IOException, InterruptedException {
+    SlowStart slowStart = request.isRead() ? FIRST_READS : FIRST_WRITES;
+    slowStart.begin();
+    try {
+      return exchange(request, success, silence);
+    } finally {
+      slowStart.end();
+    }
+  }
+
+  private <T> T exchange(Request request, BodyHandler<T> success, Duration silence)
       throws IOException, InterruptedException {
     HttpRequest.Builder addressed = request.to(url);
     if (token != null) {

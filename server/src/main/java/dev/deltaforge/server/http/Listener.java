@@ -3,6 +3,7 @@ package dev.deltaforge.server.http;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.SlowStart;
 import io.javalin.Javalin;
 import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
@@ -56,6 +57,7 @@ public final class Listener implements AutoCloseable {
           "Cannot listen on %s, port %d: %s.".formatted(address.host(), address.port(), cause),
           e);
     }
+    WarmUp.run(javalin.jettyServer().server());
   }
 
   public String url() {
@@ -95,7 +97,16 @@ public final class Listener implements AutoCloseable {
     var api = new OpenApi();
     for (Route route : routes) {
       Consumer<Context> queryCheck = api.checkOf(route);
-      Handler handler = request -> handle(route, queryCheck, request);
+      var slowStart = new SlowStart();
+      Handler handler =
+          request -> {
+            slowStart.begin();
+            try {
+              handle(route, queryCheck, request);
+            } finally {
+              slowStart.end();
+            }
+          };
       config.routes.addHttpHandler(route.method(), route.path(), handler);
       if (route.method().equals(HandlerType.GET)) {
         // Javalin would answer every HEAD with 200, even for what is not there.
