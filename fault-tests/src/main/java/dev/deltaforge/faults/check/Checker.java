@@ -15,6 +15,7 @@ import dev.deltaforge.faults.history.Event.Head;
 import dev.deltaforge.faults.history.Event.Read;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Sighting;
+import dev.deltaforge.faults.history.Event.Struck;
 import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.History;
 import java.util.HashMap;
@@ -82,17 +83,22 @@ public final class Checker {
     }
   }
 
-  /** The last proof is a read of rows, which the oracle checks, and not the system's word. */
+  /**
+   * The last proof is a read of rows, which the oracle checks, and not the system's word. If the
+   * system never recovered, a read from before its last fault proves nothing: the rows may be gone.
+   */
   private void checkPublication() {
+    long lastFaultUs = history.all(Struck.class).mapToLong(Struck::endUs).max().orElse(0);
+    long sinceUs = history.all(Stuck.class).findAny().isPresent() ? lastFaultUs : 0;
     long published =
         history
             .all(Read.class)
+            .filter(read -> read.call().endUs() >= sinceUs)
             .mapToLong(read -> read.heads().get(0).inputVersion())
             .max()
             .orElse(0);
     for (Acknowledged ack : history.all(Acknowledged.class).toList()) {
-      findings.expect(
-          PUBLISHED, ack.inputVersion() <= published, "A batch was never published", ack);
+      findings.expect(PUBLISHED, ack.inputVersion() <= published, "A batch is not published", ack);
     }
     Set<String> answered =
         Stream.concat(

@@ -24,6 +24,7 @@ import dev.deltaforge.faults.history.Event.Run;
 import dev.deltaforge.faults.history.Event.Sent;
 import dev.deltaforge.faults.history.Event.Status;
 import dev.deltaforge.faults.history.Event.Struck;
+import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.history.Tally;
 import dev.deltaforge.faults.oracle.Crawl;
@@ -66,6 +67,15 @@ class CheckerTest {
   @Test
   void forgottenBatchesAreABreach() {
     assertThat(brokenBy(new Status(during(8, 9), FIRST, 1))).containsExactly(Promise.MONOTONIC);
+  }
+
+  @Test
+  void batchesThatWereReadOnlyBeforeAFaultThatNeverHealedAreNotPublished() {
+    Struck powerLoss = new Struck("power loss", "all", 100_000_000, 101_000_000);
+
+    assertThat(brokenBy(powerLoss)).isEmpty();
+    assertThat(brokenBy(powerLoss, new Stuck("No server starts.")))
+        .containsExactlyInAnyOrder(Promise.PUBLISHED, Promise.SERVED);
   }
 
   @Test
