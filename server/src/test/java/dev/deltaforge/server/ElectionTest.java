@@ -165,9 +165,10 @@ class ElectionTest extends ServerCase {
     await(() -> firstCouncil.uploads() == 1);
   }
 
-  /** As happens when a session expires after its successor has written the count. */
-  @Test
-  void aCountWhoseNodeIsDeletedIsWrittenAgain() throws Exception {
+  /** As when a session expires after its successor has written, or an old write is retried. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCountThatIsDeletedOrOverwrittenIsWrittenAgain(boolean isDeleted) throws Exception {
     secondCouncil.countUploads(1);
     await(() -> firstCouncil.uploads() == 1);
 
@@ -179,8 +180,15 @@ class ElectionTest extends ServerCase {
       for (String path : ZKUtil.listSubTreeBFS(session, "/deltaforge-test/news")) {
         if (path.contains("/uploads-")
             && Arrays.equals(client.getData().forPath(path), new byte[] {'1'})) {
-          client.delete().forPath(path);
-          while (client.checkExists().forPath(path) == null) {
+          // Otherwise a write that is still due could put the count back.
+          Thread.sleep(300);
+          if (isDeleted) {
+            client.delete().forPath(path);
+          } else {
+            client.setData().forPath(path, new byte[] {'7'});
+          }
+          while (client.checkExists().forPath(path) == null
+              || client.getData().forPath(path)[0] != '1') {
             Thread.sleep(10);
           }
           return;

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.ChildData;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.zookeeper.CreateMode;
 import org.slf4j.Logger;
@@ -38,15 +39,26 @@ final class UploadCounts {
     this.posted = posted;
     this.prefix = prefix;
     ownPath = prefix + UUID.randomUUID();
-    // A new session may have written to the old one's node, which goes when that session expires.
-    posted
-        .listenable()
-        .addListener(
-            (type, before, after) -> {
-              if (after == null && before != null && before.getPath().equals(ownPath)) {
-                repeat();
-              }
-            });
+    posted.listenable().addListener((type, before, after) -> correct(before, after));
+  }
+
+  /**
+   * Writes the count again if its node has gone or holds another. A new session may have written to
+   * the old one's node, which goes when that session expires. And Curator retries a write that lost
+   * its connection, which can then land after a newer one.
+   */
+  private void correct(ChildData before, ChildData after) {
+    ChildData node = after == null ? before : after;
+    if (node != null && node.getPath().equals(ownPath)) {
+      synchronized (this) {
+        hasNews |= after == null || countIn(after) != own;
+      }
+      post();
+    }
+  }
+
+  private static int countIn(ChildData node) {
+    return Integer.parseInt(new String(node.getData(), UTF_8));
   }
 
   /** Changes this server's count, and tells the others, even if the change is 0. */
@@ -62,7 +74,7 @@ final class UploadCounts {
     int others =
         posted.stream()
             .filter(node -> node.getPath().startsWith(prefix) && !node.getPath().equals(ownPath))
-            .mapToInt(node -> Integer.parseInt(new String(node.getData(), UTF_8)))
+            .mapToInt(UploadCounts::countIn)
             .sum();
     synchronized (this) {
       return own + others;
