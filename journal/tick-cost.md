@@ -4,7 +4,7 @@
 
 A tick of the synthetic crawl uploads 20,833 of a million pages, of which about 420 have changed. We wanted it to cost at most 0.7 of what it cost in 0.1,
 and 0.4 with `submit --only-new`. With blob files, bags, the new gzip decoder and the lookup cache together, it cost about as much as before.
-**We found one saving of 8%, and missed both targets.** [A second pass](#a-second-pass) saved about a tenth more, and has the current profile.
+**We found one saving of 8%, and missed both targets.** [A second pass](#a-second-pass) saved a few percent more, and has a finer profile.
 
 ## Where the time goes
 
@@ -77,7 +77,11 @@ To reach 0.4, a run would have to look up and write far fewer rows, since even f
 
 ## A second pass
 
-We came back with 5 cores of our own, on a virtual machine whose other cores were busy. **A tick now costs 0.84 of 0.1, so the target of 0.7 is still missed.**
+We came back with 5 cores of our own, on a virtual machine whose other cores were busy. **What we kept saves an estimated 2 to 4% of a tick, so the target of 0.7 is still missed.**
+
+The largest saving of this pass was to run a tick on 2 lanes instead of 5 (`630f1255`). We [took it back](#what-lost), because it made ticks slower.
+**The column "after" and all the figures under "The result" were measured with that change, so they understate what a tick costs now.**
+Adding its 70 ms back to the 838 below gives 908 against 922. Subtracting the savings of the other changes from 922 gives 885.
 
 ### Where every millisecond goes
 
@@ -85,7 +89,7 @@ These are the means of ticks 13 to 48 on a million pages, after 30 days, in mill
 and its samples add up to 95% of what Linux charged the process. Both servers started two days before the ticks, on copies of one store, and took the batches in turns.
 A server that had also run the build and all 30 days spent 67 ms in the JIT compiler.
 
-| part | before (`dfae5c8`) | of that in the kernel | after (`36d32db4`) |
+| part | before (`dfae5c8`) | of that in the kernel | after (`36d32db4`, on 2 lanes) |
 | --- | --- | --- | --- |
 | lookups in saved state | 228 | 32 | 217 |
 | compaction | 110 | 20 | 92 |
@@ -111,9 +115,8 @@ That time hardly fell when we made the blocks smaller, so we take it for the lat
 
 | change | saves in a tick, ms | what it costs elsewhere |
 | --- | --- | --- |
-| The forecast counts the keys of unchanged records at a sixteenth of their size, so a tick takes 2 lanes | about 70 against 5 lanes, spread over all parts. On 8 cores it took 4 lanes, so expect less there | **the median wait rose from 0.23 s to 0.33 s** |
 | A leader on a period, or with `--every off`, sleeps for up to a second. It used to wake every 20 ms | 10, and more the longer a server is idle | |
-| The gzip decoder looks the next symbol up before it copies a match, and copies long matches in bulk | 6. Timed alone it was 13% faster on synthetic pages, and 11 to 13% on saved ones | a long match that overlaps itself is copied byte by byte |
+| The gzip decoder looks the next symbol up before it copies a match, and copies long matches in bulk | 6. Timed alone it was 13% faster on synthetic pages, and 11 to 13% on saved ones | a long match that overlaps itself is copied byte by byte, so data that only repeats 40 bytes took 0.32 ns a byte instead of 0.18 (zlib: 0.46) |
 | Skipping a row in a block takes one comparison, where two could not be predicted | 7 | |
 | A batch's uncompressed rows get no digest, since nothing read it | 6, estimated from the profile | |
 | The check of an only-new upload has a block cache on a local disk | 12 of the check's 41 | up to a sixteenth of the heap's size, outside the heap |
@@ -121,7 +124,10 @@ That time hardly fell when we made the blocks smaller, so we take it for the lat
 
 ### What lost
 
-Variants took turns on the same batches, and only the figures of one row can be compared. The switches are in `caef62b8` and `762c62e5`.
+**Fewer lanes for a tick** (`630f1255`, reverted in `93bb7e99`). The forecast counted the keys of unchanged records at a sixteenth of their size, so a tick took 2 lanes instead of 5,
+or 4 on a machine of 8 cores. That saved about 70 ms of CPU time, nearly a tenth, but the median wait rose from 0.23 s to 0.33 s. Freshness matters more than that saving.
+
+The other variants took turns on the same batches, and only the figures of one row can be compared. The switches are in `caef62b8` and `762c62e5`.
 
 | tried | result |
 | --- | --- |
@@ -135,13 +141,14 @@ Variants took turns on the same batches, and only the figures of one row can be 
 ### The result
 
 One round of `benchmarks/run --only new,old,only-new --loads tickx48,recrawl --seed 4711` at `4b77399d`, on 5 cores and with equal digests. It has no days before the ticks.
+It includes the change of lanes that we took back, as does the run on saved pages below, and we have not repeated either without it.
 
 | core-seconds | 0.1 | this work | share | target | `--only-new` | share | target |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | tick | 0.885 | 0.744 | 0.84 | 0.7 | 0.526 | 0.60 | 0.4 |
 | recrawl | 20.6 | 17.1 | 0.83 | 0.8 | 7.99 | 0.39 | 0.35 |
 
-A tick's median wait was 0.29 s against 0.24. A recrawl's cost depends much on whether a compaction falls due, and on what fresh pages
+On those fewer lanes, a tick's median wait was 0.29 s against 0.24. A recrawl's cost depends much on whether a compaction falls due, and on what fresh pages
 cost the kernel: writing the upload took between 0.9 and 4.0 core-seconds in three profiles.
 
 On edited copies of saved pages (`--html FOLDER --loads recrawl --seed 4712`), one recrawl straight after the build cost 16.2 against 21.9, or 0.74 of 0.1, where the target is 0.9.

@@ -69,6 +69,23 @@ class OnlyNewTest extends ServerCase {
     assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
   }
 
+  /** The repeated checks put the old fingerprints' blocks into this server's cache. */
+  @Test
+  void resendsARecordThatWasReplacedAfterItsFingerprintWasCached() {
+    submit(PAGES);
+    client.run("auto");
+    for (int round = 0; round < 4; round++) {
+      for (int check = 0; check < 3; check++) {
+        assertThat(submit(PAGES).omitted()).isEqualTo(3);
+      }
+      Rig.submit(rival, "b", "bat");
+      rival.run(round % 2 == 0 ? "incremental" : "full");
+
+      assertThat(submit(PAGES).omitted()).isEqualTo(2);
+      assertThat(published()).containsOnlyKeys("ant", "bee", "cat");
+    }
+  }
+
   @Test
   void judgesARepeatedKeyWhereEachOfItsLinesStands() {
     submit(PAGES);
