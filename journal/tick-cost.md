@@ -120,7 +120,18 @@ That time hardly fell when we made the blocks smaller, so we take it for the lat
 | Skipping a row in a block takes one comparison, where two could not be predicted | 7 | |
 | A batch's uncompressed rows get no digest, since nothing read it | 6, estimated from the profile | |
 | The check of an only-new upload has a block cache on a local disk | 12 of the check's 41 | up to a sixteenth of the heap's size, outside the heap |
-| Small blob files are joined once they are half as large as the rows that must be scanned, and not a sixteenth | about 8, estimated. The scan comes about every 70 ticks instead of every 32, so a benchmark of 48 ticks may see none | about twice as many small blob files |
+| Small blob files are joined once they are half as large as the rows that must be scanned, and not a sixteenth | about 8, estimated. The scan comes about every 70 ticks instead of every 32, so a benchmark of 48 ticks may see none | two to three times as many small blob files |
+
+A rarer join could merely move its cost beyond the benchmark's 48 ticks, so an independent review ran 1,500 ticks on 100,000 pages. Two servers that differed only in this rule took
+the same batches side by side, once. They ended with equal digests, and both passed `verify`.
+
+| | joins | blob files, mean | at most | CPU time of a tick after the first 100, with compaction and clean-up | median wait |
+| --- | --- | --- | --- | --- | --- |
+| at a sixteenth | 51 | 33 | 56 | 96.1 ms | 86 ms |
+| at a half | 10 | 103 | 258 | 94.8 ms | 86 ms |
+
+So the cost does not come back later, but the saving is only about 1%, which one run cannot tell from noise. The files do not pile up, because 256 small ones over a partition
+are joined whatever the scan costs. `BlobPolicyTest` simulates 5,000 runs. There the new rule never reads more than the old one, and up to 59% less where the rows are large.
 
 ### What lost
 
