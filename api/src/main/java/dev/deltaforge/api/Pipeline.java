@@ -7,6 +7,7 @@ import dev.deltaforge.api.input.Input;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Collects a job's inputs and output tables. A mistake in them fails here, before any run. */
@@ -14,20 +15,34 @@ public final class Pipeline {
   private final List<Input<?>> inputs = new ArrayList<>();
   private final List<Graph.Table<?>> tables = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
+  private final Parameters parameters;
 
-  private Pipeline() {}
+  private Pipeline(Parameters parameters) {
+    this.parameters = parameters;
+  }
 
   /** Returns the graph that {@code job} declares. */
   public static Graph graphOf(Job job) {
-    Pipeline pipeline = new Pipeline();
+    return graphOf(job, Map.of());
+  }
+
+  /** Returns the graph that {@code job} declares, given these parameters. */
+  public static Graph graphOf(Job job, Map<String, String> parameters) {
+    Pipeline pipeline = new Pipeline(new Parameters(parameters));
     ClassLoader loader = job.getClass().getClassLoader();
     try (var unused = ContextLoader.set(loader)) {
       job.define(pipeline);
     }
+    pipeline.parameters.close();
     if (pipeline.tables.isEmpty()) {
       throw new IllegalArgumentException("The job declares no output table.");
     }
     return new Graph(List.copyOf(pipeline.inputs), List.copyOf(pipeline.tables), loader);
+  }
+
+  /** Returns the values that the job was deployed with. */
+  public Parameters parameters() {
+    return parameters;
   }
 
   /** Returns the current records of an input: one for each key. */

@@ -12,13 +12,15 @@ import dev.deltaforge.testkit.sample.Search;
 import dev.deltaforge.testkit.sample.Simpler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** The search for a history of changes after which a job differs from a rerun. */
-record Histories(Job job, List<RandomInput> inputs) implements Search<List<Histories.Line>> {
+record Histories(Job job, Map<String, String> parameters, List<RandomInput> inputs)
+    implements Search<List<Histories.Line>> {
   private static final int RUNS = 4;
   private static final int MOST_CHANGES = 12;
 
@@ -43,7 +45,7 @@ record Histories(Job job, List<RandomInput> inputs) implements Search<List<Histo
 
   @Override
   public Optional<Fault> test(List<Line> history) {
-    try (JobDriver driver = JobDriver.of(job)) {
+    try (JobDriver driver = JobDriver.of(job, parameters)) {
       for (List<Line> run : byRun(history)) {
         run.stream()
             .collect(groupingBy(Line::input, TreeMap::new, mapping(Line::change, toList())))

@@ -19,14 +19,16 @@ import java.util.function.Function;
  */
 public final class JobCheck {
   private final Job job;
+  private final Map<String, String> parameters;
   private final List<Input<?>> inputs;
   private final Map<Class<?>, Function<Random, ? extends Record>> generators = new HashMap<>();
   private long seed;
   private int trials = 10;
 
-  private JobCheck(Job job) {
+  private JobCheck(Job job, Map<String, String> parameters) {
+    this.parameters = Map.copyOf(parameters);
     this.job = job;
-    this.inputs = Pipeline.graphOf(job).inputs();
+    this.inputs = Pipeline.graphOf(job, parameters).inputs();
     for (Input<?> input : inputs) {
       generators.put(input.type(), random -> RandomValues.of(input.type(), random));
     }
@@ -34,7 +36,12 @@ public final class JobCheck {
 
   /** Checks on records that are drawn from their types, and pass their inputs' checks. */
   public static JobCheck of(Job job) {
-    return new JobCheck(job);
+    return of(job, Map.of());
+  }
+
+  /** As {@link #of(Job)}, with the job's parameters. */
+  public static JobCheck of(Job job, Map<String, String> parameters) {
+    return new JobCheck(job, parameters);
   }
 
   /**
@@ -65,7 +72,7 @@ public final class JobCheck {
         inputs.stream().map(input -> new RandomInput(input, generators.get(input.type()))).toList();
     // Drawing and shrinking records runs their constructors and the inputs' checks.
     try (var unused = ContextLoader.set(job.getClass().getClassLoader())) {
-      new Histories(job, sources).run(seed, trials);
+      new Histories(job, parameters, sources).run(seed, trials);
     }
   }
 }

@@ -44,7 +44,12 @@ public final class JobDriver implements AutoCloseable {
 
   /** Starts a job on a new store and a runner, and closes both when it is closed. */
   public JobDriver(Job job, Store store, Runner runner) {
-    this.job = JobCode.of("under-test", job);
+    this(job, Map.of(), store, runner);
+  }
+
+  /** As {@link #JobDriver(Job, Store, Runner)}, with the job's parameters. */
+  public JobDriver(Job job, Map<String, String> parameters, Store store, Runner runner) {
+    this.job = JobCode.of("under-test", job, parameters);
     attach(store, runner);
     this.job.graph().inputs().forEach(input -> inputs.put(input.name(), new HashMap<>()));
     remember(0);
@@ -52,9 +57,14 @@ public final class JobDriver implements AutoCloseable {
 
   /** Starts a job on a store in a temporary folder, which is deleted on closing. */
   public static JobDriver of(Job job) {
+    return of(job, Map.of());
+  }
+
+  /** As {@link #of(Job)}, with the job's parameters. */
+  public static JobDriver of(Job job, Map<String, String> parameters) {
     Path folder = Path.of(System.getProperty("java.io.tmpdir"), "deltaforge-" + UUID.randomUUID());
     Store store = Store.create(new LocalStorage(folder), PARTITIONS);
-    JobDriver driver = new JobDriver(job, store, new ThreadRunner(store.storage(), 1));
+    JobDriver driver = new JobDriver(job, parameters, store, new ThreadRunner(store.storage(), 1));
     driver.temporary = Optional.of(folder.toFile());
     return driver;
   }

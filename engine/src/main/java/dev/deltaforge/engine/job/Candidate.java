@@ -38,7 +38,7 @@ final class Candidate {
     } catch (IOException e) {
       throw Origin.unreadable(e);
     }
-    graph = loader.graphOf(className);
+    graph = loader.graphOf(className, origin.parameters());
   }
 
   Origin origin() {

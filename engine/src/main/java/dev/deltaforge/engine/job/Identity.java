@@ -1,14 +1,20 @@
 package dev.deltaforge.engine.job;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
  * What makes a job the job it is, as one line: its class, Java's feature version, the format of
- * saved state, its jars' hashes in order, and the hash of its plan, as in {@code com.example.Count
- * java17 state1 count.jar=5f0c… plan:93be…}.
+ * saved state, its jars' hashes in order, its parameters, and the hash of its plan, as in {@code
+ * com.example.Count java17 state1 count.jar=5f0c… --top=20 plan:93be…}.
  */
 public final class Identity {
   /**
@@ -18,19 +24,40 @@ public final class Identity {
   private static final String STATE_FORMAT = "state6";
 
   private static final String PLAN = " plan:";
+  private static final String PARAMETER = "--";
+  private static final int LONGEST_SHOWN_VALUE = 40;
   private static final int FIRST_JAR = 3;
   private static final int HASH_DIGITS = 16;
 
   private Identity() {}
 
-  static String of(String className, List<StoredJar> jars, PlanFingerprint plan) {
+  static String of(
+      String className,
+      List<StoredJar> jars,
+      Map<String, String> parameters,
+      PlanFingerprint plan) {
     return jars.stream()
         .map(jar -> " " + jar.name() + "=" + jar.hash().substring(0, HASH_DIGITS))
         .collect(
             Collectors.joining(
                 "",
                 className + " java" + Runtime.version().feature() + " " + STATE_FORMAT,
-                PLAN + plan.hex()));
+                describe(parameters) + PLAN + plan.hex()));
+  }
+
+  /** The plan's hash would miss a value that {@code define} leaves in a static field. */
+  private static String describe(Map<String, String> parameters) {
+    StringBuilder words = new StringBuilder();
+    new TreeMap<>(parameters)
+        .forEach((name, value) -> words.append(" " + PARAMETER + name + "=" + asWord(value)));
+    return words.toString();
+  }
+
+  private static String asWord(String value) {
+    String word = URLEncoder.encode(value, StandardCharsets.UTF_8);
+    return word.length() <= LONGEST_SHOWN_VALUE
+        ? word
+        : "#" + HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(value));
   }
 
   static String withoutPlan(String identity) {
@@ -61,11 +88,12 @@ public final class Identity {
     return changes.isEmpty() ? "the order of its jars changed" : String.join(", and ", changes);
   }
 
+  /** Returns the names of jars and parameters. */
   private static List<String> jarsOnlyIn(List<String> these, List<String> those) {
     return these.stream()
         .skip(FIRST_JAR)
         .filter(jar -> !those.contains(jar))
-        .map(jar -> jar.replaceFirst("=.*", ""))
+        .map(jar -> jar.replaceFirst("=.*", "").replaceFirst("^" + PARAMETER, "the parameter "))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 }

@@ -8,26 +8,44 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.Names;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * A job, loaded.
  *
- * @param identity differs whenever the code, a library of it, the plan that it declares or Java's
- *     feature version does
+ * @param identity differs whenever the code, a library of it, a parameter, the plan that it
+ *     declares or Java's feature version does
  * @param className what another process loads to get the same job
  * @param jars the paths, within the store, of the jars that it loads that class from
+ * @param parameters what its {@code define} was given
  */
 public record JobCode(
-    String identity, Graph graph, String className, List<String> jars, PlanFingerprint plan) {
+    String identity,
+    Graph graph,
+    String className,
+    List<String> jars,
+    PlanFingerprint plan,
+    Map<String, String> parameters) {
   /** Makes a job whose identity the caller vouches for. */
   public JobCode(String identity, Graph graph, String className, List<String> jars) {
-    this(identity, graph, className, jars, PlanFingerprint.NONE);
+    this(identity, graph, className, jars, PlanFingerprint.NONE, Map.of());
   }
 
   /** Returns a job that is already on the class path, and so can run in this process only. */
   public static JobCode of(String identity, Job job) {
-    return new JobCode(identity, Pipeline.graphOf(job), job.getClass().getName(), List.of());
+    return of(identity, job, Map.of());
+  }
+
+  /** As {@link #of(String, Job)}, with parameters, which the identity must cover. */
+  public static JobCode of(String identity, Job job, Map<String, String> parameters) {
+    return new JobCode(
+        identity,
+        Pipeline.graphOf(job, parameters),
+        job.getClass().getName(),
+        List.of(),
+        PlanFingerprint.NONE,
+        parameters);
   }
 
   /** Returns the input with this name, which may be left out if the job has only one. */

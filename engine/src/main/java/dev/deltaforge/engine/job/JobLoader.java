@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.zip.ZipException;
@@ -74,10 +75,10 @@ final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   /** Runs a job's {@code define}. */
-  Graph graphOf(String className) {
+  Graph graphOf(String className, Map<String, String> parameters) {
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
-        return Pipeline.graphOf(job);
+        return Pipeline.graphOf(job, parameters);
       }
       throw unfit(className, "it does not implement " + Job.class.getName(), null);
     } catch (NoSuchMethodException | IllegalAccessException | InstantiationException e) {
@@ -88,6 +89,11 @@ final class JobLoader extends ClassLoader implements JobClasses {
       throw e;
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
       throw unfit(className, String.valueOf(e.getCause()), e);
+    } catch (IllegalArgumentException e) {
+      // The API reports a mistake in a declaration or a parameter this way, in whole sentences.
+      boolean ours =
+          e.getStackTrace().length > 0 && e.getStackTrace()[0].getClassName().startsWith(API);
+      throw unfit(className, ours ? e.getMessage() : e.toString(), e);
     } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
     }

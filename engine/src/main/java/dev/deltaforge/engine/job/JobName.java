@@ -6,22 +6,33 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
 import java.io.Serializable;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What an executor needs to load the driver's job from the store.
  *
  * @param steps the hashes of the driver's steps, by which an executor says where its plan differs
  */
-public record JobName(String identity, String className, List<String> jars, List<Long> steps)
+public record JobName(
+    String identity,
+    String className,
+    List<String> jars,
+    Map<String, String> parameters,
+    List<Long> steps)
     implements Serializable {
   public static JobName of(JobCode job) {
     return new JobName(
-        job.identity(), job.className(), List.copyOf(job.jars()), job.plan().hashes());
+        job.identity(),
+        job.className(),
+        List.copyOf(job.jars()),
+        Map.copyOf(job.parameters()),
+        job.plan().hashes());
   }
 
   /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
   public Graph load(FileSystem files) {
-    return Jobs.cached(identity, () -> checked(Jobs.define(files, className, jars))).graph();
+    return Jobs.cached(identity, () -> checked(Jobs.define(files, className, jars, parameters)))
+        .graph();
   }
 
   private JobCode checked(JobCode job) {

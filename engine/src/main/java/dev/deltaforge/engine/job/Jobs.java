@@ -23,8 +23,13 @@ public final class Jobs {
   private Jobs() {}
 
   /** Throws unless this job could be deployed to a new store. */
-  public static void check(String pipeline, List<Path> jars) {
-    var unused = new Candidate(Origin.of(pipeline, jars));
+  public static void check(String pipeline, List<Path> jars, Map<String, String> parameters) {
+    var unused = new Candidate(Origin.of(pipeline, jars, parameters));
+  }
+
+  /** As {@link #deploy(Store, String, List, Map)}, without parameters. */
+  public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
+    return deploy(store, pipeline, jars, Map.of());
   }
 
   /**
@@ -32,9 +37,12 @@ public final class Jobs {
    *
    * @param pipeline a class, or a name in a jar's {@code META-INF/deltaforge/jobs.properties}
    * @param jars the job's and its libraries'; none for a built-in job
+   * @param parameters all that the job is to have. Those of the job before it are not inherited
    */
-  public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
-    return load(store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars))));
+  public static JobCode deploy(
+      Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
+    return load(
+        store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars, parameters))));
   }
 
   /** Returns the job that was last deployed. It only reads the store. */
@@ -68,13 +76,15 @@ public final class Jobs {
   }
 
   /** Loads a job from its jars in the store, and runs its {@code define}. */
-  static JobCode define(FileSystem files, String className, List<String> jars) {
+  static JobCode define(
+      FileSystem files, String className, List<String> jars, Map<String, String> parameters) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     JobLoader loader = new JobLoader();
     stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
-    Graph graph = loader.graphOf(className);
+    Graph graph = loader.graphOf(className, parameters);
     PlanFingerprint plan = PlanFingerprint.of(graph, className);
-    return new JobCode(Identity.of(className, stored, plan), graph, className, jars, plan);
+    return new JobCode(
+        Identity.of(className, stored, parameters, plan), graph, className, jars, plan, parameters);
   }
 
   static JobCode cached(String key, Supplier<JobCode> load) {
@@ -92,10 +102,16 @@ public final class Jobs {
    * Each deployment is defined anew, even of the same jars, since its settings may have changed.
    */
   private static JobCode load(Store store, Deployment deployed) {
+    Map<String, String> parameters = deployed.origin().parameters();
     return cached(
-        deployed.deployedAtMillis() + " " + deployed.className() + " " + deployed.jars(),
+        deployed.deployedAtMillis()
+            + " "
+            + deployed.className()
+            + " "
+            + deployed.jars()
+            + parameters,
         () -> {
-          JobCode job = define(store.storage(), deployed.className(), deployed.jars());
+          JobCode job = define(store.storage(), deployed.className(), deployed.jars(), parameters);
           deployed.checkInputsOf(job.graph());
           return job;
         });

@@ -10,17 +10,29 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Where a job came from.
  *
  * @param pipeline a name that its jars declare, or a class
  * @param paths the user's jars; none for a built-in job
+ * @param parameters what its {@code define} is given. Version 0.1 recorded none
  */
-record Origin(String pipeline, List<String> paths) {
+record Origin(String pipeline, List<String> paths, Map<String, String> parameters) {
+  Origin {
+    parameters = parameters == null ? Map.of() : new TreeMap<>(parameters);
+  }
+
   static Origin of(String pipeline, List<Path> jars) {
+    return of(pipeline, jars, Map.of());
+  }
+
+  static Origin of(String pipeline, List<Path> jars, Map<String, String> parameters) {
     return new Origin(
-        pipeline, jars.stream().map(jar -> jar.toAbsolutePath().normalize().toString()).toList());
+        pipeline,
+        jars.stream().map(jar -> jar.toAbsolutePath().normalize().toString()).toList(),
+        parameters);
   }
 
   boolean isBuiltIn() {

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,7 @@ class JobsTest {
     Files.delete(jar);
 
     assertThat(Jobs.current(store)).isEqualTo(deployed);
-    assertThat(Jobs.define(store.storage(), "Mine", deployed.jars()).identity())
+    assertThat(Jobs.define(store.storage(), "Mine", deployed.jars(), Map.of()).identity())
         .isEqualTo(deployed.identity());
   }
 
@@ -182,9 +183,11 @@ class JobsTest {
     List<Path> jars = List.of(build(jar, "String id", "no spaces"));
 
     assertThatThrownBy(() -> Jobs.current(store)).hasMessageContaining("has no job");
-    assertThatThrownBy(() -> Jobs.check("mnie", jars)).hasMessageContaining("Did you mean 'mine'?");
-    assertThatThrownBy(() -> Jobs.check("mine", jars)).hasMessageContaining("'no spaces'");
-    assertThatThrownBy(() -> Jobs.check("mine", List.of(folder.resolve("absent.jar"))))
+    assertThatThrownBy(() -> Jobs.check("mnie", jars, Map.of()))
+        .hasMessageContaining("Did you mean 'mine'?");
+    assertThatThrownBy(() -> Jobs.check("mine", jars, Map.of()))
+        .hasMessageContaining("'no spaces'");
+    assertThatThrownBy(() -> Jobs.check("mine", List.of(folder.resolve("absent.jar")), Map.of()))
         .hasMessageContaining("There is no jar at");
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -217,6 +218,6 @@ class PlanIdentityTest {
 
   private JobCode inAnotherProcess(String setting) {
     System.setProperty(SETTING, setting);
-    return Jobs.define(store.storage(), "Mine", usual.jars());
+    return Jobs.define(store.storage(), "Mine", usual.jars(), Map.of());
   }
 }

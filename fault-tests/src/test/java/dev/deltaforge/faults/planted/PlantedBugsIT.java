@@ -138,7 +138,7 @@ class PlantedBugsIT {
             new Bug(
                 "cli",
                 "DeployCommand",
-                "Jobs.deploy(store, job.pipeline, job.jars)",
+                "Jobs.deploy(store, job.pipeline, job.jars, job.parameters)",
                 "Jobs.current(store)"));
 
     assertThat(brokenIn(report))

@@ -20,7 +20,7 @@ public final class DeployCommand extends Subcommand {
   @Override
   public Integer call() {
     try (Store store = Store.open(Storage.at(job.store))) {
-      JobCode code = Jobs.deploy(store, job.pipeline, job.jars);
+      JobCode code = Jobs.deploy(store, job.pipeline, job.jars, job.parameters);
       boolean changed = !code.identity().equals(store.head().job());
       return report(
           new Deployed(code.className(), changed),

@@ -32,9 +32,9 @@ public final class InitCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    Jobs.check(job.pipeline, job.jars);
+    Jobs.check(job.pipeline, job.jars, job.parameters);
     try (Store store = withoutJob(Storage.at(job.store))) {
-      JobCode code = Jobs.deploy(store, job.pipeline, job.jars);
+      JobCode code = Jobs.deploy(store, job.pipeline, job.jars, job.parameters);
       Created created =
           new Created(
               store.storage().location(),

@@ -3,6 +3,8 @@ package dev.deltaforge.cli.command.operate;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,4 +25,10 @@ final class JobOptions {
       paramLabel = "JAR",
       description = "The jar of your own job. Repeat it for each library.")
   List<Path> jars = new ArrayList<>();
+
+  @Option(
+      names = "--param",
+      paramLabel = "K=V",
+      description = "A value for the job's define(). Give them all each time: none is inherited.")
+  Map<String, String> parameters = new TreeMap<>();
 }
