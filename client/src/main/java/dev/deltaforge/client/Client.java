@@ -92,7 +92,7 @@ public final class Client {
 
   /** Uploads one file of a future batch. Returns a receipt that any machine can {@link #accept}. */
   public String stage(String input, Path file) {
-    return new Uploads(servers).stage(input, file, 0);
+    return new Uploads(servers).stage(input, null, file, 0);
   }
 
   /** Accepts staged files, in this order, as one batch: all of them or none. */

@@ -8,6 +8,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.StringJoiner;
 
 /** A request that is not yet addressed, and can be sent to any server any number of times. */
@@ -15,6 +17,7 @@ final class Request {
   private final String method;
   private final String path;
   private final StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+  private final Map<String, String> headers = new HashMap<>();
   private BodyPublisher body = BodyPublishers.noBody();
 
   /** Each {@code %s} in {@code path} stands for one of {@code segments}. */
@@ -31,6 +34,14 @@ final class Request {
     return this;
   }
 
+  /** Adds a header whose value is percent-encoded, unless {@code value} is null. */
+  Request withHeader(String name, Object value) {
+    if (value != null) {
+      headers.put(name, encode(value));
+    }
+    return this;
+  }
+
   Request sending(BodyPublisher content) {
     body = content;
     return this;
@@ -41,7 +52,9 @@ final class Request {
   }
 
   HttpRequest.Builder to(URI server) {
-    return HttpRequest.newBuilder(URI.create(server + path + query)).method(method, body);
+    var request = HttpRequest.newBuilder(URI.create(server + path + query)).method(method, body);
+    headers.forEach(request::header);
+    return request;
   }
 
   @Override

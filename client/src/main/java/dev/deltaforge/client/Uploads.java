@@ -40,13 +40,18 @@ final class Uploads {
     }
     List<Supplier<String>> uploads =
         IntStream.range(0, files.size())
-            .<Supplier<String>>mapToObj(i -> () -> stage(batch.input(), files.get(i), i))
+            .<Supplier<String>>mapToObj(
+                i -> () -> stage(batch.input(), batch.id(), files.get(i), i))
             .toList();
     return accept(batch, Parallel.call(AT_ONCE, uploads));
   }
 
-  String stage(String input, Path file, int offset) {
-    Request request = withFile(new Request("POST", "/v1/inputs/%s/files", input), file);
+  /** The batch's id may be null. It goes in a header, which a server of release 0.1 ignores. */
+  String stage(String input, String batch, Path file, int offset) {
+    Request request =
+        withFile(
+            new Request("POST", "/v1/inputs/%s/files", input).withHeader("DeltaForge-Batch", batch),
+            file);
     return servers.ask(request, JsonNode.class, offset).path("receipt").asText();
   }
 

@@ -91,7 +91,7 @@ final class NextVersion implements AutoCloseable {
               .start(base, state(), pending, destination());
       Pending lines = Pending.of(start.batches());
       Destination destination =
-          new Dictionaries(store.storage(), run.runner().thresholds().blobs())
+          new Dictionaries(store.storage(), run.runner().thresholds().blobs(), run.schemas())
               .addTo(destination(), run.job().graph().inputs(), start.state(), lines, choice);
       Outcome outcome = run.compute(start.state(), lines, choice, destination);
       return start.finish(outcome).withOverdueMerges(run.merger(), destination());

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The accepted batches and the published versions in one directory. Thread-safe, and any number of
@@ -79,17 +80,38 @@ public final class Store implements AutoCloseable {
 
   /** Replaces the description of the current job. */
   public void deploy(byte[] job) {
-    Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
-    ledger.deployment().update(before -> next);
+    ledger.deployment().update(before -> before.withJob(job));
   }
 
   /** Replaces the description of the job if the current one passes, and says whether it did. */
   public boolean deployIf(Predicate<byte[]> current, byte[] job) {
-    Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
+    Ledger.Deployment after =
+        ledger
+            .deployment()
+            .update(
+                before ->
+                    current.test(Base64.getDecoder().decode(before.job()))
+                        ? before.withJob(job)
+                        : before);
+    return after.equals(after.withJob(job));
+  }
+
+  /** Returns the confirmed description of the inputs' schemas, which the store does not read. */
+  public Optional<byte[]> schemas() {
+    return ledger.deployment().get().schemaBytes();
+  }
+
+  /** As {@link #schemas}, but cheaper, and so during a failover it may lag. */
+  public Optional<byte[]> peekSchemas() {
+    return ledger.deployment().peek().schemaBytes();
+  }
+
+  /** Commits a change to the schemas, anew after each lost race, and returns the result. */
+  public Optional<byte[]> updateSchemas(UnaryOperator<Optional<byte[]>> change) {
     return ledger
         .deployment()
-        .update(before -> current.test(Base64.getDecoder().decode(before.job())) ? next : before)
-        .equals(next);
+        .update(before -> before.withSchemas(change.apply(before.schemaBytes())))
+        .schemaBytes();
   }
 
   /** Starts a batch. */
@@ -130,6 +152,11 @@ public final class Store implements AutoCloseable {
   /** Returns the confirmed input version that the batch with this id made, if there is one. */
   public Optional<Long> acceptedAs(String id) {
     return ledger.batches().receipt(id).map(Receipt::number);
+  }
+
+  /** Returns the {@link Batch#content} of the accepted batch with this id, if there is one. */
+  public Optional<String> contentOf(String id) {
+    return ledger.batches().receipt(id).map(Receipt::content);
   }
 
   /**

@@ -72,7 +72,7 @@ public final class Exporter {
     List<Shard> inputs =
         names.stream()
             .distinct()
-            .map(name -> Shard.ofInput(store, number, job.graph(), name, 0, 1))
+            .map(name -> Shard.ofInput(store, number, job, name, 0, 1))
             .toList();
     return export(store.version(number), all, inputs, Format.JSONL, out);
   }

@@ -4,6 +4,9 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.BatchSchema;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.state.KeptRecords;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.Store;
@@ -34,32 +37,39 @@ import java.util.function.Supplier;
  *
  * @param table for an input, a table with its name, fields and digest
  * @param end the partition after its last
+ * @param schema the input's, or null for a table
  */
 public record Shard(
-    Table table, SignedSegments segments, List<BlobFile> blobs, int first, int end, boolean isInput)
+    Table table,
+    SignedSegments segments,
+    List<BlobFile> blobs,
+    int first,
+    int end,
+    InputSchema schema)
     implements Serializable {
 
   /** Returns one of {@code count} shards that together hold each row of a version's table once. */
   public static Shard of(Store store, long version, String name, int number, int count) {
     Table table = store.version(version).table(name);
     SignedSegments segments = store.kept().peekTable(version, name);
-    return new Shard(table, segments, List.of(), 0, store.partitions(), false).cut(number, count);
+    return new Shard(table, segments, List.of(), 0, store.partitions(), null).cut(number, count);
   }
 
   /** As {@link #of}, for the records that a version keeps of one of the job's inputs. */
   public static Shard ofInput(
-      Store store, long version, Graph job, String name, int number, int count) {
-    Input<?> input = inputOf(job, name);
+      Store store, long version, JobCode job, String name, int number, int count) {
+    Input<?> input = inputOf(job.graph(), name);
     State state = store.state(version);
     String set = Sets.records(name);
-    Table table = new Table(name, input.shape(), input.keyFields(), state.contentDigest(set));
+    InputSchema schema = new BatchSchema(store, job.identity(), input).preview();
+    Table table = new Table(name, schema.current(), input.keyFields(), state.contentDigest(set));
     return new Shard(
             table,
             SignedSegments.of(state.segments(set)),
             state.blobFiles(set),
             0,
             store.partitions(),
-            true)
+            schema)
         .cut(number, count);
   }
 
@@ -84,7 +94,7 @@ public record Shard(
     int from = Lanes.first(number, count, end);
     int to = Lanes.first(number + 1, count, end);
     List<BlobFile> ownBlobs = blobs.stream().filter(b -> b.overlaps(from, to - 1)).toList();
-    return new Shard(table, segments.within(from, to - 1), ownBlobs, from, to, isInput);
+    return new Shard(table, segments.within(from, to - 1), ownBlobs, from, to, schema);
   }
 
   /** Returns about how many bytes it has to read. */
@@ -107,10 +117,11 @@ public record Shard(
 
   Digest write(RowSink sink, FileSystem files, Function<String, SignedSegments> tables)
       throws IOException {
+    boolean isInput = schema != null;
     Supplier<SignedSegments> current =
         () -> isInput ? segments : tables.apply(table.name()).within(first, end - 1);
     Digest.Sum written = new Digest.Sum();
-    KeptRecords records = new KeptRecords(table.shape(), table.shape().first(table.keyFields()));
+    KeptRecords records = isInput ? new KeptRecords(schema) : null;
     RowWriter record = new RowWriter();
     RowWriter row = new RowWriter();
     try (SegmentReader reader = new SegmentReader(files)) {

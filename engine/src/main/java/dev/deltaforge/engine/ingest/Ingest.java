@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.omit.CheckCaches;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Parser;
@@ -10,9 +11,11 @@ import dev.deltaforge.engine.ingest.source.Incoming;
 import dev.deltaforge.engine.ingest.stream.Buffers;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.ingest.stream.Reception;
-import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.schema.BatchSchema;
+import dev.deltaforge.engine.schema.InputFormat;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.Accepted;
@@ -128,7 +131,12 @@ public final class Ingest implements AutoCloseable {
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
   public Staged stage(String input, String name, Packing packing, InputStream sent) {
-    try (Intake intake = begin(Submission.fresh().withInput(input))) {
+    return stage(Submission.fresh().withInput(input), name, packing, sent);
+  }
+
+  /** As the other {@code stage}. With the batch's id, a repeat is recognised after a deployment. */
+  public Staged stage(Submission batch, String name, Packing packing, InputStream sent) {
+    try (Intake intake = begin(batch)) {
       Staged staged = receive(intake, name, packing, sent);
       intake.upload().keep();
       return staged;
@@ -142,18 +150,24 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
+  /** Returns the schema that a batch for one of the job's inputs would be parsed in now. */
+  public InputSchema schemaOf(JobCode of, Input<?> input) {
+    return new BatchSchema(store, of.identity(), input).preview();
+  }
+
   @Override
   public void close() {
     workers.close();
   }
 
   /**
-   * An input's fields are fixed once the store has a batch. Until then, ask twice what they are.
+   * Until the store has a batch, a deployment replaces the schemas without saving the old ones. So
+   * ask twice what the job is.
    */
   private Intake begin(Submission submission) {
     boolean fixed = hasBatches;
     JobCode now = job.get();
-    return new Intake(store, now, fixed ? () -> now : job, submission);
+    return Intake.begin(store, now, fixed ? () -> now : job, submission);
   }
 
   private List<Parsed> parse(Intake intake, List<FileSource> files, Optional<Runner> runner) {
@@ -178,11 +192,11 @@ public final class Ingest implements AutoCloseable {
       Submission submission, String format, Packing packing, InputStream sent, Spool spool) {
     try (Intake intake = begin(submission);
         OnlyNewUpload upload = new OnlyNewUpload(intake, checkCaches, spool)) {
-      if (!format.equals(InputFormat.of(intake.input()))) {
+      if (!format.equals(intake.schema().format())) {
         throw new DeltaForgeException(
             ErrorCode.BAD_INPUT,
             "The input's format is %s, not %s. None of the batch was accepted."
-                .formatted(InputFormat.of(intake.input()), format));
+                .formatted(intake.schema().format(), format));
       }
       Parser parser = parser(intake, intake.recipe(List.of()));
       OnlyNewAnswer answer =

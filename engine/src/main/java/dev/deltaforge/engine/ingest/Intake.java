@@ -5,10 +5,14 @@ import dev.deltaforge.engine.ingest.Submission.Kind;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Recipe;
 import dev.deltaforge.engine.ingest.source.FileSource;
-import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.BatchSchema;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Layout;
@@ -24,6 +28,7 @@ import java.util.stream.Stream;
  * One batch on its way in. Closing it deletes its files, unless they were accepted or kept.
  *
  * @param later the job that the store has when the batch is offered
+ * @param schema the one in which its lines are parsed
  */
 record Intake(
     Store store,
@@ -31,11 +36,20 @@ record Intake(
     Supplier<JobCode> later,
     Submission submission,
     Input<?> input,
+    InputSchema schema,
     Upload upload)
     implements AutoCloseable {
 
-  Intake(Store store, JobCode job, Supplier<JobCode> later, Submission submission) {
-    this(store, job, later, submission, job.input(submission.input()), store.upload());
+  static Intake begin(Store store, JobCode job, Supplier<JobCode> later, Submission submission) {
+    Input<?> input = job.input(submission.input());
+    InputSchema now = new BatchSchema(store, job.identity(), input).save();
+    InputSchema schema = firstTry(store, submission, now).map(now::asOf).orElse(now);
+    return new Intake(store, job, later, submission, input, schema, store.upload());
+  }
+
+  /** Returns all that decides whether a line is accepted, and what is kept of it. */
+  String rules() {
+    return BatchContent.inVersion(job.identity(), schema.number());
   }
 
   /** Says how to parse the batch, of which these files are known beforehand. */
@@ -44,7 +58,8 @@ record Intake(
     // or if they stay, as a snapshot's do.
     boolean compress = isSnapshot() || BatchFiles.isUrl(store.storage().location());
     return new Recipe(
-        job.identity(),
+        rules(),
+        schema,
         store.secret(),
         upload.folder(),
         compress ? Layout.BULKY : Layout.PASSING,
@@ -53,13 +68,13 @@ record Intake(
   }
 
   Staged staged(Parsed lines) {
-    return new Staged(input.name(), InputFormat.of(input), lines);
+    return new Staged(input.name(), schema.format(), schema.number(), lines);
   }
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
   Batch batch(List<Staged> files) {
     Input<?> now = later.get().input(Optional.of(input.name()));
-    files.forEach(file -> file.checkFits(now));
+    int version = checkSchemas(files, now);
     Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
     // A repeat deletes nothing, and must not be told that it was refused.
     if (submission.kind() == Kind.SNAPSHOT && store.acceptedAs(submission.id()).isEmpty()) {
@@ -68,7 +83,7 @@ record Intake(
     return new Batch(
         submission.id(),
         input.name(),
-        contentOf(lines),
+        contentOf(lines, version),
         isSnapshot(),
         Instant.now(),
         lines.parts(),
@@ -80,10 +95,15 @@ record Intake(
    * snapshot implies. Its content is that of the submission, so that a repeat is a duplicate.
    */
   Batch asChanges(Staged file, List<Part> deletes) {
-    file.checkFits(later.get().input(Optional.of(input.name())));
+    int version = checkSchemas(List.of(file), later.get().input(Optional.of(input.name())));
     List<Part> parts = Stream.concat(file.lines().parts().stream(), deletes.stream()).toList();
     return new Batch(
-        submission.id(), input.name(), contentOf(file.lines()), false, Instant.now(), parts);
+        submission.id(),
+        input.name(),
+        contentOf(file.lines(), version),
+        false,
+        Instant.now(),
+        parts);
   }
 
   @Override
@@ -91,8 +111,42 @@ record Intake(
     upload.close();
   }
 
-  private String contentOf(Parsed lines) {
-    return (isSnapshot() ? "snapshot-" : "") + lines.content().text();
+  /** Refuses files that a deployment has overtaken, and returns the batch's schema version. */
+  private int checkSchemas(List<Staged> files, Input<?> declared) {
+    InputSchema now = Schemas.in(store).of(declared);
+    files.forEach(file -> file.checkFits(declared.name(), now));
+    Optional<Integer> firstTry = firstTry(store, submission, now);
+    if (firstTry.isPresent()) {
+      return firstTry.get();
+    }
+    for (Staged file : files) {
+      if (!now.losesNothingIn(file.schemaVersion())) {
+        // To repeat the request helps only if the request itself has brought the lines.
+        boolean parsedNow = file.schemaVersion() == schema.number();
+        throw new DeltaForgeException(
+            parsedNow ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_USAGE,
+            """
+            The input '%s' gained a field while batch '%s' was being sent, and the batch would \
+            lack it. None of the batch was accepted. Send its files again."""
+                .formatted(input.name(), submission.id()));
+      }
+    }
+    return files.stream().mapToInt(Staged::schemaVersion).max().orElse(now.number());
+  }
+
+  /** Returns the schema version in which this id was accepted, if that can make a difference. */
+  private static Optional<Integer> firstTry(Store store, Submission submission, InputSchema now) {
+    return now.number() == 0
+        ? Optional.empty()
+        : store
+            .contentOf(submission.id())
+            .map(BatchContent::versionOf)
+            .filter(version -> version <= now.number());
+  }
+
+  private String contentOf(Parsed lines, int version) {
+    return BatchContent.inVersion(
+        (isSnapshot() ? "snapshot-" : "") + lines.content().text(), version);
   }
 
   private boolean isSnapshot() {

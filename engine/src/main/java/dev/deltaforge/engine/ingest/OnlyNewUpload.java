@@ -38,8 +38,7 @@ final class OnlyNewUpload implements AutoCloseable {
     this.caches = caches;
     this.spool = spool;
     claims =
-        new Claims(
-            intake.store(), intake.job().identity(), intake.input().name(), spool, caches.budget());
+        new Claims(intake.store(), intake.rules(), intake.input().name(), spool, caches.budget());
   }
 
   /** Writes the lines that were sent, and checks the claims of the others. */

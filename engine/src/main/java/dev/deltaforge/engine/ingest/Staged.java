@@ -1,8 +1,7 @@
 package dev.deltaforge.engine.ingest;
 
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parsed;
-import dev.deltaforge.engine.job.InputFormat;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 
@@ -11,16 +10,19 @@ import dev.deltaforge.store.error.ErrorCode;
  * so it must not be taken from a client on trust.
  *
  * @param format how the input's records were encoded
+ * @param schemaVersion the number of that format among the input's
  */
-public record Staged(String input, String format, Parsed lines) {
-  void checkFits(Input<?> wanted) {
-    if (!input.equals(wanted.name()) || !format.equals(InputFormat.of(wanted))) {
+public record Staged(String input, String format, int schemaVersion, Parsed lines) {
+  void checkFits(String wanted, InputSchema schema) {
+    if (!input.equals(wanted)
+        || schemaVersion > schema.number()
+        || !format.equals(schema.asOf(schemaVersion).format())) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
           A file was read for the input '%s' as %s, but the batch is for '%s' as %s. \
           None of the batch was accepted. Send its files again."""
-              .formatted(input, format, wanted.name(), InputFormat.of(wanted)));
+              .formatted(input, format, wanted, schema.format()));
     }
   }
 }

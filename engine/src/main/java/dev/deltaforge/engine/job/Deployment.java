@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.schema.InputFormat;
+import dev.deltaforge.engine.schema.SchemaChange;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
  * The job that a store runs, as the store records it.
  *
  * @param jars the copies of the jars at its origin
- * @param inputs the format of each input that this job or an earlier one declared
+ * @param inputs the format in which this job, or else the latest earlier one, declared each input
  * @param codes this job's code and that of the latest ones before it, newest first
  */
 @JsonIgnoreProperties("stamps") // Version 0.1 recorded the sizes and times of the jars.
@@ -99,17 +101,12 @@ record Deployment(
   }
 
   private static Deployment after(Optional<Deployment> last, Store store, Candidate job) {
+    schemaChange(last, store, job).commit(store);
     Map<String, String> inputs = new TreeMap<>();
     if (last.isPresent() && store.accepted() > 0) {
       inputs.putAll(last.get().inputs);
     }
-    for (Input<?> input : job.graph().inputs()) {
-      String format = InputFormat.of(input);
-      String kept = inputs.put(input.name(), format);
-      if (kept != null && !kept.equals(format)) {
-        throw otherFormat(input.name(), format, kept);
-      }
-    }
+    job.graph().inputs().forEach(input -> inputs.put(input.name(), InputFormat.of(input)));
     return new Deployment(
         job.origin(),
         System.currentTimeMillis(),
@@ -120,6 +117,21 @@ record Deployment(
             .distinct()
             .limit(REMEMBERED_CODES)
             .toList());
+  }
+
+  /** Returns what deploying {@code job} after {@code last} would do to the inputs' schemas. */
+  static SchemaChange schemaChange(Optional<Deployment> last, Store store, Candidate job) {
+    String live = store.head().job();
+    return new SchemaChange(
+        job.graph(),
+        last.map(Deployment::inputs).orElse(Map.of()),
+        last.filter(it -> it.hasCodeOf(live)).isPresent());
+  }
+
+  private boolean hasCodeOf(String identity) {
+    List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
+    String own = Identity.of(className, stored, origin.parameters(), PlanFingerprint.NONE);
+    return Identity.withoutPlan(own).equals(Identity.withoutPlan(identity));
   }
 
   private static Optional<Version> releaseOf(Collection<StoredJar> jars) {
@@ -140,15 +152,5 @@ record Deployment(
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static DeltaForgeException otherFormat(String input, String declared, String kept) {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        """
-        Cannot deploy this job: it declares its input '%s' as %s, but the store keeps %s, and \
-        no other fields. The store still has its old job.
-        Give the input a new name, or start a new store, and submit the records again."""
-            .formatted(input, declared, kept));
   }
 }

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator;
 
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.Part;
@@ -21,6 +22,7 @@ import java.util.Set;
  * @param replaced the inputs whose pending parts are all that they are now to hold
  * @param timelines by input, the pending snapshots, quarantines and releases
  * @param spreadKeys by operator, the sorted hashes of keys that have values away from home
+ * @param schemas the versions in which the inputs' records may be stored
  * @param salt a secret of the store's, for hashes that input must not be able to aim at
  * @param sampleEvery in a dry run, of how many changed records one is mapped; otherwise 0
  */
@@ -35,6 +37,7 @@ public record Assignment(
     Set<String> replaced,
     Map<String, Timeline> timelines,
     Map<String, long[]> spreadKeys,
+    Schemas schemas,
     long salt,
     int sampleEvery)
     implements Serializable {
@@ -54,6 +57,7 @@ public record Assignment(
         replaced,
         timelines,
         spreadKeys,
+        schemas,
         salt,
         stride);
   }

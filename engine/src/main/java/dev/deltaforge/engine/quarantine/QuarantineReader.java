@@ -8,6 +8,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.input.KeyHistory;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.state.KeptRecords;
 import dev.deltaforge.engine.state.QuarantineNote;
 import dev.deltaforge.engine.state.QuarantinedRow;
@@ -63,11 +64,11 @@ final class QuarantineReader implements AutoCloseable {
   }
 
   /** Returns the record as a JSON object, which {@code submit} would take. */
-  Optional<byte[]> json(RecordKey key) {
-    KeptRecords records = new KeptRecords(input.shape(), input.keyShape());
+  Optional<byte[]> json(RecordKey key, InputSchema schema) {
+    KeptRecords records = new KeptRecords(schema);
     return key.findIn(reader.set(segments))
         .map(row -> records.asTableRow(row.row(), QuarantinedRow.recordEnd(row), new RowWriter()))
-        .map(record -> render(input.shape(), record.bytes()));
+        .map(record -> render(schema.current(), record.bytes()));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.run.Pending;
+import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
@@ -76,7 +77,7 @@ public record Quarantines(Store store, JobCode job) {
         head -> {
           try (var reader = new QuarantineReader(store, store.state(head.number()), input)) {
             return reader
-                .json(keys.get(0))
+                .json(keys.get(0), new BatchSchema(store, job.identity(), input).preview())
                 .orElseThrow(
                     () ->
                         new DeltaForgeException(

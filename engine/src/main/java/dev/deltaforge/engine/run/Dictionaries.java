@@ -5,6 +5,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Thresholds;
@@ -29,13 +30,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds the dictionary that each input's new bodies are to be compressed with: the one that its
  * blob files use, or else a new one, if the run has enough records of a size that gains from it.
  */
-public record Dictionaries(FileSystem files, Thresholds.Blobs thresholds) {
+public record Dictionaries(
+    FileSystem files, Thresholds.Blobs thresholds, Supplier<Schemas> schemas) {
   private static final int SAMPLED_PARTS = 8;
 
   /** Returns the destination with dictionaries. A new one is written to its folder for input. */
@@ -102,7 +105,7 @@ public record Dictionaries(FileSystem files, Thresholds.Blobs thresholds) {
 
     void addFrom(Part part, SegmentReader reader, long upToBytes) {
       RowWriter record = new RowWriter();
-      try (Bodies lines = new Bodies(reader, part, input)) {
+      try (Bodies lines = new Bodies(reader, part, input, schemas.get())) {
         for (Cursor line = reader.cursor(part.index()); seenBytes < upToBytes && line.next(); ) {
           boolean isUpsert = keyEnd(line.row(), Parts.HEADER) < line.length();
           if (isUpsert) {

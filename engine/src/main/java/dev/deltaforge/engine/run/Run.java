@@ -8,6 +8,7 @@ import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Tracker;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
@@ -16,12 +17,19 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Computes the state that follows from a state and pending batches. Publishes nothing. */
-public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker tracker) {
+public record Run(
+    Runner runner,
+    JobCode job,
+    int partitions,
+    long salt,
+    Supplier<Schemas> schemas,
+    Tracker tracker) {
   public static Run on(Store store, Runner runner, JobCode job, Tracker tracker) {
     long salt = ByteBuffer.wrap(store.secret()).getLong();
-    return new Run(runner, job, store.partitions(), salt, tracker);
+    return new Run(runner, job, store.partitions(), salt, () -> Schemas.in(store), tracker);
   }
 
   public Merger merger() {
@@ -53,6 +61,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker
             pending.byLane(runner, lanes, base),
             destination,
             base,
+            schemas.get(),
             salt,
             wish.isFull());
     Choice choice = wish;

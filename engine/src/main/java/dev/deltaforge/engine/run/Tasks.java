@@ -3,6 +3,7 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.operator.Assignment;
 import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Thresholds;
@@ -31,6 +32,7 @@ record Tasks(
     Map<Integer, Map<String, Map<Integer, Part>>> partsByLane,
     Destination destination,
     State base,
+    Schemas schemas,
     long salt,
     boolean full) {
   private static final int MOST_FILES_READ_IN_PLACE = 256;
@@ -69,6 +71,7 @@ record Tasks(
                     Set.copyOf(pending.replaced()),
                     stage <= Plan.SIEVE ? pending.timelines() : Map.of(),
                     spreadKeys,
+                    schemas,
                     salt,
                     0))
         .map(assignment -> new StageTask(stage, assignment, destination, handsOver))
@@ -81,7 +84,7 @@ record Tasks(
         !choice.isFull() && mappedBytes > thresholds.spills().ownTableFileBytes() * lanes.count();
     Destination files = separatesTables ? destination.separatingTables() : destination;
     return new Tasks(
-        plan, thresholds, lanes, pending, partsByLane, files, base, salt, choice.isFull());
+        plan, thresholds, lanes, pending, partsByLane, files, base, schemas, salt, choice.isFull());
   }
 
   /**

@@ -148,7 +148,7 @@ class JobsTest {
     build(jar, "String id, long size", "second");
 
     assertThatThrownBy(() -> Jobs.deploy(store, "Mine", List.of(jar)))
-        .hasMessageContainingAll("{id: string, size: long}", "keeps {id: string} keyed by [id]");
+        .hasMessageContainingAll("the field 'size' is required", "export --input rows");
     assertThat(table(Jobs.current(store))).isEqualTo("first");
   }
 

@@ -12,8 +12,8 @@ import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submission.Kind;
 import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.ingest.stream.Packing;
-import dev.deltaforge.engine.job.InputFormat;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
@@ -22,6 +22,8 @@ import io.javalin.http.Context;
 import io.javalin.http.Header;
 import io.javalin.http.UnsupportedMediaTypeResponse;
 import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,21 +57,23 @@ public final class BatchRoutes {
   }
 
   private void inputs(Context request) throws IOException {
-    var inputs = job.get().graph().inputs().stream().map(InputDescription::of);
+    JobCode now = job.get();
+    var inputs =
+        now.graph().inputs().stream().map(it -> InputDescription.of(it, ingest.schemaOf(now, it)));
     Answers.json(request, Map.of("inputs", inputs.toList()));
   }
 
   /** What a client must know to tell whether a record has changed. */
   private record InputDescription(
       String name, List<String> fields, List<String> key, String deleteMarker, String format) {
-    static InputDescription of(Input<?> input) {
-      List<String> fields = input.shape().names();
+    static InputDescription of(Input<?> input, InputSchema schema) {
+      List<String> fields = schema.current().names();
       return new InputDescription(
           input.name(),
           fields,
           fields.subList(0, input.keyFields()),
           input.deleteMarker(),
-          InputFormat.of(input));
+          schema.format());
     }
   }
 
@@ -99,9 +103,9 @@ public final class BatchRoutes {
   }
 
   private void stage(Context request) throws IOException {
-    Staged staged =
-        ingest.stage(
-            request.pathParam("input"), name(request), packing(request), request.bodyInputStream());
+    String id = batchId(request).orElseGet(() -> Submission.fresh().id());
+    Submission batch = new Submission(id, Optional.of(request.pathParam("input")), Kind.CHANGES);
+    Staged staged = ingest.stage(batch, name(request), packing(request), request.bodyInputStream());
     Answers.json(request, Map.of("receipt", receipts.issue(WIRE.write(staged))));
   }
 
@@ -133,6 +137,15 @@ public final class BatchRoutes {
         request.pathParam("id"),
         Optional.of(request.pathParam("input")),
         given.flag("snapshot") ? snapshot : Kind.CHANGES);
+  }
+
+  private static Optional<String> batchId(Context request) {
+    try {
+      return Optional.ofNullable(request.header("DeltaForge-Batch"))
+          .map(id -> URLDecoder.decode(id, StandardCharsets.UTF_8));
+    } catch (IllegalArgumentException e) {
+      throw new BadRequestResponse("The header DeltaForge-Batch must be percent-encoded.");
+    }
   }
 
   /** The name tells the format, and appears in messages. No file is ever opened by it. */

@@ -68,7 +68,7 @@ public record RecoveryRoutes(
         Shard.ofInput(
             store,
             version,
-            job.get().graph(),
+            job.get(),
             request.pathParam("input"),
             (int) given.pathNumber("shard", TableRoutes.MOST_SHARDS),
             given.count("of", 1, TableRoutes.MOST_SHARDS));

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.ledger;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -12,7 +13,9 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** All that one store has on record: what was fixed when it was made, and its four logs. */
@@ -29,8 +32,26 @@ public record Ledger(
   private static final String DEPLOYMENT = "/deployment";
   private static final String UNFINISHED = ".new-";
 
-  /** The description of the current job in Base64, or null before the first. */
-  public record Deployment(String job) {}
+  /**
+   * What the engine saves about its job, in Base64.
+   *
+   * @param job its description, or null before the first
+   * @param schemas those of its inputs, or null while none has changed. It is then left out, so
+   *     release 0.1 refuses only a store whose records it could not read
+   */
+  public record Deployment(String job, @JsonInclude(JsonInclude.Include.NON_NULL) String schemas) {
+    public Deployment withJob(byte[] next) {
+      return new Deployment(Base64.getEncoder().encodeToString(next), schemas);
+    }
+
+    public Deployment withSchemas(Optional<byte[]> next) {
+      return new Deployment(job, next.map(Base64.getEncoder()::encodeToString).orElse(null));
+    }
+
+    public Optional<byte[]> schemaBytes() {
+      return Optional.ofNullable(schemas).map(Base64.getDecoder()::decode);
+    }
+  }
 
   /** Writes the logs aside, and puts them in place in one step: a store exists whole or not. */
   public static void create(Storage storage, Charter charter, Instant now) {
@@ -44,7 +65,7 @@ public record Ledger(
     BatchLog.create(storage, logs + BATCHES);
     VersionLog.create(storage, logs + VERSIONS, now);
     Register.create(storage, logs + UPKEEP, Upkeep.NEW);
-    Register.create(storage, logs + DEPLOYMENT, new Deployment(null));
+    Register.create(storage, logs + DEPLOYMENT, new Deployment(null, null));
     if (!storage.move(logs, Folders.LOGS)) {
       storage.delete(List.of(logs));
       throw alreadyThere(storage);

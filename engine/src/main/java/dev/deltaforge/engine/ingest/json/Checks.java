@@ -5,6 +5,8 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.schema.BodyDecoder;
+import dev.deltaforge.engine.schema.InputSchema;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,15 +21,18 @@ public final class Checks<T extends Record> {
   private final Codec<T> records;
   private final List<Codec<?>> keyFields;
   private final KeyScales keyScales;
+  private final BodyDecoder bodies;
+  private final RowWriter body = new RowWriter();
   private final RowWriter row = new RowWriter();
   private final RowReader in = new RowReader();
 
   /** The checks, and the constructors of the records that they see, run under {@code loader}. */
-  public Checks(Input<T> input, ClassLoader loader) {
+  public Checks(Input<T> input, InputSchema schema, ClassLoader loader) {
     this.loader = loader;
     this.input = input;
     records = Codec.of(input.type());
     keyScales = new KeyScales(input.shape(), input.keyShape());
+    bodies = new BodyDecoder(schema, input.shape());
     keyFields =
         Arrays.stream(input.type().getRecordComponents())
             .limit(input.keyFields())
@@ -43,7 +48,8 @@ public final class Checks<T extends Record> {
     line.writeKey(row.truncate(0));
     boolean whole = input.recordCheck().isPresent() && !line.isDelete();
     if (whole) {
-      line.writeRest(row);
+      line.writeRest(body.truncate(0));
+      bodies.decode(body.bytes(), 0, body.length(), row);
     }
     Optional<String> problem;
     try (var unused = ContextLoader.set(loader)) {

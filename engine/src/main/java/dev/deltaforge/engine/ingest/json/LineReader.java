@@ -4,6 +4,8 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.schema.BodyEncoder;
+import dev.deltaforge.engine.schema.InputSchema;
 
 /** Reads JSON Lines from an array, as upserts and deletes of one input. For one thread. */
 public final class LineReader {
@@ -19,6 +21,7 @@ public final class LineReader {
   private final String markerName;
   private final byte[] deleteMarker;
   private final KeyScales keyScales;
+  private final BodyEncoder bodies;
   private final Shape rest;
   private final int keyFields;
   private final int fields;
@@ -29,8 +32,8 @@ public final class LineReader {
   private int labelEnd;
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
-  public LineReader(Input<?> input, byte[] bytes, int length) {
-    Shape.Struct shape = input.shape();
+  public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
+    Shape.Struct shape = schema.current();
     in = new Scanner(bytes);
     end = length;
     object = new ObjectEncoder(shape);
@@ -38,7 +41,8 @@ public final class LineReader {
     deleteMarker = ObjectEncoder.encoded(markerName);
     keyFields = input.keyFields();
     fields = shape.fields().size();
-    keyScales = new KeyScales(shape, input.keyShape());
+    keyScales = new KeyScales(shape, schema.key());
+    bodies = new BodyEncoder(schema);
     rest = new Shape.Struct(shape.fields().subList(keyFields, fields));
   }
 
@@ -110,9 +114,11 @@ public final class LineReader {
     keyScales.drop(out, keyStart);
   }
 
-  /** Appends the other fields of an upsert, and then the scales of its key if it has any. */
+  /** Appends the other fields of an upsert as they are stored, and then any scales of its key. */
   public void writeRest(RowWriter out) {
+    int restStart = out.length();
     object.write(keyFields, fields, out);
+    bodies.encode(out, restStart);
     keyScales.appendExact(object, keyFields, out);
   }
 

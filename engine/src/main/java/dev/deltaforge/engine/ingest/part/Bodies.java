@@ -9,6 +9,8 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.json.LineReader;
 import dev.deltaforge.engine.ingest.stream.FileStream;
 import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.SegmentCursor;
@@ -21,12 +23,14 @@ public final class Bodies implements AutoCloseable {
   private final SegmentReader reader;
   private final Part part;
   private final Input<?> input;
+  private final Schemas schemas;
   private final SegmentCursor rows;
   private final RowWriter header = new RowWriter();
   private InputStream original;
   private long position;
 
-  public Bodies(SegmentReader reader, Part part, Input<?> input) {
+  public Bodies(SegmentReader reader, Part part, Input<?> input, Schemas schemas) {
+    this.schemas = schemas;
     this.reader = reader;
     this.part = part;
     this.input = input;
@@ -50,8 +54,14 @@ public final class Bodies implements AutoCloseable {
     int place = in.position() + FINGERPRINT;
     out.writeBytes(rows.row(), HEADER, place);
     in.reset(rows.row(), place);
-    LineReader parsed = parseAgain(in.readLong(), (int) in.readLong(), in.readLong());
-    if (in.position() < rows.length() && in.readByte() == Parts.KEEPS_SCALES) {
+    byte[] text = readAgain(in.readLong(), (int) in.readLong(), in.readLong());
+    boolean keepsScales = in.position() < rows.length() && in.readByte() == Parts.KEEPS_SCALES;
+    // The fingerprint is of the fields that were kept when the line was accepted.
+    InputSchema then =
+        schemas.of(input).asOf(in.position() < rows.length() ? (int) in.readLong() : 0);
+    LineReader parsed = new LineReader(input, then, text, text.length - LineReader.PADDING);
+    parsed.next();
+    if (keepsScales) {
       parsed.writeRest(out);
     } else {
       parsed.writeRestWithoutScales(out);
@@ -70,7 +80,7 @@ public final class Bodies implements AutoCloseable {
   }
 
   /** Leaves the line feed out of what it reads, as the file's last line may have none. */
-  private LineReader parseAgain(long start, int length, long checksum) {
+  private byte[] readAgain(long start, int length, long checksum) {
     byte[] bytes = new byte[length + 1 + LineReader.PADDING];
     try {
       if (original == null) {
@@ -85,9 +95,7 @@ public final class Bodies implements AutoCloseable {
       throw damaged("the line at byte " + start + " is not what was accepted");
     }
     bytes[length] = '\n';
-    LineReader line = new LineReader(input, bytes, length + 1);
-    line.next();
-    return line;
+    return bytes;
   }
 
   private InputStream open(Part.Original kept) throws IOException {

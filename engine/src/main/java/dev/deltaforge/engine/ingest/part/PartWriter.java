@@ -18,6 +18,7 @@ final class PartWriter {
   private final SegmentWriter bodies;
   private final Fingerprints fingerprints;
   private final Part.Original original;
+  private final int schemaVersion;
   private final RowWriter row = new RowWriter();
   private Content content = Content.EMPTY;
   private int rows;
@@ -26,6 +27,7 @@ final class PartWriter {
   /** Copies no bodies if they have an {@code original}, which may be null. */
   PartWriter(SegmentFile file, Recipe recipe, Part.Original original) {
     this.original = original;
+    schemaVersion = recipe.schema().number();
     index = file.segment(Layout.PASSING);
     bodies = file.segment(original == null ? recipe.bodies() : Layout.PROBED);
     fingerprints = new Fingerprints(recipe.secret());
@@ -72,6 +74,9 @@ final class PartWriter {
       row.writeLong(line.length());
       row.writeLong(Parts.checksum(chunk.bytes(), line.start(), line.length()));
       row.writeByte(Parts.KEEPS_SCALES);
+      if (schemaVersion > 0) {
+        row.writeLong(schemaVersion);
+      }
     }
     bodies.add(row.bytes(), row.length(), 1);
     return fingerprint;

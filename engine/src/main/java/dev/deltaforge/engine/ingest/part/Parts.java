@@ -16,7 +16,8 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * <p>If the part has an original, a body's other fields give way to three longs: where the line
- * starts in the unpacked original, its length, and its checksum. Then comes {@link #KEEPS_SCALES}.
+ * starts in the unpacked original, its length, and its checksum. Then comes {@link #KEEPS_SCALES},
+ * and then the schema version in which the line is to be parsed again, unless that is 0.
  */
 public final class Parts {
   /** How many bytes a fingerprint has. */

@@ -26,6 +26,9 @@ import java.util.function.Supplier;
  * it from its start, and should do that once.
  */
 final class SourceParser {
+  private static final String TWO_JOBS =
+      "\nUntil the job that was last deployed has published a version, a line must also suit the job before it.";
+
   private final Parser batch;
   private final Source source;
   private final int number;
@@ -53,7 +56,10 @@ final class SourceParser {
 
   Parsed parse() {
     List<CompletableFuture<Piece>> pieces = new ArrayList<>();
-    try (Chunker chunker = new Chunker(() -> format.lines(source, batch.input), batch.buffers)) {
+    try (Chunker chunker =
+        new Chunker(
+            () -> format.lines(source, batch.recipe.schema(), batch.input.deleteMarker()),
+            batch.buffers)) {
       while (chunker.hasNext() && batch.matters(number)) {
         int mib = batch.nextChunkMib();
         source.gather(format.bytesNeededFor((long) mib << 20));
@@ -80,9 +86,10 @@ final class SourceParser {
 
   private Piece parse(Chunk chunk) {
     boolean good = false;
-    LineReader lines = new LineReader(batch.input, chunk.bytes(), chunk.length());
+    LineReader lines =
+        new LineReader(batch.input, batch.recipe.schema(), chunk.bytes(), chunk.length());
     try (chunk) {
-      Checks<?> checks = new Checks<>(batch.input, batch.jobLoader);
+      Checks<?> checks = new Checks<>(batch.input, batch.recipe.schema(), batch.jobLoader);
       PartWriter part = onlyPart.orElseGet(this::newPart);
       LabelReader labels = batch.labels == null ? null : batch.labels.apply(chunk);
       if (labels != null) {
@@ -140,8 +147,13 @@ final class SourceParser {
             ErrorCode.BAD_INPUT,
             """
             Cannot accept the batch: %s %d of %s %s.
-            None of the batch was accepted. Mend that file, then submit the batch again."""
-                .formatted(format.unit(), line, source.name(), piece.problem().get()));
+            None of the batch was accepted. Mend that file, then submit the batch again.%s"""
+                .formatted(
+                    format.unit(),
+                    line,
+                    source.name(),
+                    piece.problem().get(),
+                    batch.recipe.schema().servesAnOlderJob() ? TWO_JOBS : ""));
       }
       piece.part().ifPresent(parts::add);
     }

@@ -1,8 +1,8 @@
 package dev.deltaforge.engine.ingest.source;
 
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.convert.ParquetLines;
 import dev.deltaforge.engine.ingest.convert.WarcLines;
+import dev.deltaforge.engine.schema.InputSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -35,17 +35,18 @@ public enum SourceFormat {
     return this == PARQUET ? Long.MAX_VALUE : lineBytes;
   }
 
-  public InputStream lines(Source source, Input<?> input) throws IOException {
+  public InputStream lines(Source source, InputSchema schema, String deleteMarker)
+      throws IOException {
     return switch (this) {
       case JSON_LINES -> source.unpack();
-      case WARC -> new WarcLines(source.unpack(), input.deleteMarker());
-      case PARQUET -> new ParquetLines(source.unpackToSeek(), columns(input));
+      case WARC -> new WarcLines(source.unpack(), deleteMarker);
+      case PARQUET -> new ParquetLines(source.unpackToSeek(), columns(schema, deleteMarker));
     };
   }
 
-  private static List<String> columns(Input<?> input) {
-    List<String> names = new ArrayList<>(input.shape().names());
-    names.add(input.deleteMarker());
+  private static List<String> columns(InputSchema schema, String deleteMarker) {
+    List<String> names = new ArrayList<>(schema.current().names());
+    names.add(deleteMarker);
     return names;
   }
 }

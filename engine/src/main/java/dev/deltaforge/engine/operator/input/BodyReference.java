@@ -45,7 +45,7 @@ final class BodyReference {
     Part part = step.assignment().parts().get(input.name()).get(place.getInt());
     int line = place.getInt();
     // A cursor keeps a buffer as large as its largest body, so none is kept for each part.
-    try (Bodies bodies = new Bodies(step.reader(), part, input)) {
+    try (Bodies bodies = new Bodies(step.reader(), part, input, step.assignment().schemas())) {
       bodies.read(line, Step.begin(record));
     }
     Partitions.set(record.bytes(), Partitions.of(change.row()));

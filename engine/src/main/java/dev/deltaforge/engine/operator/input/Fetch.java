@@ -51,7 +51,7 @@ public record Fetch(Input<?> input, Shape key, int mapper, int quarantine) imple
     for (boolean more = requests.next(); more; ) {
       int ordinal = partOf(requests, in);
       Part part = step.assignment().parts().get(input.name()).get(ordinal);
-      try (Bodies bodies = new Bodies(step.reader(), part, input)) {
+      try (Bodies bodies = new Bodies(step.reader(), part, input, step.assignment().schemas())) {
         for (; more && partOf(requests, in) == ordinal; more = requests.next()) {
           bodies.read((int) in.readFixed(Scan.ORDINAL), Step.begin(record));
           key.skip(in.reset(record.bytes(), Partitions.PREFIX));

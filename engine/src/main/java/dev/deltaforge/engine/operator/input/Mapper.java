@@ -16,6 +16,7 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Outlet;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.schema.BodyDecoder;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.sorted.Cursor;
@@ -91,6 +92,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
     private final MapOutput made;
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final KeptInput kept;
+    private final BodyDecoder bodies;
     private final SetCursor fingerprints;
     private final SetWriter fingerprintChanges;
     private final RowWriter oldRecord = new RowWriter();
@@ -109,6 +111,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
       made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment());
       step.divertTo(made);
       sink = output.open(step);
+      bodies = new BodyDecoder(step.assignment().schemas().of(source), source.shape());
       kept = new KeptInput(step, Sets.records(input()));
       fingerprints = step.saved(Sets.fingerprints(input()));
       fingerprintChanges = step.changes(Sets.fingerprints(input()));
@@ -171,7 +174,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
       }
       int rest = keyEnd + Parts.FINGERPRINT;
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
-      fields.writeBytes(record.bytes(), rest, record.length());
+      bodies.decode(record.bytes(), rest, record.length(), fields);
       keyScales.restore(fields);
       failed.enter(record, keyEnd, weight < 0);
       try {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.schema.InputSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -59,7 +60,7 @@ class AgainstJacksonTest {
     random.nextBytes(bytes);
     System.arraycopy(line, 0, bytes, 0, line.length);
     bytes[line.length] = '\n';
-    LineReader reader = new LineReader(PAGES, bytes, line.length + 1);
+    LineReader reader = new LineReader(PAGES, InputSchema.of(PAGES), bytes, line.length + 1);
     RowWriter row = new RowWriter();
     try {
       if (!reader.next()) {

@@ -9,6 +9,7 @@ import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.codec.Named;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.schema.InputSchema;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -101,7 +102,7 @@ class LineReaderTest {
   private static byte[] encode(String line) {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
     byte[] padded = Arrays.copyOf(bytes, bytes.length + LineReader.PADDING);
-    LineReader reader = new LineReader(ORDERS, padded, bytes.length);
+    LineReader reader = new LineReader(ORDERS, InputSchema.of(ORDERS), padded, bytes.length);
     RowWriter row = new RowWriter();
     assertThat(reader.next()).isTrue();
     reader.writeKey(row);

@@ -1,20 +1,26 @@
-package dev.deltaforge.engine.job;
+package dev.deltaforge.engine.schema;
 
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import java.util.Locale;
 import java.util.stream.Collectors;
 
-/** Says how an input's records are kept. Jobs that agree in this can share the records. */
+/**
+ * Describes an input's schema in words. Stores and clients keep this text, so it must not change.
+ */
 public final class InputFormat {
   private InputFormat() {}
 
   /** Returns, for instance, {@code {url: string, html: string} keyed by [url]}. */
   public static String of(Input<?> input) {
-    return describe(input.shape()) + " keyed by " + input.keyShape().names();
+    return of(input.shape(), input.keyFields());
   }
 
-  private static String describe(Shape shape) {
+  static String of(Shape.Struct record, int keyFields) {
+    return describe(record) + " keyed by " + record.first(keyFields).names();
+  }
+
+  static String describe(Shape shape) {
     if (shape instanceof Shape.Struct struct) {
       return struct.fields().stream()
           .map(field -> field.name() + ": " + describe(field.shape()))

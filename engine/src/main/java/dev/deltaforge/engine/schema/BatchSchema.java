@@ -1,0 +1,43 @@
+package dev.deltaforge.engine.schema;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.store.Store;
+
+/**
+ * Finds the schema for a new batch. Once the last deployed job has published a version, no older
+ * job will read the batch. So it need not have the fields that were dropped, and may have the
+ * constants and the wider numbers that were added.
+ *
+ * @param job the identity of the job that declares {@code input}
+ */
+public record BatchSchema(Store store, String job, Input<?> input) {
+  /** Returns the schema without saving anything, so it is not yet fit to write records in. */
+  public InputSchema preview() {
+    InputSchema schema = Schemas.in(store).of(input);
+    return hasSwitched(schema) ? schema.afterSwitch() : schema;
+  }
+
+  /**
+   * Returns a schema whose versions are all saved. During a failover it may lack the newest, so
+   * compare it with {@link Schemas#in} before the batch is accepted.
+   */
+  public InputSchema save() {
+    InputSchema schema = Schemas.parse(store.peekSchemas()).of(input);
+    if (!hasSwitched(schema)) {
+      return schema;
+    }
+    return Schemas.update(
+            store,
+            now ->
+                now.of(input).equals(schema) ? now.with(input.name(), schema.afterSwitch()) : now)
+        .of(input);
+  }
+
+  private boolean hasSwitched(InputSchema schema) {
+    if (!schema.servesAnOlderJob() || !schema.deployed().equals(input.shape())) {
+      return false;
+    }
+    var head = store.head();
+    return head.number() == 0 || head.job().equals(job);
+  }
+}

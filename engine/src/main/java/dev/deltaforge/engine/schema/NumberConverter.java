@@ -1,0 +1,49 @@
+package dev.deltaforge.engine.schema;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import java.math.BigDecimal;
+
+/** Converts whole numbers between types. A number fits only if converting it back would give it. */
+final class NumberConverter {
+  private NumberConverter() {}
+
+  /** No value fits between types that cannot be widened one into the other. */
+  static Converter between(Shape from, Shape to) {
+    if (isWhole(from) && isWhole(to)) {
+      return (source, in, out) -> writeWhole(in.readLong(), to, out);
+    } else if (from == Shape.Scalar.INT && to == Shape.Scalar.DOUBLE) {
+      return (source, in, out) -> {
+        out.writeDouble((int) in.readLong());
+        return true;
+      };
+    } else if (isWhole(from) && to == Shape.Scalar.DECIMAL) {
+      return (source, in, out) -> {
+        out.writeDecimal(BigDecimal.valueOf(in.readLong()));
+        return true;
+      };
+    } else if (from == Shape.Scalar.DOUBLE && to == Shape.Scalar.INT) {
+      return (source, in, out) -> {
+        double value = in.readDouble();
+        return Double.compare(value, (int) value) == 0 && writeWhole((int) value, to, out);
+      };
+    } else if (from == Shape.Scalar.DECIMAL && isWhole(to)) {
+      return (source, in, out) -> {
+        BigDecimal value = in.readDecimal();
+        return value.scale() == 0
+            && value.unscaledValue().bitLength() < Long.SIZE
+            && writeWhole(value.longValue(), to, out);
+      };
+    }
+    return (source, in, out) -> false;
+  }
+
+  private static boolean isWhole(Shape shape) {
+    return shape == Shape.Scalar.INT || shape == Shape.Scalar.LONG;
+  }
+
+  private static boolean writeWhole(long value, Shape to, RowWriter out) {
+    out.writeLong(value);
+    return to == Shape.Scalar.LONG || value == (int) value;
+  }
+}

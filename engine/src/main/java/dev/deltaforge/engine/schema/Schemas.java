@@ -1,0 +1,49 @@
+package dev.deltaforge.engine.schema;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.log.SavedJson;
+import java.io.Serializable;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * The schemas of a store's inputs. Read them after the batches or the version whose records are to
+ * be decoded: a schema version is saved before the first record that has it.
+ *
+ * @param changed the inputs whose schema has ever changed. Any other has the one its job declares
+ */
+public record Schemas(Map<String, InputSchema> changed) implements Serializable {
+  public static final Schemas UNCHANGED = new Schemas(Map.of());
+
+  /** Returns the confirmed schemas. */
+  public static Schemas in(Store store) {
+    return parse(store.schemas());
+  }
+
+  public InputSchema of(Input<?> input) {
+    InputSchema schema = changed.get(input.name());
+    return schema == null ? InputSchema.of(input) : schema;
+  }
+
+  /** Commits a change, which is applied anew after each lost race, and returns the result. */
+  static Schemas update(Store store, UnaryOperator<Schemas> change) {
+    return parse(store.updateSchemas(saved -> change.apply(parse(saved)).save()));
+  }
+
+  static Schemas parse(Optional<byte[]> saved) {
+    return saved.map(json -> SavedJson.read(json, Schemas.class)).orElse(UNCHANGED);
+  }
+
+  Schemas with(String input, InputSchema schema) {
+    Map<String, InputSchema> all = new TreeMap<>(changed);
+    all.put(input, schema);
+    return new Schemas(all);
+  }
+
+  private Optional<byte[]> save() {
+    return changed.isEmpty() ? Optional.empty() : Optional.of(SavedJson.write(this));
+  }
+}
