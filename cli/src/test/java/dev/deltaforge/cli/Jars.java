@@ -25,6 +25,11 @@ final class Jars {
     compile("Hostile", jar, UnaryOperator.identity());
   }
 
+  /** Compiles the job {@code com.example.Sizes}, whose records have these fields after the key. */
+  static void sizes(Path jar, String fields) throws IOException {
+    compile("Sizes", jar, text -> text.replace("@FIELDS@", fields));
+  }
+
   private static void compile(String name, Path jar, UnaryOperator<String> edit)
       throws IOException {
     Path classes = Files.createTempDirectory(jar.getParent(), "classes");

@@ -105,6 +105,56 @@ abstract class TargetContract {
   }
 
   @Test
+  void aDeployedJobGetsItsParametersAndItsInputGainsAField() throws IOException {
+    Path cache = folder.resolve("cache");
+    Path a = book.file("{\"id\":\"a\",\"size\":5,\"colour\":\"red\"}");
+    Path b = book.file("{\"id\":\"b\",\"size\":1}");
+    deploySizes("int size", "least=0").succeeded();
+    json("submit", target, a, b, "--id", "staged ü");
+    json("submit", target, a, b, "--id", "labelled", "--only-new", cache);
+    json("run", target);
+
+    deploySizes("int size", "lest=2").failed(2, "never reads the parameter 'lest'");
+    deploySizes("int size, String colour", "least=2").failed(2, "'colour' is required");
+    deploySizes("Optional<String> colour, long size", "least=2").succeeded();
+
+    assertThat(json("submit", target, a, b, "--id", "staged ü").get("duplicate").asBoolean())
+        .isTrue();
+    assertThat(
+            json("submit", target, a, b, "--id", "labelled", "--only-new", cache)
+                .get("duplicate")
+                .asBoolean())
+        .isTrue();
+    json("submit", target, a, b, "--only-new", cache);
+    json("run", target);
+    assertThat(run("get", target, "large").lines())
+        .containsExactly(parse("{\"id\":\"a\",\"colour\":\"red\",\"size\":5}"));
+
+    json("submit", target, a, b, "--only-new", cache);
+    assertThat(json("submit", target, a, b, "--only-new", cache).path("omitted").asInt())
+        .isEqualTo(isRemote() ? 2 : 0);
+    Path blue = book.file("{\"id\":\"a\",\"size\":5,\"colour\":\"blue\"}");
+    json("submit", target, blue, "--only-new", cache);
+    json("run", target);
+    assertThat(run("get", target, "large").out()).contains("blue");
+    assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
+  }
+
+  private Cli.Result deploySizes(String fields, String parameter) throws IOException {
+    Path jar = folder.resolve("sizes.jar");
+    Jars.sizes(jar, fields);
+    return run(
+        "deploy",
+        book.store,
+        "--pipeline",
+        "com.example.Sizes",
+        "--jar",
+        jar,
+        "--param",
+        parameter);
+  }
+
+  @Test
   void speaksPlainlyToAPerson() throws IOException {
     Path batch = book.batch("a", "red red \\u001b[2J");
 

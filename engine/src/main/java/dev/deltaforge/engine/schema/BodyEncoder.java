@@ -13,12 +13,14 @@ import java.util.Arrays;
  * if it was there.
  */
 public final class BodyEncoder {
+  private final InputSchema schema;
   private final VersionTag tag;
   private final Converter[] toOlder;
   private final RowWriter parsed = new RowWriter();
   private final RowReader in = new RowReader();
 
   public BodyEncoder(InputSchema schema) {
+    this.schema = schema;
     tag = new VersionTag(schema);
     Shape body = schema.bodyOf(schema.current());
     toOlder = new Converter[schema.number()];
@@ -27,6 +29,10 @@ public final class BodyEncoder {
         i ->
             Converter.between(
                 body, schema.bodyOf(schema.version(i)), Converter.ExtraFields.REFUSE));
+  }
+
+  public InputSchema schema() {
+    return schema;
   }
 
   /** Rewrites the fields from {@code start} on, which are in the current version, for storage. */

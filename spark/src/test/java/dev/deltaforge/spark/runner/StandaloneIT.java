@@ -46,6 +46,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -217,6 +219,28 @@ class StandaloneIT {
       System.clearProperty(Tunable.SETTING);
     }
     assertThat(store.head().number()).isEqualTo(1);
+  }
+
+  @Test
+  void executorsGetParametersAndReadRecordsOfEverySchemaVersion() throws IOException {
+    connect();
+    Engine engine = new Engine(store, runner);
+    List<Path> jars = List.of(cluster.testJar());
+    try (Ingest ingest = new Ingest(store, 1)) {
+      JobCode old = Jobs.deploy(store, Words.class.getName(), jars);
+      ingest.submit(Submission.fresh(), List.of(writeBatch(0, 100)));
+      engine.run(old, Mode.FULL);
+
+      JobCode next = Jobs.deploy(store, Rated.class.getName(), jars, Map.of("least", "4"));
+      Stream<String> rated =
+          Stream.of(3, 4, 5).map("{\"id\":-%1$d,\"text\":\"new\",\"stars\":%1$d}"::formatted);
+      Path file = Files.write(folder.resolve("rated.jsonl"), rated.toList());
+      ingest.submit(Submission.fresh(), List.of(file.toString()), Optional.of(runner));
+      assertThat(engine.run(old, Mode.INCREMENTAL).changedRecords()).isEqualTo(3);
+      engine.run(next, Mode.AUTO);
+    }
+
+    assertThat(store.head().table("liked").digest().rows()).isEqualTo(2);
   }
 
   @Test
@@ -587,6 +611,18 @@ class StandaloneIT {
         Files.createFile(Path.of(arguments[2]));
         Thread.currentThread().join();
       }
+    }
+  }
+
+  /** Reads the input of {@link Words} with one field more and one less. */
+  public static final class Rated implements Job {
+    record Note(long id, Optional<Integer> stars) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      int least = pipeline.parameters().integer("least");
+      Rows<Note> notes = pipeline.input(Input.of("notes", Note.class, "id"));
+      pipeline.output("liked", notes.filter(note -> note.stars().orElse(0) >= least), "id");
     }
   }
 }

@@ -33,7 +33,13 @@ public final class LineReader {
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
-    Shape.Struct shape = schema.current();
+    this(input, new BodyEncoder(schema), bytes, length);
+  }
+
+  /** As the other constructor, with an encoder that many short-lived readers share. */
+  public LineReader(Input<?> input, BodyEncoder bodies, byte[] bytes, int length) {
+    Shape.Struct shape = bodies.schema().current();
+    this.bodies = bodies;
     in = new Scanner(bytes);
     end = length;
     object = new ObjectEncoder(shape);
@@ -41,8 +47,7 @@ public final class LineReader {
     deleteMarker = ObjectEncoder.encoded(markerName);
     keyFields = input.keyFields();
     fields = shape.fields().size();
-    keyScales = new KeyScales(shape, schema.key());
-    bodies = new BodyEncoder(schema);
+    keyScales = new KeyScales(shape, bodies.schema().key());
     rest = new Shape.Struct(shape.fields().subList(keyFields, fields));
   }
 

@@ -9,7 +9,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.json.LineReader;
 import dev.deltaforge.engine.ingest.stream.FileStream;
 import dev.deltaforge.engine.ingest.stream.Packing;
-import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.BodyEncoder;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.model.Part;
@@ -26,6 +26,7 @@ public final class Bodies implements AutoCloseable {
   private final Schemas schemas;
   private final SegmentCursor rows;
   private final RowWriter header = new RowWriter();
+  private BodyEncoder encoder;
   private InputStream original;
   private long position;
 
@@ -56,10 +57,12 @@ public final class Bodies implements AutoCloseable {
     in.reset(rows.row(), place);
     byte[] text = readAgain(in.readLong(), (int) in.readLong(), in.readLong());
     boolean keepsScales = in.position() < rows.length() && in.readByte() == Parts.KEEPS_SCALES;
-    // The fingerprint is of the fields that were kept when the line was accepted.
-    InputSchema then =
-        schemas.of(input).asOf(in.position() < rows.length() ? (int) in.readLong() : 0);
-    LineReader parsed = new LineReader(input, then, text, text.length - LineReader.PADDING);
+    if (encoder == null) {
+      // The fingerprints are of the fields that were kept when the part was accepted.
+      int version = in.position() < rows.length() ? (int) in.readLong() : 0;
+      encoder = new BodyEncoder(schemas.of(input).asOf(version));
+    }
+    LineReader parsed = new LineReader(input, encoder, text, text.length - LineReader.PADDING);
     parsed.next();
     if (keepsScales) {
       parsed.writeRest(out);
