@@ -27,8 +27,15 @@ public final class BodyDecoder {
   /** Appends the fields of the body that starts at {@code start}, and whatever follows them. */
   public void decode(byte[] row, int start, int end, RowWriter out) {
     int version = tag.read(row, start, end, in);
+    if (version >= converters.length || converters[version] != null) {
+      convert(version, row, out);
+    }
+    out.writeBytes(row, in.position(), end);
+  }
+
+  private void convert(int version, byte[] row, RowWriter out) {
     Shape.Struct stored = schema.version(version);
-    if (converters[version] != null && !converters[version].copy(row, in, out)) {
+    if (!converters[version].copy(row, in, out)) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           """
@@ -36,7 +43,6 @@ public final class BodyDecoder {
           place. Try again."""
               .formatted(InputFormat.describe(stored), InputFormat.describe(wanted)));
     }
-    out.writeBytes(row, in.position(), end);
   }
 
   private Converter converterFrom(Shape.Struct stored) {

@@ -36,8 +36,7 @@ public record Ledger(
    * What the engine saves about its job, in Base64.
    *
    * @param job its description, or null before the first
-   * @param schemas those of its inputs, or null while none has changed. It is then left out, so
-   *     release 0.1 refuses only a store whose records it could not read
+   * @param schemas those of its inputs, or null while none has changed
    */
   public record Deployment(String job, @JsonInclude(JsonInclude.Include.NON_NULL) String schemas) {
     public Deployment withJob(byte[] next) {
