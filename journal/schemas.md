@@ -45,10 +45,10 @@ These are core-seconds on two cores of a busy machine, taking turns with the com
 | --- | --- | --- | --- |
 | `webindex` on 30,000 pages, build, three runs | 14.4, 14.7, 11.7 | 18.4, 14.9, 11.8 | |
 | the same, one tick (mean of 100) | 0.089, 0.100, 0.087 | 0.084, 0.084, 0.081 | |
-| a sum over 3 million narrow records, warm full run, best of seven in each of three servers | 1.31, 1.27, 1.29 | 1.49, 1.64, 1.30 | 2.21, 1.35, 1.74 |
+| a sum over 3 million narrow records, warm full run, best of seven in each of three servers | 1.35, 1.35, 1.42 | 1.51, 1.34, 1.47 | 2.01, 1.42, 2.05 |
 
-The last row suggests a small cost for each record even without a change, and up to half as much again where every record is converted and the job does next to nothing.
-We then moved a lookup off the unconverted path, and did not measure again. An upload reads the deployment's log twice more than before, and a run once more.
+The last row allows for a cost of some 5% even without a change, and shows up to half as much again where every record is converted and the job does next to nothing.
+An upload reads the deployment's log twice more than before, and a run once more.
 
 ## Tests
 
