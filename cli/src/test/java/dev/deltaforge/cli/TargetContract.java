@@ -140,6 +140,36 @@ abstract class TargetContract {
     assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
   }
 
+  @Test
+  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhileEvenWithOnlyNew() throws IOException {
+    Path cache = folder.resolve("cache");
+    String line = "{\"id\":\"%s\",\"size\":5,\"colour\":\"red\"}";
+    Path plain = book.file(line.formatted("plain"));
+    Path cached = book.file(line.formatted("cached"));
+    deploySizes("int size, Optional<String> colour", "least=0").succeeded();
+    json("submit", target, book.file(line.formatted("idle")), plain, cached, "--only-new", cache);
+    json("run", target);
+    deploySizes("int size", "least=0").succeeded();
+    json("submit", target, cached, "--only-new", cache);
+    json("run", target);
+
+    json("submit", target, cached, "--only-new", cache);
+    json("submit", target, plain);
+    deploySizes("int size, Optional<String> colour", "least=0").succeeded();
+    json("run", target);
+
+    String empty = line.replace("\"red\"", "null");
+    assertThat(run("get", target, "large").lines())
+        .containsExactlyInAnyOrder(
+            parse(line.formatted("idle")),
+            parse(empty.formatted("plain")),
+            parse(empty.formatted("cached")));
+
+    json("submit", target, cached, "--only-new", cache);
+    json("run", target);
+    assertThat(run("get", target, "large").lines()).contains(parse(line.formatted("cached")));
+  }
+
   private Cli.Result deploySizes(String fields, String parameter) throws IOException {
     Path jar = folder.resolve("sizes.jar");
     Jars.sizes(jar, fields);

@@ -10,7 +10,6 @@ import dev.deltaforge.store.model.RolledBack;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -75,7 +74,7 @@ public final class Store implements AutoCloseable {
 
   /** Returns the confirmed description of the current job, which the store does not read. */
   public Optional<byte[]> deployment() {
-    return Optional.ofNullable(ledger.deployment().get().job()).map(Base64.getDecoder()::decode);
+    return ledger.deployment().get().jobBytes();
   }
 
   /** Replaces the description of the current job. */
@@ -83,15 +82,28 @@ public final class Store implements AutoCloseable {
     ledger.deployment().update(before -> before.withJob(job));
   }
 
-  /** Replaces the description of the job if the current one passes, and says whether it did. */
-  public boolean deployIf(Predicate<byte[]> current, byte[] job) {
+  /** As {@link #deployment}, but free: it is the newest that this process has read. */
+  public Optional<byte[]> knownDeployment() {
+    return ledger.deployment().known().jobBytes();
+  }
+
+  /**
+   * Replaces the descriptions of the job and of the schemas in one commit, and says whether it did.
+   * It does so only if the current job passes, and the schemas are still {@code seenSchemas}.
+   */
+  public boolean deployIf(
+      Predicate<byte[]> current,
+      Optional<byte[]> seenSchemas,
+      byte[] job,
+      Optional<byte[]> schemas) {
     Ledger.Deployment after =
         ledger
             .deployment()
             .update(
                 before ->
-                    current.test(Base64.getDecoder().decode(before.job()))
-                        ? before.withJob(job)
+                    current.test(before.jobBytes().orElseThrow())
+                            && before.equals(before.withSchemas(seenSchemas))
+                        ? before.withJob(job).withSchemas(schemas)
                         : before);
     return after.equals(after.withJob(job));
   }
@@ -103,15 +115,26 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #schemas}, but cheaper, and so during a failover it may lag. */
   public Optional<byte[]> peekSchemas() {
-    return ledger.deployment().peek().schemaBytes();
+    return ledger.deployment().peekShared().schemaBytes();
   }
 
-  /** Commits a change to the schemas, anew after each lost race, and returns the result. */
+  /** As {@link #schemas}, but free: they are the newest that this process has read. */
+  public Optional<byte[]> knownSchemas() {
+    return ledger.deployment().known().schemaBytes();
+  }
+
+  /**
+   * Commits a change to the schemas, anew after each lost race, and returns the result. If it would
+   * leave the {@linkplain #knownSchemas known} ones as they are, the storage is not asked, so that
+   * a crowd of uploads that all want the same change costs one commit.
+   */
   public Optional<byte[]> updateSchemas(UnaryOperator<Optional<byte[]>> change) {
-    return ledger
-        .deployment()
-        .update(before -> before.withSchemas(change.apply(before.schemaBytes())))
-        .schemaBytes();
+    UnaryOperator<Ledger.Deployment> apply = it -> it.withSchemas(change.apply(it.schemaBytes()));
+    synchronized (ledger.deployment()) {
+      Ledger.Deployment known = ledger.deployment().known();
+      return (apply.apply(known).equals(known) ? known : ledger.deployment().update(apply))
+          .schemaBytes();
+    }
   }
 
   /** Starts a batch. */

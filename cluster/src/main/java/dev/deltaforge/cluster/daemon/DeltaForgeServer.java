@@ -96,6 +96,7 @@ public final class DeltaForgeServer extends Program {
         deltaforge("init", site.topology().storeUrl() + DRAFT)
             .arguments("--pipeline", description.pipeline());
     description.jars().forEach(jar -> init.arguments("--jar", site.folder().resolve(jar)));
+    description.params().forEach((name, value) -> init.arguments("--param", name + "=" + value));
     if (description.partitions() != null) {
       init.arguments("--partitions", description.partitions());
     }

@@ -1,5 +1,7 @@
 package dev.deltaforge.cluster.description;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,6 +11,7 @@ import java.util.TreeMap;
  * be laid over each other.
  *
  * @param store the name of the store's folder, at the top of HDFS
+ * @param params as {@code init --param}
  * @param onPoison as {@code serve --on-poison}
  * @param quarantineLimit as {@code serve --quarantine-limit}
  * @param serveOptions further arguments of {@code serve}
@@ -20,6 +23,7 @@ public record Description(
     String store,
     String pipeline,
     List<String> jars,
+    @JsonInclude(value = Include.NON_EMPTY, content = Include.ALWAYS) Map<String, String> params,
     Integer partitions,
     String every,
     String onPoison,
@@ -36,6 +40,7 @@ public record Description(
           "store",
           "webindex",
           List.of(),
+          Map.of(),
           null,
           "30m",
           null,
@@ -56,19 +61,19 @@ public record Description(
   /** Returns a description that says only where daemons run. */
   public static Description ofHosts(Integer firstPort, Map<String, String> hosts) {
     return new Description(
-        null, null, null, null, null, null, null, null, null, firstPort, hosts, null, null);
+        null, null, null, null, null, null, null, null, null, null, firstPort, hosts, null, null);
   }
 
   /** Returns a description that says only which jars the job has. */
   public static Description ofJars(List<String> jars) {
     return new Description(
-        null, null, jars, null, null, null, null, null, null, null, null, null, null);
+        null, null, jars, null, null, null, null, null, null, null, null, null, null, null);
   }
 
   /** Returns a description that says only how daemons are tuned. */
   public static Description ofTuning(Map<String, String> settings, Map<String, String> jvm) {
     return new Description(
-        null, null, null, null, null, null, null, null, null, null, null, settings, jvm);
+        null, null, null, null, null, null, null, null, null, null, null, null, settings, jvm);
   }
 
   /** Returns this description with all that {@code changes} says. */
@@ -77,6 +82,7 @@ public record Description(
         last(store, changes.store),
         last(pipeline, changes.pipeline),
         last(jars, changes.jars),
+        last(params, changes.params),
         last(partitions, changes.partitions),
         last(every, changes.every),
         last(onPoison, changes.onPoison),

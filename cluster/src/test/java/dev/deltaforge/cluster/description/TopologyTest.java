@@ -65,6 +65,7 @@ class TopologyTest {
         file,
         """
         partitions = 2000
+        params = { top = 20, "stop.words" = "" }
         serve_options = ["--keep", "9"]
         [settings]
         "dfs.blocksize" = 1048576
@@ -73,6 +74,7 @@ class TopologyTest {
     Description read = DescriptionFile.read(file);
     DescriptionFile.write(file, read);
 
+    assertThat(read.params()).isEqualTo(Map.of("top", "20", "stop.words", ""));
     assertThat(read.settings()).containsEntry("spark.speculation", "true");
     assertThat(DescriptionFile.read(file)).isEqualTo(read);
   }

@@ -12,6 +12,7 @@ import dev.deltaforge.engine.ingest.stream.Buffers;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.ingest.stream.Reception;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.schema.InputFormat;
@@ -53,6 +54,9 @@ public final class Ingest implements AutoCloseable {
   private final CheckCaches checkCaches;
   private volatile boolean hasBatches;
 
+  /** The last job that was found to have no outgoing job beside it, which is for good. */
+  private volatile JobCode soleJob;
+
   /** Checks each batch against the job that the store has at that time. */
   public Ingest(Store store, int threads) {
     this(store, () -> Jobs.current(store), threads);
@@ -62,7 +66,8 @@ public final class Ingest implements AutoCloseable {
     this(store, () -> job, threads);
   }
 
-  private Ingest(Store store, Supplier<JobCode> job, int threads) {
+  /** Checks each batch against the job that {@code job} returns at that time. */
+  public Ingest(Store store, Supplier<JobCode> job, int threads) {
     long heap = Runtime.getRuntime().maxMemory();
     this.store = store;
     this.job = job;
@@ -160,14 +165,27 @@ public final class Ingest implements AutoCloseable {
     workers.close();
   }
 
-  /**
-   * Until the store has a batch, a deployment replaces the schemas without saving the old ones. So
-   * ask twice what the job is.
-   */
   private Intake begin(Submission submission) {
-    boolean fixed = hasBatches;
+    if (!hasBatches && store.peekAccepted() > 0) {
+      hasBatches = true;
+    }
+    Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);
     JobCode now = job.get();
-    return Intake.begin(store, now, fixed ? () -> now : job, submission);
+    return Intake.begin(store, now, outgoingBeside(now), later, submission);
+  }
+
+  private Optional<JobName> outgoingBeside(JobCode now) {
+    // The same code may be deployed again after other code, so equal is not enough.
+    @SuppressWarnings("ReferenceEquality")
+    boolean isSole = now == soleJob;
+    Optional<JobCode> outgoing =
+        isSole
+            ? Optional.empty()
+            : Jobs.outgoing(store).filter(it -> !it.identity().equals(now.identity()));
+    if (outgoing.isEmpty()) {
+      soleJob = now;
+    }
+    return outgoing.map(JobName::of);
   }
 
   private List<Parsed> parse(Intake intake, List<FileSource> files, Optional<Runner> runner) {

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Recipe;
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
@@ -27,24 +28,31 @@ import java.util.stream.Stream;
 /**
  * One batch on its way in. Closing it deletes its files, unless they were accepted or kept.
  *
- * @param later the job that the store has when the batch is offered
+ * @param outgoing the job that still publishes in place of {@code job}, if there is one
+ * @param later if this may be the store's first batch, the job that it has when that is offered
  * @param schema the one in which its lines are parsed
  */
 record Intake(
     Store store,
     JobCode job,
-    Supplier<JobCode> later,
+    Optional<JobName> outgoing,
+    Optional<Supplier<JobCode>> later,
     Submission submission,
     Input<?> input,
     InputSchema schema,
     Upload upload)
     implements AutoCloseable {
 
-  static Intake begin(Store store, JobCode job, Supplier<JobCode> later, Submission submission) {
+  static Intake begin(
+      Store store,
+      JobCode job,
+      Optional<JobName> outgoing,
+      Optional<Supplier<JobCode>> later,
+      Submission submission) {
     Input<?> input = job.input(submission.input());
     InputSchema now = new BatchSchema(store, job.identity(), input).save();
     InputSchema schema = firstTry(store, submission, now).map(now::asOf).orElse(now);
-    return new Intake(store, job, later, submission, input, schema, store.upload());
+    return new Intake(store, job, outgoing, later, submission, input, schema, store.upload());
   }
 
   /** Returns all that decides whether a line is accepted, and what is kept of it. */
@@ -59,6 +67,7 @@ record Intake(
     boolean compress = isSnapshot() || BatchFiles.isUrl(store.storage().location());
     return new Recipe(
         rules(),
+        outgoing.orElse(null),
         schema,
         store.secret(),
         upload.folder(),
@@ -73,12 +82,11 @@ record Intake(
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
   Batch batch(List<Staged> files) {
-    Input<?> now = later.get().input(Optional.of(input.name()));
-    int version = checkSchemas(files, now);
+    int version = checkSchemas(files);
     Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
     // A repeat deletes nothing, and must not be told that it was refused.
     if (submission.kind() == Kind.SNAPSHOT && store.acceptedAs(submission.id()).isEmpty()) {
-      new SnapshotGuard(store, now).check(lines.parts());
+      new SnapshotGuard(store, input).check(lines.parts());
     }
     return new Batch(
         submission.id(),
@@ -95,7 +103,7 @@ record Intake(
    * snapshot implies. Its content is that of the submission, so that a repeat is a duplicate.
    */
   Batch asChanges(Staged file, List<Part> deletes) {
-    int version = checkSchemas(List.of(file), later.get().input(Optional.of(input.name())));
+    int version = checkSchemas(List.of(file));
     List<Part> parts = Stream.concat(file.lines().parts().stream(), deletes.stream()).toList();
     return new Batch(
         submission.id(),
@@ -112,8 +120,18 @@ record Intake(
   }
 
   /** Refuses files that a deployment has overtaken, and returns the batch's schema version. */
+  private int checkSchemas(List<Staged> files) {
+    if (later.isEmpty()) {
+      return checkSchemas(files, input);
+    }
+    // The first check spares the store a seal for a batch that is refused anyway.
+    checkSchemas(files, later.get().get().input(Optional.of(input.name())));
+    Schemas.seal(store);
+    return checkSchemas(files, later.get().get().input(Optional.of(input.name())));
+  }
+
   private int checkSchemas(List<Staged> files, Input<?> declared) {
-    InputSchema now = Schemas.in(store).of(declared);
+    InputSchema now = Schemas.peek(store).of(declared);
     files.forEach(file -> file.checkFits(declared.name(), now));
     Optional<Integer> firstTry = firstTry(store, submission, now);
     if (firstTry.isPresent()) {

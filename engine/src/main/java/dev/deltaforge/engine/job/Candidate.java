@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -24,6 +25,9 @@ final class Candidate {
   private final Map<StoredJar, byte[]> jars;
   private final String className;
   private final Graph graph;
+
+  /** A deployment that loses a race tries again, and must not write its jars twice. */
+  private final Set<StoredJar> written = new HashSet<>();
 
   Candidate(Origin origin) {
     this.origin = origin;
@@ -74,7 +78,10 @@ final class Candidate {
         return old;
       }
     }
-    jar.write(files, jars.get(jar));
+    if (!written.contains(jar)) {
+      jar.write(files, jars.get(jar));
+      written.add(jar);
+    }
     return jar;
   }
 

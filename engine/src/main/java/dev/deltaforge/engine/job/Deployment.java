@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.job;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  * @param jars the copies of the jars at its origin
  * @param inputs the format in which this job, or else the latest earlier one, declared each input
  * @param codes this job's code and that of the latest ones before it, newest first
+ * @param outgoing the job that had made the newest version when this one was deployed, or null
  */
 @JsonIgnoreProperties("stamps") // Version 0.1 recorded the sizes and times of the jars.
 record Deployment(
@@ -36,7 +38,8 @@ record Deployment(
     String className,
     List<String> jars,
     Map<String, String> inputs,
-    List<String> codes) {
+    List<String> codes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Deployment outgoing) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern OUR_JAR =
       Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
@@ -46,17 +49,49 @@ record Deployment(
     return store.deployment().map(Deployment::parse);
   }
 
+  /** As {@link #of}, but free: it is the newest that this process has read. */
+  static Optional<Deployment> known(Store store) {
+    return store.knownDeployment().map(Deployment::parse);
+  }
+
   /** Makes {@code job} the store's job, unless it could not read the records that are kept. */
   static Deployment make(Store store, Candidate job) {
-    Deployment next = after(of(store), store, job);
-    store.deploy(next.json());
-    return next;
+    while (true) {
+      Optional<Deployment> last = of(store);
+      if (last.isEmpty()) {
+        Deployment first = after(last, Map.of(), store, job);
+        store.deploy(first.json());
+        return first;
+      }
+      Optional<Deployment> next = last.get().tryToReplace(store, job);
+      if (next.isPresent()) {
+        return next.get();
+      }
+    }
   }
 
   /** As {@link #make}, but returns false and yields if another job was deployed meanwhile. */
   boolean replaceWith(Store store, Candidate job) {
-    byte[] next = after(Optional.of(this), store, job).json();
-    return store.deployIf(current -> parse(current).equals(this), next);
+    while (tryToReplace(store, job).isEmpty()) {
+      if (!of(store).equals(Optional.of(this))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Commits the job and its schemas together, unless either has been changed meanwhile. */
+  private Optional<Deployment> tryToReplace(Store store, Candidate job) {
+    Optional<byte[]> seen = store.schemas();
+    // Schemas are saved before the first batch is accepted, except in a store of version 0.1.
+    boolean mayHaveRecords = seen.isPresent() || store.accepted() > 0;
+    Map<String, String> kept = mayHaveRecords ? inputs : Map.of();
+    Optional<byte[]> schemas =
+        new SchemaChange(job.graph(), kept, hasCodeOf(store.head().job())).applyTo(seen);
+    Deployment next = after(Optional.of(this), kept, store, job);
+    return store.deployIf(current -> parse(current).equals(this), seen, next.json(), schemas)
+        ? Optional.of(next)
+        : Optional.empty();
   }
 
   /** Returns whether the jars at the origin have other bytes now. Sizes and times prove nothing. */
@@ -100,12 +135,9 @@ record Deployment(
     }
   }
 
-  private static Deployment after(Optional<Deployment> last, Store store, Candidate job) {
-    schemaChange(last, store, job).commit(store);
-    Map<String, String> inputs = new TreeMap<>();
-    if (last.isPresent() && store.accepted() > 0) {
-      inputs.putAll(last.get().inputs);
-    }
+  private static Deployment after(
+      Optional<Deployment> last, Map<String, String> keptInputs, Store store, Candidate job) {
+    Map<String, String> inputs = new TreeMap<>(keptInputs);
     job.graph().inputs().forEach(input -> inputs.put(input.name(), InputFormat.of(input)));
     return new Deployment(
         job.origin(),
@@ -116,19 +148,19 @@ record Deployment(
         Stream.concat(Stream.of(job.code()), last.stream().flatMap(old -> old.codes.stream()))
             .distinct()
             .limit(REMEMBERED_CODES)
-            .toList());
+            .toList(),
+        last.flatMap(it -> it.makerOf(store.head().job())).orElse(null));
   }
 
-  /** Returns what deploying {@code job} after {@code last} would do to the inputs' schemas. */
-  static SchemaChange schemaChange(Optional<Deployment> last, Store store, Candidate job) {
-    String live = store.head().job();
-    return new SchemaChange(
-        job.graph(),
-        last.map(Deployment::inputs).orElse(Map.of()),
-        last.filter(it -> it.hasCodeOf(live)).isPresent());
+  /** Returns this deployment or the outgoing one, whichever has this identity. */
+  private Optional<Deployment> makerOf(String identity) {
+    return hasCodeOf(identity)
+        ? Optional.of(
+            new Deployment(origin, deployedAtMillis, className, jars, inputs, List.of(), null))
+        : Optional.ofNullable(outgoing).filter(it -> it.hasCodeOf(identity));
   }
 
-  private boolean hasCodeOf(String identity) {
+  boolean hasCodeOf(String identity) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     String own = Identity.of(className, stored, origin.parameters(), PlanFingerprint.NONE);
     return Identity.withoutPlan(own).equals(Identity.withoutPlan(identity));

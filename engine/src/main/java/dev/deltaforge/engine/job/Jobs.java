@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.FileSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -48,6 +49,26 @@ public final class Jobs {
   /** Returns the job that was last deployed. It only reads the store. */
   public static JobCode current(Store store) {
     return load(store, deployed(store));
+  }
+
+  /**
+   * Returns the job that made the newest version, if a later deployment is about to replace it. A
+   * job that can no longer be loaded will read no batch, and so is left out.
+   */
+  public static Optional<JobCode> outgoing(Store store) {
+    Optional<Deployment> outgoing =
+        Deployment.known(store)
+            .map(Deployment::outgoing)
+            .filter(it -> it.hasCodeOf(store.head().job()));
+    try {
+      return outgoing.map(it -> load(store, it));
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw e;
+      }
+      LOG.warn("The outgoing job cannot be loaded to check batches. {}", e.getMessage());
+      return Optional.empty();
+    }
   }
 
   /**

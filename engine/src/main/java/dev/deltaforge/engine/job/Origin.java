@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.File;
@@ -19,7 +20,10 @@ import java.util.TreeMap;
  * @param paths the user's jars; none for a built-in job
  * @param parameters what its {@code define} is given. Version 0.1 recorded none
  */
-record Origin(String pipeline, List<String> paths, Map<String, String> parameters) {
+record Origin(
+    String pipeline,
+    List<String> paths,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> parameters) {
   Origin {
     parameters = parameters == null ? Map.of() : new TreeMap<>(parameters);
   }

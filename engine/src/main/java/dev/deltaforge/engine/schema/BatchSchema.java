@@ -18,11 +18,11 @@ public record BatchSchema(Store store, String job, Input<?> input) {
   }
 
   /**
-   * Returns a schema whose versions are all saved. During a failover it may lack the newest, so
-   * compare it with {@link Schemas#in} before the batch is accepted.
+   * Returns a schema whose versions are all saved. It is as new as this process's last read of the
+   * job, so compare it with {@link Schemas#peek} before the batch is accepted.
    */
   public InputSchema save() {
-    InputSchema schema = Schemas.parse(store.peekSchemas()).of(input);
+    InputSchema schema = Schemas.parse(store.knownSchemas()).of(input);
     if (!hasSwitched(schema)) {
       return schema;
     }

@@ -58,6 +58,11 @@ public record InputSchema(List<Shape.Struct> versions, int keyFields, Shape.Stru
     return Evolution.hasAllFields(version(version), current());
   }
 
+  /** Returns whether a job that declares this input can read all versions. */
+  public boolean suits(Input<?> input) {
+    return problemWith(input).isEmpty();
+  }
+
   Shape.Struct version(int version) {
     if (version > number()) {
       throw new DeltaForgeException(

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.schema;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.util.Map;
@@ -17,17 +16,13 @@ import java.util.Optional;
  * @param lastIsLive whether the job that was last deployed has made the newest version
  */
 public record SchemaChange(Graph job, Map<String, String> formats, boolean lastIsLive) {
-  /** Throws if the job could not read the store's records. It only reads the store. */
-  public void check(Store store) {
-    if (store.accepted() > 0) {
-      var unused = applyTo(Schemas.in(store));
-    }
-  }
-
-  /** As {@link #check}, and saves the change. This must come before the job itself is saved. */
-  public void commit(Store store) {
-    var unused =
-        Schemas.update(store, before -> store.accepted() > 0 ? applyTo(before) : Schemas.UNCHANGED);
+  /**
+   * Returns the schemas to save with the job, or throws if it could not read the store's records.
+   */
+  public Optional<byte[]> applyTo(Optional<byte[]> saved) {
+    Schemas before = Schemas.parse(saved);
+    Schemas after = applyTo(before);
+    return after.equals(before) ? saved : Optional.of(after.save());
   }
 
   private Schemas applyTo(Schemas before) {

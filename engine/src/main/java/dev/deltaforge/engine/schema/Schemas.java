@@ -23,6 +23,20 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
     return parse(store.schemas());
   }
 
+  /** As {@link #in}, but cheap for many callers at once, and so during a failover it may lag. */
+  public static Schemas peek(Store store) {
+    return parse(store.peekSchemas());
+  }
+
+  /**
+   * Ends the time in which a deployment may replace the schemas freely. The store's first batch is
+   * checked against the job after this, and only then accepted. A deployment commits only if the
+   * saved schemas are those it saw, so either it knows of the batch, or the batch knows of it.
+   */
+  public static void seal(Store store) {
+    var unused = update(store, same -> same);
+  }
+
   public InputSchema of(Input<?> input) {
     InputSchema schema = changed.get(input.name());
     return schema == null ? InputSchema.of(input) : schema;
@@ -30,7 +44,7 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
 
   /** Commits a change, which is applied anew after each lost race, and returns the result. */
   static Schemas update(Store store, UnaryOperator<Schemas> change) {
-    return parse(store.updateSchemas(saved -> change.apply(parse(saved)).save()));
+    return parse(store.updateSchemas(saved -> Optional.of(change.apply(parse(saved)).save())));
   }
 
   static Schemas parse(Optional<byte[]> saved) {
@@ -43,7 +57,7 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
     return new Schemas(all);
   }
 
-  private Optional<byte[]> save() {
-    return changed.isEmpty() ? Optional.empty() : Optional.of(SavedJson.write(this));
+  byte[] save() {
+    return SavedJson.write(this);
   }
 }

@@ -37,7 +37,7 @@ final class ChangingStore implements AutoCloseable {
           job.output("copy", job.input(input), "id");
         }
         static Optional<String> check(Row row) {
-          return Optional.of("it is forbidden").filter(x -> row.toString().contains("forbidden"));
+          return Optional.of("it is forbidden").filter(x -> row.toString().contains("%s"));
         }
       }""";
 
@@ -51,7 +51,7 @@ final class ChangingStore implements AutoCloseable {
     this(folder, Store.create(new LocalStorage(folder.resolve("store")), 4));
   }
 
-  private ChangingStore(Path folder, Store store) {
+  ChangingStore(Path folder, Store store) {
     this.folder = folder;
     this.store = store;
     ingest = new Ingest(store, 2);
@@ -60,8 +60,14 @@ final class ChangingStore implements AutoCloseable {
 
   /** Deploys a job with these declarations, among which is a record {@code Row} keyed by id. */
   JobCode deploy(String types) {
+    return deploy(types, "forbidden");
+  }
+
+  /** As the other {@code deploy}. The job's check refuses the records that contain this word. */
+  JobCode deploy(String types, String forbidden) {
     try {
-      String source = SOURCE.formatted(types.replace("BigDecimal", "java.math.BigDecimal"));
+      String source =
+          SOURCE.formatted(types.replace("BigDecimal", "java.math.BigDecimal"), forbidden);
       Path jar = JobJars.build(folder, folder.resolve("mine.jar"), source);
       return Jobs.deploy(store, "Mine", List.of(jar), Map.of("deployment", "" + ++deployments));
     } catch (IOException e) {

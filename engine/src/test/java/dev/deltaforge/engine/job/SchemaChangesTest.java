@@ -9,6 +9,7 @@ import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.ByteArrayInputStream;
@@ -50,7 +51,7 @@ class SchemaChangesTest {
     start(PLAIN, "{'id':'a','size':1}");
     site.deploy(PLAIN);
 
-    assertThat(site.store.schemas()).isEmpty();
+    assertThat(Schemas.in(site.store).changed()).isEmpty();
   }
 
   @Test
@@ -139,7 +140,7 @@ class SchemaChangesTest {
           .hasMessageContainingAll(change.get(2), "export --input rows");
     }
     assertThat(Jobs.current(site.store).identity()).isEqualTo(old.identity());
-    assertThat(site.store.schemas()).isEmpty();
+    assertThat(Schemas.in(site.store).changed()).isEmpty();
   }
 
   @Test
@@ -200,6 +201,21 @@ class SchemaChangesTest {
 
     assertThatThrownBy(() -> site.submit("{'id':'a','size':1,'note':'forbidden'}"))
         .hasMessageContaining("it is forbidden");
+  }
+
+  @Test
+  void linesMustPassTheOldJobsCheckUntilTheNewOneHasPublished() {
+    start(PLAIN, "{'id':'a','size':1}");
+    site.deploy(PLAIN, "other");
+    site.deploy(WITH_NOTE, "banned");
+
+    assertThatThrownBy(() -> site.submit("{'id':'forbidden','size':1}"))
+        .hasMessageContainingAll("it is forbidden", "must also suit the job before");
+    assertThatThrownBy(() -> site.submit("{'id':'banned','size':1}"))
+        .hasMessageContaining("it is forbidden");
+    site.submit("{'id':'other','size':1,'note':'forbidden, but the old job cannot see it'}");
+    site.run();
+    site.submit("{'id':'forbidden','size':1}");
   }
 
   @Test

@@ -85,7 +85,8 @@ public final class Checker {
 
   /**
    * The last proof is a read of rows, which the oracle checks, and not the system's word. If the
-   * system never recovered, a read from before its last fault proves nothing: the rows may be gone.
+   * system never recovered, a read begun before its last fault ended proves nothing: the rows may
+   * be gone.
    */
   private void checkPublication() {
     long lastFaultUs = history.all(Struck.class).mapToLong(Struck::endUs).max().orElse(0);
@@ -93,7 +94,7 @@ public final class Checker {
     long published =
         history
             .all(Read.class)
-            .filter(read -> read.call().endUs() >= sinceUs)
+            .filter(read -> read.call().startUs() >= sinceUs)
             .mapToLong(read -> read.heads().get(0).inputVersion())
             .max()
             .orElse(0);

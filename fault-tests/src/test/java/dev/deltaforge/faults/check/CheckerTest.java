@@ -79,6 +79,16 @@ class CheckerTest {
   }
 
   @Test
+  void onlyAReadThatBeganAfterTheLastFaultProvesPublication() {
+    Stuck stuck = new Stuck("No server starts.");
+
+    assertThat(brokenBy(new Struck("power loss", "all", 10_200_000, 10_800_000), stuck))
+        .containsExactlyInAnyOrder(Promise.PUBLISHED, Promise.SERVED);
+    assertThat(brokenBy(new Struck("power loss", "all", 9_200_000, 9_800_000), stuck))
+        .containsExactly(Promise.SERVED);
+  }
+
+  @Test
   void rowsOfAnotherInputAreABreach() {
     assertThat(brokenBy(read(term("old"), SECOND))).containsExactly(Promise.EXACT);
   }

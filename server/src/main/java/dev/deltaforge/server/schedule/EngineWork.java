@@ -110,7 +110,7 @@ public final class EngineWork implements Work {
     } else if (order instanceof Order.Repair repair) {
       return run(engine -> engine.repair(job, repair.file(), progress));
     } else if (order instanceof Order.TakeOver batch) {
-      try (Ingest ingest = new Ingest(store, job.get(), 1)) {
+      try (Ingest ingest = new Ingest(store, job, 1)) {
         Submission submission =
             new Submission(batch.id(), Optional.of(batch.input()), batch.kind());
         return ingest.submit(submission, batch.locations(), Optional.of(connected().runner()));

@@ -36,7 +36,7 @@ public record Ledger(
    * What the engine saves about its job, in Base64.
    *
    * @param job its description, or null before the first
-   * @param schemas those of its inputs, or null while none has changed
+   * @param schemas those of its inputs, or null if none have been saved
    */
   public record Deployment(String job, @JsonInclude(JsonInclude.Include.NON_NULL) String schemas) {
     public Deployment withJob(byte[] next) {
@@ -45,6 +45,10 @@ public record Ledger(
 
     public Deployment withSchemas(Optional<byte[]> next) {
       return new Deployment(job, next.map(Base64.getEncoder()::encodeToString).orElse(null));
+    }
+
+    public Optional<byte[]> jobBytes() {
+      return Optional.ofNullable(job).map(Base64.getDecoder()::decode);
     }
 
     public Optional<byte[]> schemaBytes() {

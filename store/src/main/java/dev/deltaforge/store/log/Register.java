@@ -11,6 +11,7 @@ public final class Register<T> {
 
   private final Log log;
   private final Class<T> type;
+  private final SharedStep<Void, T> peeks = new SharedStep<>(waiting -> peek());
   private volatile Held<T> held;
 
   private record Held<T>(long number, T value) {}
@@ -33,6 +34,17 @@ public final class Register<T> {
   /** Returns a confirmed value that is almost always the newest. See {@link Log#peek}. */
   public T peek() {
     return current(log::peek).value;
+  }
+
+  /** As {@link #peek}, but concurrent callers share one look at the storage. */
+  public T peekShared() {
+    return peeks.join(null);
+  }
+
+  /** Returns the newest value that this process has confirmed. Only the first call costs a read. */
+  public T known() {
+    Held<T> last = held;
+    return last != null && last.number >= log.knownHead() ? last.value : get();
   }
 
   /**

@@ -22,6 +22,12 @@ final class DescriptionOptions {
   @Option(names = "--jar", paramLabel = "JAR", description = "A jar of that job, as for init.")
   List<Path> jars;
 
+  @Option(
+      names = "--param",
+      paramLabel = "K=V",
+      description = "A parameter of that job, as for init.")
+  Map<String, String> parameters;
+
   @Option(names = "--partitions", paramLabel = "N", description = "Of a new store, as for init.")
   Integer partitions;
 
@@ -65,6 +71,7 @@ final class DescriptionOptions {
         null,
         pipeline,
         jarPaths,
+        parameters,
         partitions,
         schedule,
         poison.givenAction(),

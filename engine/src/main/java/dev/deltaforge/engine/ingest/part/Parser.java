@@ -1,6 +1,8 @@
 package dev.deltaforge.engine.ingest.part;
 
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.ingest.json.Checks;
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.ingest.source.Source;
 import dev.deltaforge.engine.ingest.stream.Buffers;
@@ -8,6 +10,7 @@ import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.SegmentFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +33,6 @@ public final class Parser {
   private static final long LARGE_BATCH_BYTES = 256 << 20;
 
   final Input<?> input;
-  final ClassLoader jobLoader;
   final Recipe recipe;
   final Buffers buffers;
   final Workers workers;
@@ -38,6 +40,8 @@ public final class Parser {
   /** Null unless the lines have labels. */
   Function<Chunk, LabelReader> labels;
 
+  private final ClassLoader jobLoader;
+  private final Optional<Graph> outgoing;
   private final FileSystem files;
   private final AtomicLong bytesRead = new AtomicLong();
   private final AtomicInteger firstFailed = new AtomicInteger(Integer.MAX_VALUE);
@@ -55,6 +59,19 @@ public final class Parser {
     this.files = files;
     this.buffers = buffers;
     this.workers = workers;
+    outgoing = Optional.ofNullable(recipe.outgoing()).map(job -> job.load(files));
+  }
+
+  /** Returns the checks of each job that will read the batch, for one thread. */
+  List<Checks<?>> newChecks() {
+    List<Checks<?>> checks = new ArrayList<>();
+    checks.add(new Checks<>(input, recipe.schema(), jobLoader));
+    outgoing.ifPresent(
+        job ->
+            job.inputs().stream()
+                .filter(old -> old.name().equals(input.name()) && recipe.schema().suits(old))
+                .forEach(old -> checks.add(new Checks<>(old, recipe.schema(), job.loader()))));
+    return checks;
   }
 
   /** As {@link #parse(List)}, for JSON Lines of which each starts with a label. */

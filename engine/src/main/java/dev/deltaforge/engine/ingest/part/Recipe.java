@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest.part;
 
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.store.sorted.Layout;
 import java.io.Serializable;
@@ -10,6 +11,7 @@ import java.util.UUID;
  * All that a process must know to parse files of one batch.
  *
  * @param job the identity of the code whose checks the lines must pass, and of the schema version
+ * @param outgoing the job that it is about to replace, whose checks they must pass too; or null
  * @param folder where the parts go
  * @param bodies how they keep their bodies
  * @param seen for a snapshot, what the files of the last one held, by their hashes; else null
@@ -17,6 +19,7 @@ import java.util.UUID;
  */
 public record Recipe(
     String job,
+    JobName outgoing,
     InputSchema schema,
     byte[] secret,
     String folder,

@@ -89,14 +89,14 @@ final class SourceParser {
     LineReader lines =
         new LineReader(batch.input, batch.recipe.schema(), chunk.bytes(), chunk.length());
     try (chunk) {
-      Checks<?> checks = new Checks<>(batch.input, batch.recipe.schema(), batch.jobLoader);
+      List<Checks<?>> checks = batch.newChecks();
       PartWriter part = onlyPart.orElseGet(this::newPart);
       LabelReader labels = batch.labels == null ? null : batch.labels.apply(chunk);
       if (labels != null) {
         addLabelled(lines, chunk, checks, part, labels);
       }
       while (lines.next()) {
-        Optional<String> problem = checks.problemWith(lines);
+        Optional<String> problem = problemWith(lines, checks);
         // A web archive holds what strangers sent, so a page that the job refuses is only skipped.
         if (problem.isEmpty()) {
           part.add(lines, chunk);
@@ -114,9 +114,17 @@ final class SourceParser {
     }
   }
 
+  private static Optional<String> problemWith(LineReader line, List<Checks<?>> checks) {
+    Optional<String> problem = Optional.empty();
+    for (int i = 0; i < checks.size() && problem.isEmpty(); i++) {
+      problem = checks.get(i).problemWith(line);
+    }
+    return problem;
+  }
+
   /** Reads all the chunk's lines. An omitted record passed the job's checks when it was sent. */
   private static void addLabelled(
-      LineReader lines, Chunk chunk, Checks<?> checks, PartWriter part, LabelReader labels) {
+      LineReader lines, Chunk chunk, List<Checks<?>> checks, PartWriter part, LabelReader labels) {
     lines.expectLabels();
     while (lines.next()) {
       byte[] omitted = labels.omitted(lines);
@@ -124,7 +132,7 @@ final class SourceParser {
         part.count(omitted);
         continue;
       }
-      Optional<String> problem = checks.problemWith(lines);
+      Optional<String> problem = problemWith(lines, checks);
       if (problem.isPresent()) {
         throw new BadLineException(problem.get());
       }
@@ -153,7 +161,9 @@ final class SourceParser {
                     line,
                     source.name(),
                     piece.problem().get(),
-                    batch.recipe.schema().servesAnOlderJob() ? TWO_JOBS : ""));
+                    batch.recipe.outgoing() != null || batch.recipe.schema().servesAnOlderJob()
+                        ? TWO_JOBS
+                        : ""));
       }
       piece.part().ifPresent(parts::add);
     }
