@@ -24,6 +24,8 @@ Each figure is the whole test in a new JVM, on 32 cores that other work kept bus
 | **also, requests that have waited for 3 s start 10 ms apart, not all at once** | 14, 8, 23, 10, 11, 10, 16, 16 |
 
 `SlowStart` lets 16 calls start, and two more for each that ends, until 128 have ended. From then on it costs one volatile read.
-The price is that the seventeenth of a new server's first long uploads, or long polls, starts 3 s late.
+The price is that the seventeenth of a new server's first long uploads, or long polls, starts 3 s late, and the thousandth 13 s late.
+A request that waits holds a place at its gate, so that a flood of one kind is refused and cannot take the threads of another.
+An independent review added that after the figures above were taken.
 
 We did not try a class-data archive, which would spare the parsing of classes but not the locks, or warming each route with made-up requests, which would write to the store.

@@ -2,6 +2,7 @@ package dev.deltaforge.server.http;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.SlowStart;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +54,23 @@ public final class Gate {
       turns.release();
       places.release();
     };
+  }
+
+  /**
+   * Waits until {@code slowStart} lets a request begin, or throws {@code OVERLOADED}. The request
+   * holds a place meanwhile, as it holds one of the threads that the listener has for this gate.
+   */
+  void await(SlowStart slowStart) throws InterruptedException {
+    if (slowStart.isOver()) {
+      return;
+    } else if (!places.tryAcquire()) {
+      throw overloaded();
+    }
+    try {
+      slowStart.begin();
+    } finally {
+      places.release();
+    }
   }
 
   public String kind() {

@@ -98,15 +98,7 @@ public final class Listener implements AutoCloseable {
     for (Route route : routes) {
       Consumer<Context> queryCheck = api.checkOf(route);
       var slowStart = new SlowStart();
-      Handler handler =
-          request -> {
-            slowStart.begin();
-            try {
-              handle(route, queryCheck, request);
-            } finally {
-              slowStart.end();
-            }
-          };
+      Handler handler = request -> handle(route, slowStart, queryCheck, request);
       config.routes.addHttpHandler(route.method(), route.path(), handler);
       if (route.method().equals(HandlerType.GET)) {
         // Javalin would answer every HEAD with 200, even for what is not there.
@@ -115,16 +107,22 @@ public final class Listener implements AutoCloseable {
     }
   }
 
-  private void handle(Route route, Consumer<Context> queryCheck, Context request) {
+  private void handle(
+      Route route, SlowStart slowStart, Consumer<Context> queryCheck, Context request) {
     long start = System.nanoTime();
     request.header("Content-Security-Policy", CONTENT_POLICY);
     request.header("X-Content-Type-Options", "nosniff");
     request.header("Cache-Control", "no-store");
     try {
-      access.check(request, route.role());
-      queryCheck.accept(request);
-      try (Gate.Pass turn = route.gate().enter()) {
-        route.handler().handle(request);
+      route.gate().await(slowStart);
+      try {
+        access.check(request, route.role());
+        queryCheck.accept(request);
+        try (Gate.Pass turn = route.gate().enter()) {
+          route.handler().handle(request);
+        }
+      } finally {
+        slowStart.end();
       }
     } catch (Exception | OutOfMemoryError | StackOverflowError failure) {
       Problems.answer(failure, request);

@@ -36,7 +36,7 @@ public final class SlowStart {
    * take an hour, those that wait for them start anyway after a few seconds, one after another.
    */
   public void begin() throws InterruptedException {
-    if (ended.get() < CALLS_UNTIL_WARM) {
+    if (!isOver()) {
       Duration longestWait = patience.plus(SPACING.multipliedBy(waiting.getAndIncrement()));
       try {
         window.tryAcquire(longestWait.toNanos(), TimeUnit.NANOSECONDS);
@@ -46,8 +46,13 @@ public final class SlowStart {
     }
   }
 
+  /** Returns whether nobody will be held back again. */
+  public boolean isOver() {
+    return ended.get() >= CALLS_UNTIL_WARM;
+  }
+
   public void end() {
-    if (ended.get() < CALLS_UNTIL_WARM) {
+    if (!isOver()) {
       window.release(ended.incrementAndGet() == CALLS_UNTIL_WARM ? Integer.MAX_VALUE / 2 : 2);
     }
   }
