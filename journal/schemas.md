@@ -31,6 +31,7 @@ For staged files the id travels in a header, since a server of 0.1 refuses an un
 
 While the new job builds, a producer may send a new enum constant. Accepting it would stop the old job, for good if the new one then fails.
 Setting the record aside would hide it from the new job too. We refuse the batch until the new job has published. The price is one `run` between `deploy` and such a batch.
+For the same reason a line must pass the old job's input checks too, since that job's functions may rely on them.
 
 ## A dropped field that returns
 
@@ -48,7 +49,21 @@ These are core-seconds on two cores of a busy machine, taking turns with the com
 | a sum over 3 million narrow records, warm full run, best of seven in each of three servers | 1.35, 1.35, 1.42 | 1.51, 1.34, 1.47 | 2.01, 1.42, 2.05 |
 
 The last row allows for a cost of some 5% even without a change, and shows up to half as much again where every record is converted and the job does next to nothing.
-An upload reads the deployment's log twice more than before, and a run once more.
+A run reads the deployment's log once more than before.
+
+An independent review repeated the build, as `submit` and `run` on one core of a busy machine, eight times on each side in alternating order.
+The medians were 17.9 core-seconds before (13.7 to 20.4) and 15.2 after (12.9 to 17.1). That shows no cost. The change has no reason to be faster, so we claim no gain.
+
+At first each upload read the deployment's log twice more, once with a barrier, which on HDFS waits for the JournalNodes. Now it takes the schemas from the read that gave it the job.
+Before it commits it looks for a newer entry, without a barrier, and concurrent uploads share that look. The first uploads after a switch all want to save
+the same new version, and they used to queue for a barrier each; now only the first asks the storage. Once an input's schema has changed, an upload also looks up its id twice, through shared barriers.
+None of this was timed on HDFS.
+
+## The first batch
+
+Until a store has a batch, any change of schema is allowed. At first `deploy` simply counted the batches, so a first batch that was committed at the same moment was read in the wrong schema.
+The two go to different logs, and neither commit can depend on the other. So the first batch now *seals* the schemas, by an entry in the deployment's log, and then checks the job again.
+A deployment commits the job and its schemas in one entry, and only if that log has not changed since it looked. We did not forbid changes to an empty store, because that is when people make most of them.
 
 ## Tests
 

@@ -109,7 +109,7 @@ public final class Jobs {
   }
 
   static JobCode cached(String key, Supplier<JobCode> load) {
-    if (LOADED.size() > CACHED_JOBS) {
+    if (LOADED.size() > CACHED_JOBS && !LOADED.containsKey(key)) {
       LOADED.clear();
     }
     JobCode known = LOADED.get(key);

@@ -34,7 +34,10 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
    * saved schemas are those it saw, so either it knows of the batch, or the batch knows of it.
    */
   public static void seal(Store store) {
-    var unused = update(store, same -> same);
+    // A store that is only ever handed its job, as in a test, has no deployment to race with.
+    if (store.knownDeployment().isPresent()) {
+      var unused = update(store, same -> same);
+    }
   }
 
   public InputSchema of(Input<?> input) {
