@@ -8,7 +8,7 @@ import org.jsoup.nodes.Document;
 /**
  * What {@code Jsoup.parse} finds in a page.
  *
- * @param text the document's {@code text()}, except that any white space may stand for any other
+ * @param text the document's {@code text()}
  * @param anchors its {@code a[href]} elements, in order
  */
 public record Html(String text, List<Anchor> anchors) {
@@ -21,14 +21,23 @@ public record Html(String text, List<Anchor> anchors) {
 
   /** Reads the page at {@code url}. */
   public static Html read(String html, String url) {
-    return readTidy(html, url).orElseGet(() -> askJsoup(html, url));
+    return readQuickly(html, url).orElseGet(() -> askJsoup(html, url));
   }
 
-  static Optional<Html> readTidy(String html, String url) {
+  static Optional<Html> readQuickly(String html, String url) {
     try {
-      return Optional.of(new Markup(html, url).read());
-    } catch (Untidy untidy) {
+      return Optional.of(new Tokenizer(html, url).read());
+    } catch (Unsupported unsupported) {
       return Optional.empty();
+    }
+  }
+
+  /** Returns the address that a {@code <base>} names, or an empty string if it names none. */
+  static String resolve(String url, String href) {
+    try {
+      return Document.createShell(url).attr("href", href).absUrl("href");
+    } catch (NullPointerException noPath) {
+      throw new Unsupported();
     }
   }
 

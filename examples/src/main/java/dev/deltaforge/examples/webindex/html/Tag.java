@@ -1,113 +1,187 @@
 package dev.deltaforge.examples.webindex.html;
 
-import static dev.deltaforge.examples.webindex.html.Untidy.require;
+import java.util.HashMap;
+import java.util.Map;
 
-import java.util.List;
-
-/** An element that a tidy page may have, and what jsoup's parser and {@code text()} make of it. */
-record Tag(String name, long code, int traits, int parents) {
+/**
+ * An element's name, and what jsoup's parser and {@code text()} make of it in HTML. Within a page
+ * there is one instance for each name.
+ */
+final class Tag {
   /** Has a space before it and after it. */
   static final int BLOCK = 1;
 
-  /** Has a space before its text, and after it. */
+  /** Has a space after it, and one before it if it holds text. */
   static final int WIDGET = 1 << 1;
 
   static final int VOID = 1 << 2;
 
-  /** Holds neither markup nor text, but data. */
+  /** Holds neither markup nor text, but data, as a script does. */
   static final int DATA = 1 << 3;
 
   /** Holds text, but no markup. */
   static final int TEXT_ONLY = 1 << 4;
 
   static final int KEEPS_SPACES = 1 << 5;
-  static final int ENDS_PARAGRAPH = 1 << 6;
+
+  /** May stand before the body without starting it. */
+  static final int METADATA = 1 << 6;
 
   /** Needs no end tag. */
   static final int OPEN_ENDED = 1 << 7;
 
-  /** The parser would end or drop one of two that nest. */
-  static final int SINGLE = 1 << 8;
+  /** The standard's "special" category: the end tag of an inline element does not close it. */
+  static final int SPECIAL = 1 << 8;
 
-  /** What is inside must nest perfectly, as it is parsed by other rules. */
-  static final int ISLAND = 1 << 9;
+  /** Each of these hides the elements around it from some searches of the open elements. */
+  static final int SCOPE = 1 << 9, LIST_SCOPE = 1 << 10, BUTTON_SCOPE = 1 << 11;
 
-  /** The parser supplies it if need be, and otherwise ignores it. */
-  static final int FRAME = 1 << 10;
+  static final int TABLE_SCOPE = 1 << 12;
+  static final int HEADING = 1 << 13;
 
-  static final int HEADING = 1 << 11;
+  /** Belongs in a table, and is dropped anywhere else. */
+  static final int TABLE_PART = 1 << 14;
 
-  /** Each of these is a kind of parent that some elements must have. */
-  static final int LIST = 1 << 12, GLOSSARY = 1 << 13, TABLE = 1 << 14, COLUMNS = 1 << 15;
+  /** Holds only parts of a table. Anything else is moved to before the table. */
+  static final int GRID = 1 << 15;
 
-  static final int ROWS = 1 << 16, ROW = 1 << 17, SELECT = 1 << 18, GROUP = 1 << 19, SVG = 1 << 20;
+  static final int ROW_GROUP = 1 << 16, CELL = 1 << 17;
 
-  /** These hold only their own kinds of children, and no text. */
-  static final int GRID = TABLE | COLUMNS | ROWS | ROW;
+  /** Ends the SVG or MathML around it. */
+  static final int BREAKS_OUT = 1 << 18;
 
-  /** A code has six bits for each character. */
-  static final int LONGEST_NAME = 10;
+  /** The parser needs some of its attributes. */
+  static final int HAS_ATTRIBUTES = 1 << 19;
 
-  private static final int ANY = 0;
-  private static final int SECTION = BLOCK | ENDS_PARAGRAPH;
-  private static final Tag[] BY_CODE = new Tag[512];
-
-  static {
-    add(FRAME, ANY, "html head body");
-    add(0, ANY, "abbr acronym b bdi bdo big cite code data del dfn em font i ins kbd label legend");
-    add(0, ANY, "map mark q s samp small span strike strong sub sup time tt u var");
-    add(SINGLE, ANY, "a");
-    add(VOID, ANY, "area br source track wbr");
-    add(WIDGET, ANY, "audio canvas meter output picture progress video");
-    add(WIDGET | VOID, ANY, "img input");
-    add(WIDGET | SINGLE, ANY, "button");
-    add(WIDGET | DATA, ANY, "iframe");
-    add(WIDGET | TEXT_ONLY | KEEPS_SPACES, ANY, "textarea");
-    add(WIDGET | SELECT, ANY, "select");
-    add(GROUP | OPEN_ENDED, SELECT, "optgroup");
-    add(WIDGET | OPEN_ENDED | TEXT_ONLY, SELECT | GROUP, "option");
-    add(BLOCK | VOID, ANY, "link meta");
-    add(BLOCK | DATA, ANY, "script style");
-    add(BLOCK | TEXT_ONLY | KEEPS_SPACES, ANY, "title");
-    add(BLOCK | ISLAND, ANY, "noscript");
-    add(ENDS_PARAGRAPH, ANY, "summary");
-    add(SECTION, ANY, "address article aside blockquote center details div fieldset figcaption");
-    add(SECTION, ANY, "figure footer header hgroup main nav section");
-    add(SECTION | VOID, ANY, "hr");
-    add(SECTION | SINGLE, ANY, "form");
-    add(SECTION | KEEPS_SPACES, ANY, "pre");
-    add(SECTION | HEADING, ANY, "h1 h2 h3 h4 h5 h6");
-    add(SECTION | OPEN_ENDED, ANY, "p");
-    add(SECTION | LIST, ANY, "menu ol ul");
-    add(SECTION | OPEN_ENDED, LIST, "li");
-    add(SECTION | GLOSSARY, ANY, "dl");
-    add(SECTION | OPEN_ENDED, GLOSSARY, "dd dt");
-    add(SECTION | TABLE, ANY, "table");
-    add(BLOCK | OPEN_ENDED, TABLE, "caption");
-    add(BLOCK | OPEN_ENDED | COLUMNS, TABLE, "colgroup");
-    add(BLOCK | VOID, COLUMNS, "col");
-    add(BLOCK | OPEN_ENDED | ROWS, TABLE, "tbody tfoot thead");
-    add(BLOCK | OPEN_ENDED | ROW, TABLE | ROWS, "tr");
-    add(BLOCK | OPEN_ENDED, ROW, "td th");
-    add(BLOCK | ISLAND | SVG, ANY, "svg");
-    add(SVG, SVG, "circle defs ellipse g line path polygon polyline rect symbol text tspan use");
+  /** Groups the tags that {@link BodyRules} treats alike. */
+  enum Kind {
+    INLINE,
+    ANCHOR,
+    FORMATTING,
+    SECTION,
+    PARAGRAPH,
+    HEADING,
+    LIST_ITEM,
+    DEFINITION,
+    FORM,
+    BUTTON,
+    SELECT,
+    OPTION,
+    INPUT,
+    RULE,
+    TABLE,
+    OBJECT,
+    RUBY_TEXT,
+    /** Is inserted without reopening the formatting elements. */
+    PLAIN,
+    /** Its start tag has no effect in the body. */
+    IGNORED,
+    FOREIGN,
+    TEMPLATE,
+    UNSUPPORTED
   }
 
-  static final Tag A = named("a");
-  static final Tag BR = named("br");
-  static final Tag HEAD = named("head");
-  static final Tag TEXTAREA = named("textarea");
-  static final Tag P = named("p");
+  /** A code has six bits for each character. */
+  static final int LONGEST_CODED_NAME = 10;
+
+  private static final Map<String, Tag> BY_NAME = new HashMap<>();
+  private static final Tag[] BY_CODE = new Tag[1024];
+
+  static {
+    String sections =
+        "address article aside blockquote center details dir div dl fieldset figcaption figure"
+            + " footer header hgroup listing main menu nav ol pre search section ul";
+    define(Kind.SECTION, BLOCK | SPECIAL, sections);
+    define(Kind.SECTION, BLOCK, "dialog");
+    define(Kind.SECTION, SPECIAL, "summary");
+    define(Kind.INLINE, 0, "abbr cite label ruby span sub sup time var");
+    define(Kind.INLINE, WIDGET, "audio canvas meter output picture progress video");
+    define(Kind.INLINE, VOID | SPECIAL, "area br keygen wbr");
+    define(Kind.INLINE, VOID | SPECIAL | WIDGET, "embed img");
+    define(Kind.INLINE, BLOCK | SPECIAL, "noscript");
+    define(Kind.ANCHOR, HAS_ATTRIBUTES, "a");
+    define(Kind.FORMATTING, BREAKS_OUT, "b big code em i nobr s small strike strong tt u");
+    define(Kind.FORMATTING, 0, "font");
+    define(Kind.PARAGRAPH, BLOCK | SPECIAL | OPEN_ENDED, "p");
+    define(Kind.HEADING, BLOCK | SPECIAL | HEADING | BREAKS_OUT, "h1 h2 h3 h4 h5 h6");
+    define(Kind.LIST_ITEM, BLOCK | SPECIAL | OPEN_ENDED, "li");
+    define(Kind.DEFINITION, BLOCK | SPECIAL | OPEN_ENDED, "dd dt");
+    define(Kind.FORM, BLOCK | SPECIAL, "form");
+    define(Kind.BUTTON, WIDGET | SPECIAL | BUTTON_SCOPE, "button");
+    define(Kind.SELECT, WIDGET | SPECIAL | SCOPE, "select");
+    define(Kind.OPTION, OPEN_ENDED, "optgroup");
+    define(Kind.OPTION, OPEN_ENDED | WIDGET, "option");
+    define(Kind.INPUT, VOID | SPECIAL | WIDGET | HAS_ATTRIBUTES, "input");
+    define(Kind.RULE, VOID | SPECIAL | BLOCK, "hr");
+    define(Kind.TABLE, BLOCK | SPECIAL | SCOPE | TABLE_SCOPE | GRID, "table");
+    define(Kind.OBJECT, BLOCK | SPECIAL | SCOPE, "applet marquee");
+    define(Kind.OBJECT, WIDGET | SPECIAL | SCOPE, "object");
+    define(Kind.RUBY_TEXT, OPEN_ENDED, "rb rp rt");
+    define(Kind.PLAIN, VOID | SPECIAL, "param source track");
+    define(Kind.PLAIN, VOID | SPECIAL | METADATA | HAS_ATTRIBUTES, "base");
+    define(Kind.PLAIN, VOID | SPECIAL | METADATA, "basefont bgsound");
+    define(Kind.PLAIN, VOID | SPECIAL | METADATA | BLOCK, "link meta");
+    define(Kind.PLAIN, DATA | SPECIAL | METADATA | BLOCK, "noframes script style");
+    define(Kind.PLAIN, DATA | SPECIAL | WIDGET, "iframe");
+    define(Kind.PLAIN, DATA | SPECIAL, "noembed");
+    define(Kind.PLAIN, TEXT_ONLY | KEEPS_SPACES | SPECIAL | METADATA | BLOCK, "title");
+    define(Kind.PLAIN, TEXT_ONLY | KEEPS_SPACES | SPECIAL | WIDGET, "textarea");
+    define(Kind.IGNORED, BLOCK | SPECIAL, "body head");
+    define(Kind.IGNORED, BLOCK | SPECIAL | SCOPE | TABLE_SCOPE, "html");
+    define(Kind.IGNORED, BLOCK | SPECIAL | TABLE_PART | SCOPE, "caption");
+    define(Kind.IGNORED, BLOCK | SPECIAL | TABLE_PART | SCOPE | CELL, "td th");
+    define(Kind.IGNORED, BLOCK | SPECIAL | TABLE_PART | GRID | ROW_GROUP, "tbody tfoot thead");
+    define(Kind.IGNORED, BLOCK | SPECIAL | TABLE_PART | GRID, "tr");
+    define(Kind.IGNORED, BLOCK | SPECIAL | TABLE_PART, "colgroup");
+    define(Kind.IGNORED, BLOCK | SPECIAL | TABLE_PART | VOID, "col");
+    define(Kind.FOREIGN, 0, "math svg");
+    define(Kind.TEMPLATE, BLOCK | SPECIAL | SCOPE | TABLE_SCOPE | METADATA, "template");
+    // An open <name> changes what jsoup does at </object>.
+    define(Kind.UNSUPPORTED, 0, "frame frameset image name plaintext rtc xmp");
+    add(KEEPS_SPACES, "listing pre");
+    add(LIST_SCOPE, "ol ul");
+    add(BREAKS_OUT, "blockquote body br center dd div dl dt embed head hr img li listing menu");
+    add(BREAKS_OUT, "meta ol p pre ruby span sub sup table ul var");
+  }
+
+  static final Tag A = named("a"), ADDRESS = named("address"), BASE = named("base");
+  static final Tag BODY = named("body"), BR = named("br"), BUTTON = named("button");
+  static final Tag CAPTION = named("caption"), COL = named("col"), COLGROUP = named("colgroup");
+  static final Tag DIV = named("div"), FONT = named("font"), FORM = named("form");
+  static final Tag HEAD = named("head"), HTML = named("html"), INPUT = named("input");
+  static final Tag NOBR = named("nobr"), NOSCRIPT = named("noscript"), P = named("p");
+  static final Tag OPTGROUP = named("optgroup"), OPTION = named("option"), RUBY = named("ruby");
+  static final Tag SCRIPT = named("script"), SELECT = named("select"), STYLE = named("style");
+  static final Tag SVG = named("svg"), TABLE = named("table"), TBODY = named("tbody");
+  static final Tag TEMPLATE = named("template"), TITLE = named("title"), TR = named("tr");
+
+  final String name;
+  final Kind kind;
+  private int traits;
+  private long code;
+
+  /** Makes a tag that has no rules of its own, such as that of a custom element. */
+  Tag(String name) {
+    this(name, Kind.INLINE);
+  }
+
+  private Tag(String name, Kind kind) {
+    this.name = name;
+    this.kind = kind;
+  }
 
   /** Returns the code of a name that goes on with this letter, in any case, or digit. */
   static long extend(long code, char next) {
     return code << 6 | (next <= '9' ? next : next & 0x1F);
   }
 
+  /** Returns the tag of this code, or null if it is none of those above. */
   static Tag of(long code) {
-    Tag tag = BY_CODE[slotOf(code)];
-    require(tag != null);
-    return tag;
+    return BY_CODE[slotOf(code)];
+  }
+
+  int traits() {
+    return traits;
   }
 
   /** Returns whether it has any of these traits. */
@@ -115,22 +189,26 @@ record Tag(String name, long code, int traits, int parents) {
     return (traits & some) != 0;
   }
 
-  boolean is(Tag other) {
-    return code == other.code;
+  private static void define(Kind kind, int traits, String names) {
+    for (String name : names.split(" ")) {
+      Tag tag = new Tag(name, kind);
+      tag.traits = traits;
+      for (char next : name.toCharArray()) {
+        tag.code = extend(tag.code, next);
+      }
+      BY_NAME.put(name, tag);
+      BY_CODE[slotOf(tag.code)] = tag;
+    }
   }
 
-  private static void add(int traits, int parents, String names) {
-    for (String name : List.of(names.split(" "))) {
-      BY_CODE[slotOf(codeOf(name))] = new Tag(name, codeOf(name), traits, parents);
+  private static void add(int traits, String names) {
+    for (String name : names.split(" ")) {
+      named(name).traits |= traits;
     }
   }
 
   private static Tag named(String name) {
-    return of(codeOf(name));
-  }
-
-  private static long codeOf(String name) {
-    return name.chars().asLongStream().reduce(0, (code, next) -> extend(code, (char) next));
+    return BY_NAME.get(name);
   }
 
   private static int slotOf(long code) {

@@ -8,7 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -19,7 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HtmlTest {
   private static final int CASES = Integer.getInteger("fuzz.cases", 20_000);
   private static final String URL = "https://a.com/";
-  private static final Pattern SPACE = Pattern.compile("[\\x00- \u00a0]+");
 
   @ParameterizedTest
   @ValueSource(
@@ -28,43 +26,72 @@ class HtmlTest {
         "<ul><li><a href='/?a&amp;b' REL=me> one\n t&shy;wo </a><li>x<b>y</b></ul>z",
         "<table>\n<tr><td>a<td>b</table><pre><a href=c>d e</a>\n f</pre></p>",
         "a<button><svg><path d=''/></svg></button><select><option>b<option>c</select>",
-        "<script>if (a<b) c('</p>')</script><noscript><img src=d></noscript><!-- <p> -->e"
+        "<script>if (a<b) c('</p>')</script><noscript><img src=d></noscript><!-- <p> -->e",
+        "<base href=//b.com/c/><my-card><p><a href=d>e<p>f<div>g</a>h</div></my-card>",
+        "<table>a<tr><b>c<td>d</table>e<svg><title>f</title><a href=g>h</a></svg>",
+        "<script><!-- a('<script>b</script>') --></script>c<template><li>d</template>"
       })
-  void usualMarkupIsTidy(String html) {
-    assertThat(isTidyAndReadRightly(html)).isTrue();
+  void usualMarkupIsSupported(String html) {
+    assertThat(isSupportedAndReadRightly(html)).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "<table><tr><td><a href=a></th><table></table>b",
-        "<table><tr><td><a href=a>b</th><form>c</form>d</a></table>"
+        "<table><tr><td><a href=a>b</th><form>c</form>d</a></table>",
+        "<template><a href=a><object></template><noscript>",
+        "<template><template><a><object></template>b<td>c"
       })
-  void aCellThatIsEndedByTheWrongTagReadsAsInJsoup(String html) {
-    isTidyAndReadRightly(html);
+  void pagesThatWereOnceMisreadReadAsInJsoup(String html) {
+    isSupportedAndReadRightly(html);
   }
 
   @Test
   void deepAndWidePagesAreLeftToJsoup() {
-    assertThat(isTidyAndReadRightly("<div>".repeat(1000) + "<a href=b>c")).isFalse();
-    assertThat(isTidyAndReadRightly("<a" + " x".repeat(1000) + " href=b>c")).isFalse();
+    assertThat(isSupportedAndReadRightly("<div>".repeat(1000) + "<a href=b>c")).isFalse();
+    assertThat(isSupportedAndReadRightly("<a" + " x".repeat(1000) + " href=b>c")).isFalse();
+  }
+
+  /** The fuzzers' pages are too small to reach these limits of the standard's and of jsoup's. */
+  @Test
+  void longRunsOfOpenElementsReadAsInJsoup() {
+    List<String> patterns =
+        List.of(
+            "<dl><dd><a href=a>b%s<dt>c",
+            "<pre><a href=a>%sb  c\u00add",
+            "<a href=a>b%sc</a>d",
+            "<a href=a>b%s<div>c</a>d</div>e",
+            "<p><a href=a>b%s</p>c",
+            "<p><b><a href=a>b%s</p>c</b></b></b>d</b>e",
+            "<a href=a>%s<a href=b>c");
+    for (String pattern : patterns) {
+      for (String run : List.of("<span>", "<div>", "<b>", "<b><i><u><s><tt>", "<i><div>")) {
+        for (int times = 0; times < 30; times++) {
+          isSupportedAndReadRightly(pattern.formatted(run.repeat(times)));
+        }
+      }
+    }
   }
 
   @Test
   void nearlyTidyPagesReadAsInJsoup() {
     NearlyTidyPages pages = new NearlyTidyPages(4);
-    int tidy = 0;
+    int supported = 0;
     for (int i = 0; i < 10 * CASES; i++) {
-      tidy += isTidyAndReadRightly(i % 3 == 0 ? pages.damage(pages.next()) : pages.next()) ? 1 : 0;
+      supported +=
+          isSupportedAndReadRightly(i % 3 == 0 ? pages.damage(pages.next()) : pages.next()) ? 1 : 0;
     }
-    assertThat(tidy).as("pages that were tidy").isBetween(3 * CASES, 7 * CASES);
+    assertThat(supported).as("pages that were supported").isGreaterThan(7 * CASES);
   }
 
   @Test
-  void whateverIsTakenForTidyReadsAsInJsoup() {
+  void whateverIsSupportedReadsAsInJsoup() {
     NearlyTidyPages pages = new NearlyTidyPages(6);
     for (int i = 0; i < 2 * CASES; i++) {
-      assertThat(isTidyAndReadRightly(pages.grow(html -> Html.readTidy(html, URL).isPresent())))
+      assertThat(
+              isSupportedAndReadRightly(
+                  pages.grow(html -> Html.readQuickly(html, URL).isPresent())))
           .isTrue();
     }
   }
@@ -79,30 +106,22 @@ class HtmlTest {
           all.filter(file -> file.toString().endsWith(".html") && Files.isRegularFile(file))
               .toList();
     }
-    int tidy = 0;
+    int supported = 0;
     for (Path file : files) {
       String html = new String(Files.readAllBytes(file), UTF_8);
-      tidy += isTidyAndReadRightly(html) ? 1 : 0;
+      supported += isSupportedAndReadRightly(html) ? 1 : 0;
       for (int slips = 0; slips < 3; slips++) {
         html = pages.damage(html);
-        isTidyAndReadRightly(html);
+        isSupportedAndReadRightly(html);
       }
     }
-    System.out.printf("%,d of %,d pages are tidy.%n", tidy, files.size());
-    assertThat(tidy).isPositive();
+    System.out.printf("%,d of %,d pages are supported.%n", supported, files.size());
+    assertThat(supported).isPositive();
   }
 
-  private static boolean isTidyAndReadRightly(String html) {
-    Optional<Html> quick = Html.readTidy(html, URL);
-    quick.ifPresent(
-        read ->
-            assertThat(evenlySpaced(read))
-                .as("%s", html)
-                .isEqualTo(evenlySpaced(Html.askJsoup(html, URL))));
+  private static boolean isSupportedAndReadRightly(String html) {
+    Optional<Html> quick = Html.readQuickly(html, URL);
+    quick.ifPresent(read -> assertThat(read).as("%s", html).isEqualTo(Html.askJsoup(html, URL)));
     return quick.isPresent();
-  }
-
-  private static Html evenlySpaced(Html html) {
-    return new Html(SPACE.matcher(html.text()).replaceAll(" ").trim(), html.anchors());
   }
 }

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Makes pages that nest well but for a slip or two, so that they lie on the border of tidy. */
+/** Makes pages that nest well but for a slip or two, and pages of any pieces at all. */
 final class NearlyTidyPages {
   private static final List<String> TEXTS =
       pieces(
@@ -17,16 +17,20 @@ final class NearlyTidyPages {
   private static final List<String> SLIPS =
       pieces(
           "<|</|>|/|</>|< |<1|<!|<?|<?xml ?>|<!-->|<!--->|<!--|-->|--!>|<![CDATA[x]]>|\0|\uffff|\ufeff|=|\"|'"
-              + "|<!DOCTYPE html>|<html>|<head>|</head>|<body>|</body>|</html>|</p>|<script>|</script|<ſcript>");
+              + "|<!DOCTYPE html>|<html>|<head>|</head>|<body>|</body>|</html>|</p>|<script>|</script|<ſcript>"
+              + "|<script |<!--<script>|</script >|<?php a?>|</ x>|<base href=//b.com/c/>|<base href=''>|<base href=' jar:#x'>"
+              + "|<input type=HIDDEN>|<b id=x>|<b id='x'>|<a href=y rel=z>|<svg/>|<title/>|</br>|<pre>\n|<b><b><b><b>");
   private static final List<String> PROLOGUES =
       pieces(
           "||<!DOCTYPE html>|<!doctype html>\n<html><head>|<!DOCTYPE html><html><head></head><body>|<body>"
-              + "|<?xml version='1.0'?>\n<!DOCTYPE html PUBLIC \"-//W3C//DTD HTML 4.01 Transitional//EN\">");
+              + "|<?xml version='1.0'?>\n<!DOCTYPE html PUBLIC \"-//W3C//DTD HTML 4.01 Transitional//EN\">"
+              + "|<!DOCTYPE htm>|<!DOCTYPE html PUBLIC 'html'>|</p><!DOCTYPE html>|</head>");
   private static final List<String> ATTRIBUTES =
       pieces(
           " href='/a'| href=\"b c\"| HREF=c/| href| href=''| href = '?a&amp;b'| href='?a&copy=1&lt'| href=&amp"
               + "| href='&#0;&amp;amp;'| href='a\r\nb'| href=\" x>\"| rel=nofollow| rel='a b'|\nid=x|title='<a>'"
-              + "| a\"b| a='\"'| a=b'c| a=<| type=hidden| hrefs=x|\thref=é\u00a0| /");
+              + "| a\"b| a='\"'| a=b'c| a=<| type=hidden| hrefs=x|\thref=é\u00a0| /"
+              + "| =| ==a|/href=d| href=| href='?a&b=1&#38;c&not;=&#x=&'| <a| type='hidden'| color=red");
   private static final List<String> USUAL =
       pieces("a|a|a|a|b|span|p|p|div|pre|button|img|br|ul|table|select|svg|noscript|h1|script");
   private static final List<String> ALL =
@@ -37,7 +41,10 @@ final class NearlyTidyPages {
                   + " i iframe img input ins kbd label legend li line link main map mark math menu meta meter nav noscript"
                   + " ol optgroup option output p path picture polygon polyline pre progress q rect s samp script section"
                   + " select small source span strike strong style sub summary sup svg symbol table tbody td template"
-                  + " text textarea tfoot th thead time title tr track tspan tt u ul use var video wbr")
+                  + " text textarea tfoot th thead time title tr track tspan tt u ul use var video wbr"
+                  + " applet basefont bgsound datalist desc dialog dir embed feMerge foreignObject frame image keygen"
+                  + " listing marquee mi mo mrow annotation-xml my-tag o:p name nobr noembed noframes object param"
+                  + " plaintext rb rp rt rtc ruby search slot xmp")
               .split(" "));
   private static final List<String> FAMILIES =
       List.of(
@@ -48,7 +55,14 @@ final class NearlyTidyPages {
           "a|pre|textarea|b",
           "svg|g|text|noscript|p",
           "html|head|body|title|p",
-          "h1|h2|form|button|summary|p");
+          "h1|h2|form|button|summary|p",
+          "a|b|i|font|nobr|div|p",
+          "a|b|table|td|object|template",
+          "svg|title|desc|a|style|span|table|li",
+          "math|mi|mrow|svg|select|b",
+          "form|table|tr|input|template|div",
+          "script|noscript|head|template|base|iframe",
+          "ruby|rt|rb|option|select|hr|input");
   private static final List<String> VOID =
       pieces("area|br|col|hr|img|input|link|meta|source|track|wbr");
 
@@ -75,10 +89,10 @@ final class NearlyTidyPages {
   }
 
   /**
-   * Returns a page of any pieces at all, but for those after which it would not be {@code tidy}. So
-   * it finds what is taken for tidy, however little sense that makes.
+   * Returns a page of any pieces at all, but for those after which it would not be {@code
+   * supported}. So it finds what our parser takes on, however little sense that makes.
    */
-  String grow(Predicate<String> tidy) {
+  String grow(Predicate<String> supported) {
     List<String> tags = Stream.generate(this::anyTag).limit(5).collect(Collectors.toList());
     tags.addAll(pieces(pick(FAMILIES)));
     String html = pick(PROLOGUES);
@@ -92,7 +106,7 @@ final class NearlyTidyPages {
             case 7 -> oneIn(4) ? pick(SLIPS) : pick(TEXTS);
             default -> "w" + left;
           };
-      html += tidy.test(html + piece) ? piece : "";
+      html += supported.test(html + piece) ? piece : "";
     }
     return html;
   }
