@@ -20,6 +20,20 @@ final class Bytes {
     return indexOfMasked(bytes, from, to, 0xFE, 0);
   }
 
+  static int indexOfNonAscii(byte[] bytes, int from, int to) {
+    int i = from;
+    for (; i <= to - Long.BYTES; i += Long.BYTES) {
+      long highBits = (long) LONGS.get(bytes, i) & ONES << 7;
+      if (highBits != 0) {
+        return i + Long.numberOfTrailingZeros(highBits) / Byte.SIZE;
+      }
+    }
+    while (i < to && bytes[i] >= 0) {
+      i++;
+    }
+    return i;
+  }
+
   private static int indexOfMasked(byte[] bytes, int from, int to, int mask, int value) {
     int i = from;
     for (; i <= to - Long.BYTES; i += Long.BYTES) {

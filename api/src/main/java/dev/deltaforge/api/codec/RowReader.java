@@ -8,6 +8,7 @@ public final class RowReader {
   private byte[] bytes = {};
   private int position;
   private int inversion;
+  private Utf8Decoder decoder;
 
   /** Starts to read {@code source} at {@code from}. */
   public RowReader reset(byte[] source, int from) {
@@ -74,7 +75,7 @@ public final class RowReader {
       int end = Bytes.indexOfZeroOrOne(bytes, start, bytes.length);
       if (bytes[end] == 0) {
         position = end + 1;
-        return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+        return decode(start, end);
       }
     }
     RowWriter utf8 = new RowWriter();
@@ -97,6 +98,16 @@ public final class RowReader {
   /** Moves past a string. */
   public void skipString() {
     position = Bytes.indexOf(bytes, position, bytes.length, inversion) + 1;
+  }
+
+  private String decode(int start, int end) {
+    if (end - start < Utf8Decoder.SHORTEST || end - start > Utf8Decoder.LONGEST) {
+      return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+    }
+    if (decoder == null) {
+      decoder = new Utf8Decoder();
+    }
+    return decoder.decode(bytes, start, end);
   }
 
   void moveTo(int index) {
