@@ -9,9 +9,9 @@ import org.jsoup.parser.Tag;
  *
  * <p>That call costs as much as parsing the page does. So a <i>plain</i> link on a plain base,
  * which resolves by joining two strings, is resolved here, and any other is left to jsoup. Plain
- * means printable ASCII, a lower-case scheme and host with no port or user, and no dot segment or
- * empty segment, except for leading ones that climb no higher than the root. A link such as {@code
- * //example.com/a} takes the base's scheme first.
+ * means no space or control character, a lower-case scheme and host with no port or user, and no
+ * dot segment, except for leading ones that climb no higher than the root. A base has no empty
+ * segment either. A link such as {@code //example.com/a} takes the base's scheme first.
  */
 final class Targets {
   private static final int NOT_PLAIN = -1;
@@ -26,6 +26,7 @@ final class Targets {
     boolean plain =
         pathStart != NOT_PLAIN
             && base.startsWith("/", pathStart)
+            && base.indexOf("//", pathStart) < 0
             && isPlain(base, pathStart, base.length());
     this.basePathStart = plain ? pathStart : NOT_PLAIN;
   }
@@ -45,7 +46,10 @@ final class Targets {
    * Java search the class path for a handler and then throw, which is slow.
    */
   private static boolean leavesTheWeb(String href) {
-    return href.startsWith("javascript:") || href.startsWith("mailto:") || href.startsWith("tel:");
+    return href.startsWith("javascript:")
+        || href.startsWith("mailto:")
+        || href.startsWith("tel:")
+        || href.startsWith("whatsapp:");
   }
 
   /** Returns the link's target if the link is plain. */
@@ -75,8 +79,8 @@ final class Targets {
   }
 
   private static Optional<String> absolute(String href, int pathStart, int end) {
-    if (pathStart == end) {
-      return Optional.of(href.substring(0, end) + "/");
+    if (pathStart == end || (href.charAt(pathStart) == '?' && isPlain(href, pathStart, end))) {
+      return Optional.of(href.substring(0, pathStart) + "/" + href.substring(pathStart, end));
     }
     return href.charAt(pathStart) == '/' && isPlain(href, pathStart, end)
         ? Optional.of(href.substring(0, end))
@@ -126,7 +130,7 @@ final class Targets {
     char before = 0;
     for (int at = start; at < end; at++) {
       char c = url.charAt(at);
-      if (c <= ' ' || c > '~' || c == '#' || (before == '/' && (c == '.' || c == '/'))) {
+      if (c <= ' ' || c == '#' || Character.isSurrogate(c) || (before == '/' && c == '.')) {
         return false;
       }
       before = c;

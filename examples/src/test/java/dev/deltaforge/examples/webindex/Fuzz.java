@@ -13,7 +13,7 @@ final class Fuzz {
   private static final String[] TAME = "/ / / a a b1 c.html ../ ./ ?q=1 # #top %2e _ :".split(" ");
   private static final String[] WILD =
       ("/|//|.|..|/.|/..|?|#|:|@|\\|;|[|]|~| |\t|\n|\r|\0|\u001f|\u007f|\u0085|\u00a0|\u2028|é|ſ|\u212a|Σ|٣|80|"
-              + "\ud800|\udc00|𐐀|&#xD800;|&#xD801;|&amp;|http:|https:|http://|httpſ://|url:|mailto:|javascript:|tel:|file:|jar:|ftp://")
+              + "\ud800|\udc00|𐐀|&#xD800;|&#xD801;|&amp;|http:|https:|http://|httpſ://|url:|mailto:|javascript:|tel:|whatsapp:|file:|jar:|ftp://")
           .split("\\|");
   private static final String[] LETTERS =
       "a|B|z|Z|0|9| | |@|[|`|{|/|:|-|\u0010|é|É|İ|ı|Σ|ß|\u212a|語|٣|𐐀|😀|\ud801|\udc00|\u0301|\u00ad|\u200b|\u00a0|abcdefghijKLMNOPQRS"
