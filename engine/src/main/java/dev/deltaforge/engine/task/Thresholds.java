@@ -162,7 +162,7 @@ public record Thresholds(
 
     /** The maps read a batch's records where they lie if these are this large on average. */
     public long inPlaceBytes() {
-      return leastBytes;
+      return 16L * leastBytes;
     }
   }
 }

@@ -25,7 +25,6 @@ public final class Bodies implements AutoCloseable {
   private final RowWriter header = new RowWriter();
   private InputStream original;
   private long position;
-  private int lastLine;
 
   public Bodies(SegmentReader reader, Part part, Input<?> input) {
     this.reader = reader;
@@ -36,16 +35,9 @@ public final class Bodies implements AutoCloseable {
     rows = local ? reader.probe(part.bodies()) : reader.cursor(part.bodies());
   }
 
-  /**
-   * Appends an upsert's key, fingerprint and other fields. Unless the bodies are plain, lines must
-   * ascend.
-   */
+  /** Appends an upsert's key, fingerprint and other fields. Lines must come in ascending order. */
   public void read(int line, RowWriter out) {
     Parts.start(header, line);
-    if (line < lastLine) {
-      rows.rewind();
-    }
-    lastLine = line;
     if (rows.seek(header.bytes(), HEADER) < HEADER) {
       throw new DamagedFileException(part.bodies().file(), "a part lacks its line " + line);
     }

@@ -10,7 +10,6 @@ import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Partitions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Map;
 
 /**
  * A row that the {@link Sieve} sends to the {@link Mapper} in place of a large record: the routed
@@ -40,16 +39,15 @@ final class BodyReference {
   /**
    * Makes {@code record} the one that the group's row refers to, as {@link Fetch} would send it.
    */
-  static void read(
-      Group change, Input<?> input, Step step, Map<Integer, Bodies> opened, RowWriter record) {
+  static void read(Group change, Input<?> input, Step step, RowWriter record) {
     int keyEnd = change.key().length();
     ByteBuffer place = ByteBuffer.wrap(change.row(), keyEnd, BYTES);
-    int ordinal = place.getInt();
-    Part part = step.assignment().parts().get(input.name()).get(ordinal);
+    Part part = step.assignment().parts().get(input.name()).get(place.getInt());
     int line = place.getInt();
-    opened
-        .computeIfAbsent(ordinal, first -> new Bodies(step.reader(), part, input))
-        .read(line, Step.begin(record));
+    // A cursor keeps a buffer as large as its largest body, so none is kept for each part.
+    try (Bodies bodies = new Bodies(step.reader(), part, input)) {
+      bodies.read(line, Step.begin(record));
+    }
     Partitions.set(record.bytes(), Partitions.of(change.row()));
     if (record.length() < keyEnd
         || !Arrays.equals(record.bytes(), 0, keyEnd, change.row(), 0, keyEnd)) {

@@ -8,7 +8,6 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.json.KeyScales;
-import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Findings;
@@ -24,9 +23,7 @@ import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
@@ -104,7 +101,6 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
     private final KeyScales keyScales = new KeyScales(codec.shape(), key);
-    private final Map<Integer, Bodies> opened = new HashMap<>();
     private Sink<T> sink;
 
     Pass(Step step) {
@@ -159,7 +155,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
     private void replaceRecord(Cursor stored, Group change) {
       boolean isUpsert = change.next() && change.length() > change.key().length();
       if (isUpsert && BodyReference.isAt(change)) {
-        BodyReference.read(change, source, step, opened, newRecord);
+        BodyReference.read(change, source, step, newRecord);
       } else {
         copy(isUpsert ? change : null, newRecord);
       }
