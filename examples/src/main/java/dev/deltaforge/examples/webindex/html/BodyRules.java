@@ -10,6 +10,9 @@ final class BodyRules {
   private static final Pattern STANDARD_DOCTYPE =
       Pattern.compile("(?i)<!doctype +html( +public +\"-//[^\"]*\"([ \t\r\n]*\"[^\"]*\")?)? *>");
 
+  /** It is matched again for each table in a paragraph, so it must be short. */
+  private static final int LONGEST_DOCTYPE = 200;
+
   /** jsoup looks this far out for the definition that a new one ends. */
   private static final int DEFINITION_REACH = 24;
 
@@ -146,7 +149,8 @@ final class BodyRules {
       case TABLE -> {
         // In quirks mode, a paragraph may hold a table.
         if (doctype != null && open.closeParagraph()) {
-          require(STANDARD_DOCTYPE.matcher(doctype).matches());
+          require(
+              doctype.length() <= LONGEST_DOCTYPE && STANDARD_DOCTYPE.matcher(doctype).matches());
         }
       }
       default -> require(tag.kind == Tag.Kind.PLAIN);
