@@ -24,6 +24,20 @@ class Utf8DecoderTest {
   }
 
   @Test
+  void oneReaderReadsStringsOfAnyLength() {
+    RowReader in = new RowReader();
+    for (int length : new int[] {300, 10, Utf8Decoder.LONGEST - 5, Utf8Decoder.LONGEST, 400}) {
+      String text = "é" + "a".repeat(length) + "語";
+      RowWriter out = new RowWriter();
+      out.writeString("before");
+      out.writeString(text);
+      in.reset(out.bytes(), 0).skipString();
+
+      assertThat(in.readString().equals(text)).as("%d characters", length).isTrue();
+    }
+  }
+
+  @Test
   void anyRangeOfAnyBytesIsDecodedAsByTheJdk() {
     String[] pieces =
         ("61 6263646566676869 c3a9 e8aa9e f09f9880 61 c3a9 e8aa9e c0af c1bf e09fbf eda080 edbfbf"

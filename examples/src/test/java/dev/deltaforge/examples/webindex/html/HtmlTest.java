@@ -29,6 +29,8 @@ class HtmlTest {
         "<script>if (a<b) c('</p>')</script><noscript><img src=d></noscript><!-- <p> -->e",
         "<base href=//b.com/c/><my-card><p><a href=d>e<p>f<div>g</a>h</div></my-card>",
         "<table>a<tr><b>c<td>d</table>e<svg><title>f</title><a href=g>h</a></svg>",
+        "<noscript>a</noscript><!---->b",
+        "</head><noscript>a</noscript><!---->b",
         "<script><!-- a('<script>b</script>') --></script>c<template><li>d</template>"
       })
   void usualMarkupIsSupported(String html) {
@@ -71,6 +73,15 @@ class HtmlTest {
           isSupportedAndReadRightly(pattern.formatted(run.repeat(times)));
         }
       }
+    }
+  }
+
+  @Test
+  void anAnchorIsReopenedOnlyAsFarOutAsInJsoup() {
+    String html = "<p><a href=a>b";
+    for (String tag : "b big code em font i nobr s small strike strong tt u".split(" ")) {
+      html += "<" + tag + ">";
+      isSupportedAndReadRightly(html + "</p>c");
     }
   }
 
