@@ -38,6 +38,8 @@ comparing the host with the remembered one: probably misses in the processor's c
 
 ## Without jsoup, where a page is tidy
 
+This reader has since been replaced by [one that also takes untidy pages](real-page-builds.md).
+
 **Problem.** After the above, jsoup's parser and `text()` were still well over half of extraction, and built a tree that
 nobody wants.
 

@@ -44,7 +44,7 @@ It takes 98% of documentation pages, but only 40% of the saved ones.
 | generated web pages, 7 passes | 6.8 | 5.0 | 26% (12% to 30%) |
 
 So on the open web it saves 14% to 19% of parsing. We did not grow it. Pages are untidy for many different reasons, each rule must be shown to equal
-jsoup's, and the reruns would gain as much as we would.
+jsoup's, and the reruns would gain as much as we would. Later, the profile of a build on saved pages [changed that decision](real-page-builds.md).
 
 ## The rerun on DuckDB
 
