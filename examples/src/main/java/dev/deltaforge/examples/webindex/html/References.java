@@ -27,6 +27,7 @@ final class References {
   private static String decode(String text, boolean inAttribute) {
     StringBuilder decoded = new StringBuilder(text.length());
     int done = 0;
+    boolean dependsOnContext = false;
     for (int start; (start = text.indexOf('&', done)) >= 0; ) {
       decoded.append(text.substring(done, start));
       done = endOfReference(text, start);
@@ -37,10 +38,13 @@ final class References {
         // The name of a query's parameter, as in "?a=1&copy=2", is never a reference.
         decoded.append(reference);
       } else {
-        return Parser.unescapeEntities(text, true);
+        // jsoup will decode the whole value, but we still check the lengths of its references.
+        dependsOnContext = true;
       }
     }
-    return decoded.append(text.substring(done)).toString();
+    return dependsOnContext
+        ? Parser.unescapeEntities(text, true)
+        : decoded.append(text.substring(done)).toString();
   }
 
   private static int endOfReference(String text, int start) {

@@ -186,7 +186,8 @@ final class Tokenizer extends Characters {
         element.href = readValue(true);
       } else if (element.rel == null && spells(name, "rel")) {
         element.rel = readValue(true);
-      } else if (element.type == null && spells(name, "type")) {
+      } else if (element.type == null && spells(name, "type") && html.startsWith("type", name)) {
+        // jsoup looks for a table's hidden inputs before it has lower-cased their attributes.
         element.type = readValue(true);
       } else {
         readValue(false);

@@ -43,10 +43,23 @@ class HtmlTest {
         "<table><tr><td><a href=a></th><table></table>b",
         "<table><tr><td><a href=a>b</th><form>c</form>d</a></table>",
         "<template><a href=a><object></template><noscript>",
-        "<template><template><a><object></template>b<td>c"
+        "<template><template><a><object></template>b<td>c",
+        "<table>a<input TYPE=hidden>b",
+        "<table>a<input Type=text type=hidden>b"
       })
   void pagesThatWereOnceMisreadReadAsInJsoup(String html) {
     isSupportedAndReadRightly(html);
+  }
+
+  /** jsoup cuts a reference off where its buffer ends, which depends on its place in the page. */
+  @Test
+  void veryLongReferencesReadAsInJsoup() {
+    for (String pattern : List.of("%s", "<a href='%s'>", "<a href='&lt;%s'>")) {
+      for (int zeros = 100; zeros < 3000; zeros += 100) {
+        String reference = "&#" + "0".repeat(zeros) + "65;";
+        isSupportedAndReadRightly("x".repeat(900) + pattern.formatted(reference));
+      }
+    }
   }
 
   @Test

@@ -30,7 +30,7 @@ final class NearlyTidyPages {
           " href='/a'| href=\"b c\"| HREF=c/| href| href=''| href = '?a&amp;b'| href='?a&copy=1&lt'| href=&amp"
               + "| href='&#0;&amp;amp;'| href='a\r\nb'| href=\" x>\"| rel=nofollow| rel='a b'|\nid=x|title='<a>'"
               + "| a\"b| a='\"'| a=b'c| a=<| type=hidden| hrefs=x|\thref=é\u00a0| /"
-              + "| =| ==a|/href=d| href=| href='?a&b=1&#38;c&not;=&#x=&'| <a| type='hidden'| color=red");
+              + "| =| ==a|/href=d| href=| href='?a&b=1&#38;c&not;=&#x=&'| <a| type='hidden'| TYPE=hidden| color=red");
   private static final List<String> USUAL =
       pieces("a|a|a|a|b|span|p|p|div|pre|button|img|br|ul|table|select|svg|noscript|h1|script");
   private static final List<String> ALL =
