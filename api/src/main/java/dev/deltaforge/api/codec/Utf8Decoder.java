@@ -20,6 +20,7 @@ final class Utf8Decoder {
   /** Longer texts are left to the JDK, so that the buffer stays small. */
   static final int LONGEST = 1 << 20;
 
+  private static final int SAMPLES = 16;
   private static final int MALFORMED = -1;
 
   /** The least code point that needs so many bytes. */
@@ -32,6 +33,9 @@ final class Utf8Decoder {
     int at = Bytes.indexOfNonAscii(bytes, from, to);
     if (at == to) {
       return new String(bytes, from, to - from, ISO_8859_1);
+    }
+    if (!isMostlyAscii(bytes, from, to)) {
+      return new String(bytes, from, to - from, UTF_8);
     }
     if (chars.length < to - from) {
       chars = new char[Math.max(to - from, Math.min(2 * chars.length, LONGEST))];
@@ -56,6 +60,16 @@ final class Utf8Decoder {
       }
     }
     return new String(chars, 0, length);
+  }
+
+  /** Guesses from a sample. The JDK is faster on other texts, such as Russian or Chinese prose. */
+  private static boolean isMostlyAscii(byte[] bytes, int from, int to) {
+    int step = (to - from) / SAMPLES;
+    int others = 0;
+    for (int i = 0; i < SAMPLES; i++) {
+      others += bytes[from + i * step] >>> 31;
+    }
+    return others <= SAMPLES / 2;
   }
 
   private static int codePointAt(byte[] bytes, int at, int size) {

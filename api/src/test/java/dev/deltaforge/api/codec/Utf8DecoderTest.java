@@ -18,6 +18,8 @@ class Utf8DecoderTest {
       text.appendCodePoint(Character.getType(c) == Character.SURROGATE ? 'a' : c);
       text.append("b".repeat(random.nextInt(4) == 0 ? random.nextInt(20) : 0));
     }
+    // A text that is not mostly ASCII would be left to the JDK.
+    text.append("c".repeat(3 * text.length()));
     byte[] bytes = text.toString().getBytes(UTF_8);
 
     assertThat(decoder.decode(bytes, 0, bytes.length).contentEquals(text)).isTrue();
@@ -48,6 +50,8 @@ class Utf8DecoderTest {
       for (int left = random.nextInt(8); left >= 0; left--) {
         hex.append(pieces[random.nextInt(random.nextInt(6) == 0 ? pieces.length : 5)]);
       }
+      // Texts that are mostly ASCII take the path in bulk, and the others that of the JDK.
+      hex.insert(random.nextBoolean() ? 0 : hex.length(), "61".repeat(random.nextInt(64)));
       byte[] bytes = HexFormat.of().parseHex(hex);
       int from = random.nextInt(2);
       int to = Math.max(from, bytes.length - random.nextInt(2));
