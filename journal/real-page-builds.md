@@ -23,7 +23,8 @@ framesets, HTML within SVG and nesting deeper than 500, and jsoup then reads the
 | µs for a saved page, four passes in two JVMs | | 217, 272, 343, 352 | 886, 991, 1,692, 1,558 |
 | µs for a synthetic page, three JVMs each | 5.2, 6.3, 7.1 | 6.7, 7.5, 8.0 | |
 
-It has three costs. The package grew from about 750 lines to 1,950. A small tidy page takes 1 to 3 µs longer, which is about 1% of a synthetic build or day.
+It has four costs. The package grew from about 750 lines to 1,950. A small tidy page takes 1 to 3 µs longer, which is about 1% of a synthetic build or day.
+A huge tidy page needs more memory: three pages of 64 MiB were read in heaps of 450 to 600 MB before, and now need 800 to 1,100 MB, where jsoup needs 800 to 1,500 MB (we tried seven sizes of heap).
 And **the reruns on Spark and DuckDB use the same extractor, so they become cheaper too**: this work lowers our cost, but it will worsen a refresh's ratio to a rerun wherever the refresh parses little.
 
 ## How we know that it equals jsoup
@@ -34,10 +35,19 @@ Such pages now go to jsoup. After that fix there was no difference on the 1,339 
 
 To see whether the tests can fail, we planted 20 small mistakes in the parser, such as a limit that is off by one. The tests caught 18, and we added cases for the other two.
 
+An independent review then read jsoup's code beside ours, and wrote other fuzzers. It found two more mistakes, which the tests now cover:
+
+- In a table, jsoup takes `<input type=hidden>` for hidden, but not `<input TYPE=hidden>`, which it moves to before the table. So `<table>a<input TYPE=hidden>b` has the text `a b`, and we read `ab`.
+- jsoup cuts a character reference of over 1,000 digits off where its buffer ends. We leave such pages to jsoup, but missed the reference if it followed a named one in an attribute.
+
+After the fixes, there was no difference on 31 million generated pages that our parser took, or on 41,000 mutated copies of the saved pages. On 32 kinds of hostile page, of 250 kB and 1 MB, we saw no sign of quadratic time.
+The worst against jsoup was a page of numeric references that all differ, which took five times as long.
+
 ## Two smaller steps
 
 - **Long strings are decoded in bulk** (`Utf8Decoder`, for every job). Java 17 decodes a string one byte at a time if any character in it is not ASCII.
   Reading strings fell from 658 samples to 277 in a synthetic build of about 15,000, and from 948 to 559 in a build of saved pages.
+  At first it took 1.6 to 1.8 times as long as the JDK on Russian or Chinese prose. It now samples 16 bytes, and leaves a text to the JDK if most of them are not ASCII.
 - **More links are resolved without jsoup.** Of the saved pages' links, 3.6% went to jsoup, and took three quarters of the time for resolving links.
   Most had a second address in their path or query. Handling all links fell only from 606 samples to 554, which may be noise.
 

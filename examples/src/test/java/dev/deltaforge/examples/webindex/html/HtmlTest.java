@@ -31,6 +31,7 @@ class HtmlTest {
         "<table>a<tr><b>c<td>d</table>e<svg><title>f</title><a href=g>h</a></svg>",
         "<noscript>a</noscript><!---->b",
         "</head><noscript>a</noscript><!---->b",
+        "<script><!-- <script> --></script>a<script></script>b",
         "<script><!-- a('<script>b</script>') --></script>c<template><li>d</template>"
       })
   void usualMarkupIsSupported(String html) {
