@@ -7,6 +7,7 @@ import dev.deltaforge.faults.campaign.Campaign;
 import dev.deltaforge.faults.check.Findings.Breach;
 import dev.deltaforge.faults.check.Promise;
 import dev.deltaforge.faults.check.Report;
+import dev.deltaforge.faults.history.Event.Struck;
 import dev.deltaforge.faults.history.Event.Stuck;
 import dev.deltaforge.faults.history.History;
 import dev.deltaforge.faults.oracle.Poison;
@@ -69,31 +70,21 @@ class PlantedBugsIT {
   }
 
   @Test
+  void withNoBugEveryPromiseHoldsThroughLossesOfPower() throws IOException {
+    Report report = runLosingPower();
+
+    assertThat(brokenIn(report)).isEmpty();
+    assertThat(report.history().all(Struck.class)).isNotEmpty();
+  }
+
+  @Test
   void anAcknowledgementBeforeTheSync() throws IOException {
-    if (Shell.attempt(Map.of(), "./isolated", "losetup", "--find").exitCode() != 0) {
-      System.err.println("A loss of power is NOT tested: it needs root and a loop device.");
-      abort();
-    }
-    Cli hasty =
-        Bug.plant(
-            folder.resolve("product"),
+    Report report =
+        runLosingPower(
             new Bug("store", "LocalFiles", "channel.force(true);", ""),
             new Bug("store", "LocalStorage", "out.getFD().sync();", ""));
-    Shell.attempt(
-        Map.of(),
-        "./isolated",
-        "java",
-        "-jar",
-        "target/fault-tests.jar",
-        "strike",
-        "local",
-        hasty.home(),
-        folder,
-        "--only=power",
-        "--minutes=0.3");
 
-    assertThat(brokenIn(Report.of(History.read(folder.resolve("history.jsonl")))))
-        .containsAnyOf(Promise.ONCE, Promise.MONOTONIC, Promise.PUBLISHED);
+    assertThat(brokenIn(report)).containsAnyOf(Promise.ONCE, Promise.MONOTONIC, Promise.PUBLISHED);
   }
 
   @Test
@@ -197,6 +188,27 @@ class PlantedBugsIT {
             "if (attempts.quarantines.isEmpty())",
             "if (outcome != null)");
     assertThat(brokenIn(runRepairs(bug))).contains(Promise.CONTAINED);
+  }
+
+  private Report runLosingPower(Bug... bugs) throws IOException {
+    if (Shell.attempt(Map.of(), "./isolated", "losetup", "--find").exitCode() != 0) {
+      System.err.println("A loss of power is NOT tested: it needs root and a loop device.");
+      abort();
+    }
+    Cli product = Bug.plant(folder.resolve("product"), bugs);
+    Shell.attempt(
+        Map.of(),
+        "./isolated",
+        "java",
+        "-jar",
+        "target/fault-tests.jar",
+        "strike",
+        "local",
+        product.home(),
+        folder,
+        "--only=power",
+        "--minutes=0.3");
+    return Report.of(History.read(folder.resolve("history.jsonl")));
   }
 
   private Report runRepairs(Bug... bugs) throws IOException {
