@@ -17,7 +17,7 @@ import java.util.Set;
  * The codec of a record type. All its fields are composed into one method handle each way, which
  * the JIT compiles as it would hand-written code.
  */
-record RecordCodec<T>(Shape.Struct shape, MethodHandle writer, MethodHandle reader)
+record RecordCodec<T>(Class<T> type, Shape.Struct shape, MethodHandle writer, MethodHandle reader)
     implements Codec<T> {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
 
@@ -36,6 +36,7 @@ record RecordCodec<T>(Shape.Struct shape, MethodHandle writer, MethodHandle read
         readers[i] = readerOf(components[i].getType(), codec);
       }
       return new RecordCodec<>(
+          type,
           new Shape.Struct(List.copyOf(fields)),
           writer.asType(methodType(void.class, RowWriter.class, Object.class)),
           construct(type, readers));

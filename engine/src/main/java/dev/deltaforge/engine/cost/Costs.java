@@ -81,6 +81,11 @@ public final class Costs {
     return new Costs(new Saved(saved.job, all, rebuild, saved.update));
   }
 
+  /** Returns the same estimates, for kept input that a changed job maps to this much. */
+  public Costs remapped(Volume all) {
+    return new Costs(new Saved(saved.job, all, saved.rebuild, saved.update));
+  }
+
   /** Learns from an incremental run. */
   public Costs afterIncremental(Work work, Timing timing) {
     double share = shareOfRows(work);

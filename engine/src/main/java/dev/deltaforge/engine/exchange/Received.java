@@ -2,15 +2,14 @@ package dev.deltaforge.engine.exchange;
 
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Digest;
-import dev.deltaforge.store.sorted.Merge;
 
 /** A channel's rows, with a digest of those that the step has really taken. */
 public final class Received extends Cursor {
-  private final Merge rows;
+  private final Cursor rows;
   private final Digest.Sum digest = new Digest.Sum();
   private long count;
 
-  Received(Merge rows) {
+  public Received(Cursor rows) {
     this.rows = rows;
   }
 

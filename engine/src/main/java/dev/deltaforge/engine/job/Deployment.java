@@ -98,7 +98,8 @@ record Deployment(
     }
   }
 
-  private static Deployment after(Optional<Deployment> last, Store store, Candidate job) {
+  /** Returns the formats of the inputs once the job is deployed, or throws if it cannot be. */
+  static Map<String, String> inputsAfter(Optional<Deployment> last, Store store, Candidate job) {
     Map<String, String> inputs = new TreeMap<>();
     if (last.isPresent() && store.accepted() > 0) {
       inputs.putAll(last.get().inputs);
@@ -110,6 +111,11 @@ record Deployment(
         throw otherFormat(input.name(), format, kept);
       }
     }
+    return inputs;
+  }
+
+  private static Deployment after(Optional<Deployment> last, Store store, Candidate job) {
+    Map<String, String> inputs = inputsAfter(last, store, job);
     return new Deployment(
         job.origin(),
         System.currentTimeMillis(),

@@ -33,6 +33,13 @@ public final class Identity {
                 PLAN + plan.hex()));
   }
 
+  /**
+   * Returns what saved state depends on besides the job: the versions of Java and of its layout.
+   */
+  public static String platform() {
+    return "java" + Runtime.version().feature() + " " + STATE_FORMAT;
+  }
+
   static String withoutPlan(String identity) {
     int plan = identity.indexOf(PLAN);
     return plan < 0 ? identity : identity.substring(0, plan);

@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.zip.ZipException;
@@ -39,10 +41,26 @@ final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   private final List<JarFile> jars = new ArrayList<>();
+  private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private volatile boolean tainted;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
+  }
+
+  /** Returns a loader of the same jars that has loaded nothing yet. */
+  JobLoader copy() {
+    JobLoader copy = new JobLoader();
+    copy.jars.addAll(jars);
+    return copy;
+  }
+
+  List<JarFile> jars() {
+    return jars;
+  }
+
+  Set<String> definedClasses() {
+    return Set.copyOf(defined);
   }
 
   @Override
@@ -109,6 +127,7 @@ final class JobLoader extends ClassLoader implements JobClasses {
     }
     try (InputStream in = resource.openStream()) {
       byte[] bytes = LambdaLinking.redirect(JobRewriter.rewrite(in.readAllBytes()));
+      defined.add(name);
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);

@@ -37,6 +37,18 @@ public final class Jobs {
     return load(store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars))));
   }
 
+  /**
+   * Returns the job that {@link #deploy} would, or throws as it would, and leaves the store as it
+   * is. The job can be inspected, but not run on a cluster.
+   */
+  public static JobCode preview(Store store, String pipeline, List<Path> jars) {
+    Candidate job = new Candidate(Origin.of(pipeline, jars));
+    var unused = Deployment.inputsAfter(Deployment.of(store), store, job);
+    PlanFingerprint plan = PlanFingerprint.of(job.graph(), job.className());
+    String identity = Identity.of(job.className(), List.copyOf(job.jars()), plan);
+    return new JobCode(identity, job.graph(), job.className(), List.of(), plan);
+  }
+
   /** Returns the job that was last deployed. It only reads the store. */
   public static JobCode current(Store store) {
     return load(store, deployed(store));

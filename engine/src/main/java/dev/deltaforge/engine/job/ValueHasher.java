@@ -49,7 +49,7 @@ import java.util.regex.Pattern;
  * classes. Any other object counts by its class alone, because libraries keep random seeds and
  * clock readings in their fields, which would make each process's plan a different one.
  */
-final class ValueHasher {
+public final class ValueHasher {
   private static final String API = Job.class.getPackageName() + ".";
 
   /** The JDK's types whose text says all about them. */
@@ -194,7 +194,8 @@ final class ValueHasher {
             || organizationOf(name).equals(organization));
   }
 
-  private static Optional<String> textOf(Object value) {
+  /** Returns the text of a value that has one which says all about it. */
+  public static Optional<String> textOf(Object value) {
     if (value == null) {
       return Optional.of("null");
     } else if (value instanceof Enum<?> constant) {
@@ -217,7 +218,9 @@ final class ValueHasher {
   /** The names of lambdas' and proxies' classes hold numbers that differ between processes. */
   private static String nameOf(Class<?> type) {
     if (type.isHidden()) {
-      return Lambdas.methodOf(type).orElseGet(() -> "lambda in " + type.getNestHost().getName());
+      return Lambdas.methodOf(type)
+          .map(Object::toString)
+          .orElseGet(() -> "lambda in " + type.getNestHost().getName());
     }
     return Proxy.isProxyClass(type) ? "proxy" : type.getName();
   }

@@ -3,6 +3,6 @@
  *
  * <p>Every process runs the same bytes: the store's copies of the jars, in a class loader that sees
  * nothing of ours but the API. A version records their identity and that of the plan they declare,
- * and a change to either means a full run.
+ * and a change to either rebuilds the steps that it can affect.
  */
 package dev.deltaforge.engine.job;

@@ -31,6 +31,9 @@ public final class Findings implements Serializable {
   /** The change to its results or to the kept input, if that is what it saves. */
   public Digest results = Digest.EMPTY;
 
+  /** The saved rows that it read through in a {@code Replay}. */
+  public Digest replayed = Digest.EMPTY;
+
   /** By set, the digest of all that it wrote. */
   public final Map<String, Digest> written = new HashMap<>();
 
@@ -74,6 +77,7 @@ public final class Findings implements Serializable {
     rowsOut += other.rowsOut;
     passedOn = passedOn.plus(other.passedOn);
     results = results.plus(other.results);
+    replayed = replayed.plus(other.replayed);
     other.written.forEach((set, digest) -> written.merge(set, digest, Digest::plus));
     blobs.add(other.blobs);
     born += other.born;

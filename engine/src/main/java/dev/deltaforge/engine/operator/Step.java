@@ -36,6 +36,8 @@ public final class Step {
   private final Findings findings = new Findings();
   private final RowReader in = new RowReader();
   private final TaskWatch watch = TaskWatch.current();
+  private final long[] channelIds;
+  private Scope scope = Scope.ALL;
   private BagRouter[] bagRouters = {};
   private Outlet outlet;
   private long source;
@@ -47,7 +49,9 @@ public final class Step {
       TaskFiles files,
       Outbox outbox,
       Spool spool,
-      long memoryBytes) {
+      long memoryBytes,
+      long[] channelIds) {
+    this.channelIds = channelIds;
     this.operator = operator;
     this.assignment = assignment;
     this.reader = reader;
@@ -68,6 +72,21 @@ public final class Step {
 
   public Assignment assignment() {
     return assignment;
+  }
+
+  /** As {@code Plan.channelIds}. */
+  public long[] channelIds() {
+    return channelIds;
+  }
+
+  public Scope scope() {
+    return scope;
+  }
+
+  /** Drops all that is sent or saved outside the scope. Comes before the operator runs. */
+  public void restrictTo(Scope narrower) {
+    scope = narrower;
+    outlet = narrower.filter(outlet);
   }
 
   public Thresholds thresholds() {
@@ -122,7 +141,7 @@ public final class Step {
 
   /** Returns the writer of this run's change to the set. */
   public SetWriter changes(String set) {
-    return writers.computeIfAbsent(set, files::writer);
+    return scope.keeps(set) ? SetWriter.DISCARDING : writers.computeIfAbsent(set, files::writer);
   }
 
   /** Returns a new reader of the bodies that the set's saved rows point to. */

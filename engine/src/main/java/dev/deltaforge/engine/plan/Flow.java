@@ -12,11 +12,13 @@ import java.util.TreeSet;
 
 /** Where the rows of one node go: on through maps, and in the end into channels. */
 final class Flow<T> implements Sink.Factory<T> {
-  private final List<Sink.Factory<T>> consumers = new ArrayList<>();
+  private final List<Branch<T>> consumers = new ArrayList<>();
   private final List<Flow<?>> onward = new ArrayList<>();
   private final Set<Integer> direct = new TreeSet<>();
   private final List<Shortlist<T>> shortlists = new ArrayList<>();
   private boolean inFamilies;
+
+  private record Branch<T>(Sink.Factory<T> consumer, Flow<?> next) {}
 
   /** Returns a flow whose maker gives its rows family by family, and serves its shortlists. */
   static <T> Flow<T> inFamilies() {
@@ -40,7 +42,7 @@ final class Flow<T> implements Sink.Factory<T> {
 
   /** Adds a consumer that passes rows on to another flow. */
   void into(Sink.Factory<T> consumer, Flow<?> next) {
-    consumers.add(consumer);
+    consumers.add(new Branch<>(consumer, next));
     onward.add(next);
   }
 
@@ -74,7 +76,8 @@ final class Flow<T> implements Sink.Factory<T> {
   @Override
   public Sink<T> open(Step step) {
     return consumers.stream()
-        .map(consumer -> consumer.open(step))
+        .filter(branch -> step.scope().needsRowsFor(branch.next::channels))
+        .map(branch -> branch.consumer.open(step))
         .reduce(Flow::both)
         .orElse((row, weight) -> {});
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.plan;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Channel;
@@ -9,8 +10,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A job's operators, by the number of the channel that leads to each. */
-public record Plan(List<Station> stations) {
+/**
+ * A job's operators, by the number of the channel that leads to each.
+ *
+ * @param steps the same operators, grouped by the declaration that they carry out
+ */
+public record Plan(List<Station> stations, List<PlannedStep> steps) {
   /** The stages that find the delta and map it. Those of reducers, joins and tables follow. */
   public static final int SCAN = 0;
 
@@ -46,6 +51,14 @@ public record Plan(List<Station> stations) {
     try (var unused = ContextLoader.set(graph.loader())) {
       return new Planner().plan(graph);
     }
+  }
+
+  /** Returns a hash for each channel, which stays the same when other steps come and go. */
+  public long[] channelIds() {
+    return stations.stream()
+        .map(station -> station.operator().kind() + " " + station.operator().name())
+        .mapToLong(Hashing.xxh3_64()::hashCharsToLong)
+        .toArray();
   }
 
   public int lastStage() {

@@ -33,11 +33,11 @@ final class Planner implements Upstream {
   private final Map<Node<?>, Graph.Table<?>> publishedTotals = new IdentityHashMap<>();
 
   Plan plan(Graph graph) {
-    graph.inputs().forEach(this::input);
+    graph.inputs().forEach(input -> stations.declare(input, () -> input(input)));
     graph.tables().stream()
         .filter(table -> table.rows() instanceof Node.Totals<?, ?, ?> of && of.keyFields() > 0)
         .forEach(table -> publishedTotals.putIfAbsent(table.rows(), table));
-    graph.tables().forEach(this::table);
+    graph.tables().forEach(table -> stations.declare(table, () -> table(table)));
     return stations.finish();
   }
 
@@ -67,7 +67,7 @@ final class Planner implements Upstream {
   @Override
   public <T> Flow<T> flowOf(Node<T> node) {
     if (!flows.containsKey(node)) {
-      flows.put(node, newFlow(node));
+      stations.declare(node, () -> flows.put(node, newFlow(node)));
     }
     return (Flow<T>) flows.get(node);
   }

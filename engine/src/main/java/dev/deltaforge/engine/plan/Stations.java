@@ -16,6 +16,21 @@ final class Stations {
   private final List<Operator> operators = new ArrayList<>();
   private final List<Flow<?>> outputs = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
+  private final List<Owner> owners = new ArrayList<>();
+  private Owner owner;
+
+  private record Owner(Object declaration, List<Integer> channels) {}
+
+  /** Runs {@code planning}, and notes that the operators which it adds carry out a declaration. */
+  void declare(Object declaration, Runnable planning) {
+    Owner downstream = owner;
+    owner = new Owner(declaration, new ArrayList<>());
+    planning.run();
+    if (!owner.channels.isEmpty()) {
+      owners.add(owner);
+    }
+    owner = downstream;
+  }
 
   /**
    * Adds an operator whose results go through the job's maps, and which may also send straight to
@@ -23,6 +38,7 @@ final class Stations {
    */
   int add(Operator operator, Flow<?> output, int... sendsTo) {
     names.add(operator.name());
+    owner.channels.add(operators.size());
     operators.add(operator);
     outputs.add(output.andStraightTo(sendsTo));
     return operators.size() - 1;
@@ -54,7 +70,7 @@ final class Stations {
           ErrorCode.BAD_USAGE, "The job chains more than " + Stage.LIMIT + " stages.");
     }
     int[] stages = Arrays.stream(levels).map(used::indexOf).toArray();
-    return new Plan(
+    List<Plan.Station> all =
         IntStream.range(0, stages.length)
             .mapToObj(
                 i ->
@@ -64,6 +80,11 @@ final class Stations {
                         nearStage(i, sendsTo, stages),
                         operators.get(i),
                         sendsTo.get(i)))
+            .toList();
+    return new Plan(
+        all,
+        owners.stream()
+            .map(of -> new PlannedStep(of.declaration, of.channels.stream().map(all::get).toList()))
             .toList());
   }
 

@@ -47,6 +47,19 @@ final class Audit {
     }
   }
 
+  /** Checks that each saved row which a rebuild replays was read exactly once. */
+  static void checkReplays(Plan plan, Tally tally, Replays replays) {
+    for (Plan.Station station : plan.stations()) {
+      Digest saved = replays.digestOf(station.channel());
+      Digest read = tally.of(station.channel()).findings.replayed;
+      if (!read.equals(saved)) {
+        throw refusal(
+            "step '%s' had saved %s, but replayed %s"
+                .formatted(station.operator().name(), saved, read));
+      }
+    }
+  }
+
   static void checkState(Plan plan, Tally tally, State start, State next) {
     checkMirrors(plan, tally, start, next);
     checkAllWrittenIsKept(plan, tally, start, next);

@@ -8,12 +8,20 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 
-/** A mode, and why. {@code AUTO} leaves it open until the real delta is known. */
-public record Choice(Mode mode, String reason) {
+/**
+ * A mode, and why. {@code AUTO} leaves it open until the real delta is known.
+ *
+ * @param jobChanged whether another job made the state, so that a {@link Rebuild} must come first
+ */
+public record Choice(Mode mode, String reason, boolean jobChanged) {
+  public Choice(Mode mode, String reason) {
+    this(mode, reason, false);
+  }
+
   /** Returns as much as can be settled before a run begins. */
   public static Choice before(Version head, List<Batch> batches, JobCode job, Mode wish) {
     if (head.number() > 0 && !head.job().equals(job.identity())) {
-      return full("the job changed: " + Identity.difference(head.job(), job.identity()));
+      return afterJobChange(head.job(), job, wish);
     } else if (wish == Mode.FULL) {
       return full("a full run was asked for");
     } else if (batches.isEmpty()) {
@@ -24,6 +32,14 @@ public record Choice(Mode mode, String reason) {
       return new Choice(Mode.INCREMENTAL, "an incremental run was asked for");
     }
     return new Choice(Mode.AUTO, "incremental, unless the real delta makes a full run cheaper");
+  }
+
+  /**
+   * Returns the choice for running {@code job} on state that the job with another identity made.
+   */
+  public static Choice afterJobChange(String oldIdentity, JobCode job, Mode wish) {
+    String reason = "the job changed: " + Identity.difference(oldIdentity, job.identity());
+    return wish == Mode.FULL ? full(reason) : new Choice(wish, reason, true);
   }
 
   public static Choice afterDamage(String file, State state) {

@@ -46,7 +46,8 @@ public record Dictionaries(FileSystem files, Thresholds.Blobs thresholds) {
       String set = Sets.records(input.name());
       List<Part> parts = pending.parts().getOrDefault(input.name(), List.of());
       // A full run also moves large bodies that are still inline.
-      List<Segment> inline = choice.isFull() ? state.segments(set) : List.of();
+      List<Segment> inline =
+          choice.isFull() || choice.jobChanged() ? state.segments(set) : List.of();
       String path = destination.inputFolder() + "/" + UUID.randomUUID() + ".dict";
       state.blobFiles(set).stream()
           .map(BlobFile::dictionary)

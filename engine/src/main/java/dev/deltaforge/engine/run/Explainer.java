@@ -9,6 +9,7 @@ import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.reuse.RebuildPlan;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Rewind;
@@ -39,6 +40,9 @@ public final class Explainer {
 
   public Explanation explain(List<Batch> pending) {
     Choice next = Choice.before(version, pending, job, Mode.AUTO);
+    if (next.jobChanged()) {
+      next = Rebuild.foresee(RebuildPlan.of(job, state), next);
+    }
     Rewind rewind = Rewind.of(pending);
     String reason = next.reason();
     if (rewind.toVersion().isPresent()) {

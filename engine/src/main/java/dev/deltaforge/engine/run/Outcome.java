@@ -23,10 +23,18 @@ public final class Outcome {
   private final TaskCounts tasks;
   private final Prelude prelude;
 
-  /** The cost of a stage that came before the plan's own, as a rollback's does. */
+  /** The cost of stages that came before the plan's own, as those of a rollback or a rebuild do. */
   public record Prelude(
-      RunReport.StageReport stage, TaskCounts tasks, long bytesRead, long bytesWritten) {
-    private static final Prelude NONE = new Prelude(null, TaskCounts.NONE, 0, 0);
+      List<RunReport.StageReport> stages, TaskCounts tasks, long bytesRead, long bytesWritten) {
+    private static final Prelude NONE = new Prelude(List.of(), TaskCounts.NONE, 0, 0);
+
+    private Prelude then(Prelude later) {
+      return new Prelude(
+          Stream.concat(stages.stream(), later.stages.stream()).toList(),
+          tasks.plus(later.tasks),
+          bytesRead + later.bytesRead,
+          bytesWritten + later.bytesWritten);
+    }
   }
 
   /** {@code kept} is the part of {@code state} that the run inherited. */
@@ -62,7 +70,23 @@ public final class Outcome {
 
   /** Returns the same outcome, whose report also counts an earlier stage. */
   public Outcome after(Prelude earlier) {
-    return new Outcome(kept, state, choice, tally, tasks, earlier);
+    return new Outcome(kept, state, choice, tally, tasks, earlier.then(prelude));
+  }
+
+  /** Returns this outcome as the sequel of a rebuild, which gives its reason first. */
+  Outcome after(Outcome rebuild) {
+    Tally first = rebuild.tally;
+    Choice both = new Choice(choice.mode(), rebuild.choice.reason() + "; then " + choice.reason());
+    return new Outcome(kept, state, both, tally, tasks, prelude)
+        .after(new Prelude(first.stages(), rebuild.tasks, first.bytesRead(), first.bytesWritten()));
+  }
+
+  Outcome withState(State noted) {
+    return new Outcome(kept, noted, choice, tally, tasks, prelude);
+  }
+
+  Tally tally() {
+    return tally;
   }
 
   public List<Table> tables(Graph graph) {
@@ -79,7 +103,7 @@ public final class Outcome {
 
   public RunReport report(long version, long inputVersion, Duration wall, Machines machines) {
     List<RunReport.StageReport> stages =
-        Stream.concat(Stream.ofNullable(prelude.stage()), tally.stages().stream()).toList();
+        Stream.concat(prelude.stages().stream(), tally.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
     return new RunReport(
         version,

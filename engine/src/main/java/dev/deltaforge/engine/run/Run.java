@@ -31,6 +31,9 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker
   /** Returns the audited outcome, whose files are durable. */
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {
     pending.checkDeclaredIn(job.graph());
+    if (wish.jobChanged()) {
+      return new Rebuild(this, destination).compute(base, pending, wish);
+    }
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
     long bytes =
         readsAll
@@ -69,7 +72,8 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker
         wider = width.widenedFor(choice, bytes);
       }
       if (wider.isEmpty()) {
-        return stages.apply(choice, costs);
+        Outcome outcome = stages.apply(choice, costs);
+        return choice.isFull() ? new Rebuild(this, destination).recordSteps(outcome) : outcome;
       }
     }
     return compute(base, pending, choice, destination, wider.get());

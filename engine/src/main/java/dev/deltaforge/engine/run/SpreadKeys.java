@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The keys that have values saved away from home. It is committed with the state it describes. */
 final class SpreadKeys {
@@ -35,6 +36,12 @@ final class SpreadKeys {
           keys.merge(key, values, Long::sum);
           keys.remove(key, 0L);
         });
+  }
+
+  /** Forgets the keys of all other operators. */
+  SpreadKeys retain(Set<String> operators) {
+    byOperator.keySet().retainAll(operators);
+    return this;
   }
 
   /** Returns how many values the operator has saved, over all its keys. */

@@ -34,9 +34,19 @@ import java.util.function.Function;
  * Runs the operators of one stage over one lane, one after another.
  *
  * @param handsOver whether small files go to the last stage, as a {@link Handover}
+ * @param replays in a {@link Rebuild}, the operators that take part, by channel; otherwise none
  */
-record StageTask(int stage, Assignment assignment, Destination destination, boolean handsOver)
+record StageTask(
+    int stage,
+    Assignment assignment,
+    Destination destination,
+    boolean handsOver,
+    Map<Integer, Replay> replays)
     implements Task<TaskResult> {
+
+  StageTask(int stage, Assignment assignment, Destination destination, boolean handsOver) {
+    this(stage, assignment, destination, handsOver, Map.of());
+  }
 
   @Override
   public int lane() {
@@ -64,8 +74,9 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
       Inbox inbox = new Inbox(handovers.rowBlocks(), lane(), memory, spool, spills);
       Outbox outbox =
           new Outbox(context, plan.stations(), assignment.lanes(), stage, inbox, spills);
+      long[] channelIds = plan.channelIds();
       Function<String, Step> newStep =
-          name -> new Step(name, assignment, reader, files, outbox, spool, memory);
+          name -> new Step(name, assignment, reader, files, outbox, spool, memory, channelIds);
       List<TaskResult.OfStep> steps = runSteps(plan, inbox, outbox, newStep);
       Map<Integer, Sent> sent = outbox.finish();
       files.finish();
@@ -109,18 +120,25 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     List<TaskResult.OfStep> steps = new ArrayList<>();
     for (Plan.Station station : plan.runBy(stage)) {
       outbox.flush(station.channel());
-      if (station.stage() == stage || inbox.has(station.channel())) {
+      boolean takesPart = replays.isEmpty() || replays.containsKey(station.channel());
+      if ((takesPart && station.stage() == stage) || inbox.has(station.channel())) {
         steps.add(run(station, inbox, newStep.apply(station.operator().name())));
       }
     }
     return steps;
   }
 
-  private static TaskResult.OfStep run(Plan.Station station, Inbox inbox, Step step) {
+  private TaskResult.OfStep run(Plan.Station station, Inbox inbox, Step step) {
     long cpuStart = cpuNanos();
     Received delta = inbox.open(station.channel());
-    station.operator().run(delta, step);
-    Map<String, List<Segment>> written = step.finish();
+    Replay replay = replays.get(station.channel());
+    Map<String, List<Segment>> written;
+    if (replay == null) {
+      station.operator().run(delta, step);
+      written = step.finish();
+    } else {
+      written = replay.run(station.operator(), delta, step);
+    }
     return new TaskResult.OfStep(
         station.channel(),
         delta.digest(),

@@ -20,6 +20,7 @@ final class Stages implements AutoCloseable {
   private final Tracker tracker;
   private final Tally tally;
   private Tasks tasks;
+  private Replays replays;
 
   Stages(Tasks tasks, Workflow workflow, Tracker tracker) {
     this.plan = tasks.plan();
@@ -61,6 +62,16 @@ final class Stages implements AutoCloseable {
     return new Outcome(start, taught, choice, tally, workflow.counts());
   }
 
+  /** Runs only the operators that a rebuild needs, and adds what they write to {@code start}. */
+  Outcome rebuild(Replays needed, State start, Choice choice) {
+    replays = needed;
+    run(Plan.MAP, plan.lastStage());
+    State next = tally.applyTo(start);
+    Audit.checkReplays(plan, tally, needed);
+    Audit.checkState(plan, tally, start, next);
+    return new Outcome(start, next, choice, tally, workflow.counts());
+  }
+
   @Override
   public void close() {
     workflow.close();
@@ -89,6 +100,9 @@ final class Stages implements AutoCloseable {
   }
 
   private List<StageTask> tasksOf(int stage) {
+    if (replays != null) {
+      return replays.tasksOf(stage, tasks, tally.lanesSentTo(stage));
+    }
     return tasks.of(stage, tally.lanesSentTo(stage), handsOver(stage));
   }
 

@@ -106,10 +106,16 @@ final class Tally {
     return all;
   }
 
+  /** Returns what the maps did. */
+  Work mapped() {
+    return accountsOf(Plan.MAP, Plan.MAP)
+        .map(map -> map.findings.work)
+        .reduce(Work.NONE, Work::plus);
+  }
+
   /** Returns the costs with what this run has taught. */
   Costs teach(Costs costs, Choice choice) {
-    Work work =
-        accountsOf(Plan.MAP, Plan.MAP).map(map -> map.findings.work).reduce(Work.NONE, Work::plus);
+    Work work = mapped();
     Timing timing = new Timing(seconds(mapNanos), seconds(reduceNanos), mapTasks);
     return choice.isFull()
         ? costs.afterFull(work.fresh(), timing)

@@ -14,6 +14,9 @@ import java.util.List;
 /** Writes ascending rows as segments, cut between partitions so that no later merge is huge. */
 public final class SetWriter {
 
+  /** Writes nothing. It can be given rows, but not be cut or finished. */
+  public static final SetWriter DISCARDING = new SetWriter(null, null, 0);
+
   private final SegmentFile file;
   private final Layout layout;
   private final long segmentBytes;
@@ -25,7 +28,7 @@ public final class SetWriter {
     this.segmentBytes = segmentBytes;
     this.file = file;
     this.layout = layout;
-    this.segment = file.segment(layout);
+    this.segment = file == null ? null : file.segment(layout);
   }
 
   /** Appends the row that the cursor stands on. */
@@ -34,7 +37,9 @@ public final class SetWriter {
   }
 
   public void add(byte[] row, int length, long weight) {
-    if (Partitions.of(row) != partition) {
+    if (file == null) {
+      return;
+    } else if (Partitions.of(row) != partition) {
       partition = Partitions.of(row);
       if (segment.size() >= segmentBytes) {
         cut();

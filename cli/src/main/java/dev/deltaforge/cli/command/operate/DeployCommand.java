@@ -1,25 +1,41 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.cli.text.RebuildText;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.reuse.RebuildPlan;
+import dev.deltaforge.engine.reuse.RebuildReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "deploy",
     header = "Give a store other code to run.",
-    description = "The next run then rebuilds the tables from the kept input.")
+    description =
+        "The next run then rebuilds the steps that the change can affect, and keeps the others.")
 public final class DeployCommand extends Subcommand {
   @Mixin JobOptions job;
+
+  @Option(
+      names = "--dry-run",
+      description =
+          "Deploy nothing. Show which steps would be rebuilt, why, and at about what cost.")
+  boolean dryRun;
 
   record Deployed(String pipeline, boolean changed) {}
 
   @Override
   public Integer call() {
     try (Store store = Store.open(Storage.at(job.store))) {
+      if (dryRun) {
+        RebuildReport plan =
+            RebuildPlan.preview(store, Jobs.preview(store, job.pipeline, job.jars));
+        return report(plan, () -> RebuildText.of(plan));
+      }
       JobCode code = Jobs.deploy(store, job.pipeline, job.jars);
       boolean changed = !code.identity().equals(store.head().job());
       return report(
@@ -29,7 +45,7 @@ public final class DeployCommand extends Subcommand {
                   .formatted(
                       job.pipeline,
                       changed
-                          ? "The next run will be a full one."
+                          ? "The next run will rebuild the steps that the change can affect."
                           : "It is the code that made the newest version."));
     }
   }

@@ -20,6 +20,7 @@ final class MapOutput implements Outlet {
   private final Outlet counted = this::passOn;
   private final Hasher64 secretHash;
   private final HeldRows held;
+  private final long[] channelIds;
   private Outlet next;
   private boolean holding;
   private boolean holdsAll;
@@ -27,7 +28,8 @@ final class MapOutput implements Outlet {
   private long rows;
   private long passedOn;
 
-  MapOutput(Outlet next, Assignment assignment) {
+  MapOutput(Outlet next, Assignment assignment, long[] channelIds) {
+    this.channelIds = channelIds;
     this.held = new HeldRows(assignment.thresholds().spills());
     this.next = next;
     this.secretHash = Hashing.polymurHash2_0(0, assignment.salt());
@@ -67,7 +69,8 @@ final class MapOutput implements Outlet {
   public void send(int channel, int via, RowWriter row, long weight) {
     int length = row.length() - Partitions.PREFIX;
     long content = secretHash.hashBytesToLong(row.bytes(), Partitions.PREFIX, length);
-    long rowHash = MIXER.hashLongLongToLong(content, channel);
+    long rowHash =
+        MIXER.hashLongLongToLong(content, channel == ASIDE ? ASIDE : channelIds[channel]);
     if (channel != ASIDE) {
       hash += rowHash;
       rows++;

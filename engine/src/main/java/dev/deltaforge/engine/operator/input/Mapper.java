@@ -106,7 +106,8 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
     Pass(Step step) {
       this.step = step;
       boolean dry = step.assignment().sampleEvery() > 0;
-      made = new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment());
+      made =
+          new MapOutput(dry ? Outlet.NOWHERE : step.outlet(), step.assignment(), step.channelIds());
       step.divertTo(made);
       sink = output.open(step);
       kept = new KeptInput(step, Sets.records(input()));

@@ -5,15 +5,20 @@ import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 
 /** All of a set's rows in one lane. */
-final class WholeLane extends Cursor {
+public final class WholeLane extends Cursor {
   private final SetCursor rows;
   private final int last;
   private int partition;
+  private int partitionOfRow = -1;
 
   WholeLane(Step step, String set) {
+    this(step, step.saved(set));
+  }
+
+  public WholeLane(Step step, SetCursor set) {
     partition = step.assignment().lanes().first(step.assignment().lane());
     last = step.assignment().lanes().last(step.assignment().lane());
-    rows = step.saved(set).selectPartition(partition);
+    rows = set.selectPartition(partition);
   }
 
   @Override
@@ -25,6 +30,11 @@ final class WholeLane extends Cursor {
       rows.selectPartition(++partition);
     }
     standOn(rows);
+    if (partition != partitionOfRow) {
+      // A lookup takes the partition's two bytes as given, but the row before had others.
+      shared = partition >> Byte.SIZE == partitionOfRow >> Byte.SIZE ? 1 : 0;
+      partitionOfRow = partition;
+    }
     return true;
   }
 }

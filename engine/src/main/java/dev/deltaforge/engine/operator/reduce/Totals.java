@@ -112,7 +112,9 @@ public record Totals<T>(
 
     Output(Step step) {
       sink = output.open(step);
-      shortlists.forEach(list -> walks.add(new ShortlistWalk<>(list, step, set, results, digest)));
+      shortlists.stream()
+          .filter(list -> !step.scope().keeps(list.set()))
+          .forEach(list -> walks.add(new ShortlistWalk<>(list, step, set, results, digest)));
     }
 
     void beginFamily(byte[] prefix, int length) {

@@ -1,0 +1,48 @@
+package dev.deltaforge.engine.plan;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.state.Sets;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The operators that carry out one of a job's declarations, such as a join and its helpers for hot
+ * keys. Their state belongs together, so a changed job keeps or rebuilds it as a whole.
+ *
+ * @param declaration an {@code Input}, a {@code Graph.Table}, or a {@code Node} that saves state
+ */
+public record PlannedStep(Object declaration, List<Plan.Station> stations) {
+  /** Returns the operator that the others help, and after which they are named. */
+  public Plan.Station main() {
+    return Collections.min(
+        stations, Comparator.comparingInt(station -> station.operator().name().length()));
+  }
+
+  public String name() {
+    return main().operator().name();
+  }
+
+  public boolean isInput() {
+    return declaration instanceof Input;
+  }
+
+  public boolean has(int channel) {
+    return stations.stream().anyMatch(station -> station.channel() == channel);
+  }
+
+  /** Returns whether this step sends rows to another. */
+  public boolean feeds(PlannedStep other) {
+    return other != this
+        && stations.stream().flatMap(station -> station.sendsTo().stream()).anyMatch(other::has);
+  }
+
+  /** Returns whether the derived set is this step's. A top-k owns the cutoffs of its shortlist. */
+  public boolean owns(String set) {
+    if (declaration instanceof Input<?> input) {
+      return set.equals(Sets.fingerprints(input.name()));
+    }
+    return stations.stream()
+        .anyMatch(station -> (set + "/").startsWith(station.operator().set() + "/"));
+  }
+}

@@ -1,0 +1,172 @@
+package dev.deltaforge.engine.reuse;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.engine.job.Identity;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobCopy;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.plan.PlannedStep;
+import dev.deltaforge.engine.reuse.code.CodeHasher;
+import dev.deltaforge.store.error.DeltaForgeException;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+
+/** Computes the signatures of a job's steps. */
+final class Signatures {
+  /** By the job's class loader. A job is inspected once, and only if it has to build state. */
+  private static final Map<ClassLoader, List<StepSignature>> KNOWN =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private final Plan plan;
+  private final CodeHasher hasher;
+  private final Map<Object, PlannedStep> steps = new IdentityHashMap<>();
+
+  private Signatures(JobCopy job) {
+    hasher = new CodeHasher(job);
+    plan = Plan.of(job.graph());
+    plan.steps().forEach(step -> steps.put(step.declaration(), step));
+  }
+
+  /** Returns one for each of the plan's steps, in order, or none if the job cannot be inspected. */
+  static List<StepSignature> of(JobCode job) {
+    return KNOWN.computeIfAbsent(job.graph().loader(), loader -> compute(job));
+  }
+
+  private static List<StepSignature> compute(JobCode job) {
+    try {
+      return JobCopy.of(job).map(copy -> new Signatures(copy).all()).orElse(List.of());
+    } catch (DeltaForgeException e) {
+      LoggerFactory.getLogger(Signatures.class)
+          .warn("A change of this job will rebuild all of its steps. {}", e.getMessage());
+      return List.of();
+    }
+  }
+
+  private List<StepSignature> all() {
+    return plan.steps().stream().map(this::signatureOf).toList();
+  }
+
+  private StepSignature signatureOf(PlannedStep step) {
+    HashStream64 layout = Hashing.xxh3_64().hashStream().putString(Identity.platform());
+    for (Plan.Station station : step.stations()) {
+      Operator operator = station.operator();
+      layout.putString(operator.kind() + " " + operator.name() + " " + operator.set());
+    }
+    Set<String> neighbours = new TreeSet<>();
+    for (PlannedStep other : plan.steps()) {
+      if (step.isInput() ? step.feeds(other) : other.feeds(step)) {
+        neighbours.add(other.main().operator().kind() + " " + other.name());
+      }
+    }
+    neighbours.forEach(layout::putString);
+    Parts parts = new Parts();
+    parts.addDeclaration(step.declaration());
+    int limit =
+        step.declaration() instanceof Node.Reduce<?, ?, ?> reduce
+                && reduce.reducer() instanceof Reducer.Ordered<?, ?, ?> ordered
+            ? ordered.limit()
+            : 0;
+    return new StepSignature(step.name(), layout.getAsLong(), limit, hasher.hash(parts.all));
+  }
+
+  /** The functions, codecs and settings on the way into one step, in a fixed order. */
+  private final class Parts {
+    private final List<Object> all = new ArrayList<>();
+    private final Set<Node<?>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    void addDeclaration(Object declaration) {
+      if (declaration instanceof Input<?> input) {
+        addInput(input);
+      } else if (declaration instanceof Graph.Table<?> table) {
+        all.add(table.codec());
+        addUpstream(table.rows());
+      } else {
+        Object finisher = finisherOf((Node<?>) declaration);
+        for (Object component : componentsOf(declaration)) {
+          add(component == finisher ? null : component, this::addUpstream);
+        }
+      }
+    }
+
+    /** An input's checks only refuse batches, so no state depends on them. */
+    private void addInput(Input<?> input) {
+      all.addAll(List.of(input.name(), input.keyFields(), Codec.of(input.type())));
+    }
+
+    /** A step with saved state adds what makes its results, but not what feeds it. */
+    private void addUpstream(Node<?> node) {
+      all.add(node);
+      if (!seen.add(node)) {
+        return;
+      } else if (node instanceof Node.Source<?> source) {
+        addInput(source.input());
+        return;
+      }
+      PlannedStep saved = steps.get(node);
+      all.add(node.getClass().getName() + (saved == null ? "" : " " + saved.name()));
+      for (Object component : componentsOf(node)) {
+        add(component, saved == null ? this::addUpstream : all::add);
+      }
+    }
+
+    private void add(Object component, Consumer<Node<?>> upstream) {
+      if (component instanceof Node<?> node) {
+        upstream.accept(node);
+      } else if (component instanceof Node.Grouped || component instanceof Node.Column) {
+        componentsOf(component).forEach(inner -> add(inner, upstream));
+      } else if (component instanceof Reducer.Ordered
+          && component.getClass().getClassLoader() == Reducer.class.getClassLoader()) {
+        // The API's own top-k. Its one integer is the limit, which the signature has apart.
+        componentsOf(component).stream().filter(it -> !(it instanceof Integer)).forEach(all::add);
+      } else if (component instanceof List<?> list) {
+        all.add(list.size());
+        list.forEach(element -> add(element, upstream));
+      } else {
+        all.add(component);
+      }
+    }
+  }
+
+  /**
+   * Returns the function, if any, that turns saved rows into results and so does not shape them.
+   */
+  private static Object finisherOf(Node<?> node) {
+    if (node instanceof Node.Join<?, ?, ?, ?> join) {
+      return join.pair();
+    } else if (node instanceof Node.Zip<?, ?> zip) {
+      return zip.row();
+    }
+    return node instanceof Node.ReduceWhole<?, ?, ?> whole ? whole.reducer() : null;
+  }
+
+  /** Reads them by reflection, so that a component which a node gains cannot be forgotten here. */
+  private static List<Object> componentsOf(Object record) {
+    List<Object> values = new ArrayList<>();
+    for (RecordComponent component : record.getClass().getRecordComponents()) {
+      try {
+        var accessor = component.getAccessor();
+        accessor.setAccessible(true);
+        values.add(accessor.invoke(record));
+      } catch (ReflectiveOperationException e) {
+        throw new AssertionError("The accessor was just made accessible.", e);
+      }
+    }
+    return values;
+  }
+}

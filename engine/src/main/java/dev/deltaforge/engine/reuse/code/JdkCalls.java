@@ -1,0 +1,114 @@
+package dev.deltaforge.engine.reuse.code;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/**
+ * Says what a call into the JDK can depend on besides its arguments. A package that is not known to
+ * be harmless is assumed to load classes by name, as those for XML, SQL and scripting do.
+ */
+final class JdkCalls {
+  enum Effect {
+    NONE,
+    /** It can reach any class or resource of the job. */
+    REFLECTS,
+    /** It reads the system property or environment variable that its first argument names. */
+    READS_SETTING,
+    /** It reads something that no hash of the jars covers, such as a file or today's date. */
+    READS_OUTSIDE
+  }
+
+  private static final Pattern SETTING =
+      Pattern.compile(
+          "java/lang/(System\\.(getenv|getProperty|getProperties)|Integer\\.getInteger"
+              + "|Long\\.getLong|Boolean\\.getBoolean)");
+
+  private static final Pattern OUTSIDE =
+      Pattern.compile(
+          "java/io/(File|FileInputStream|FileReader|RandomAccessFile)\\..*"
+              + "|java/nio/file/(Files|FileSystems|spi/.*)\\..*"
+              + "|java/nio/channels/.*FileChannel\\.open"
+              + "|java/util/(zip/ZipFile|jar/JarFile|prefs/.*)\\..*"
+              + "|java/net/URL\\.(openStream|openConnection|getContent)"
+              + "|java/sql/DriverManager\\..*|java/time/[\\w/]+\\.now"
+              + "|java/lang/(ProcessBuilder\\..*|Runtime\\.exec|(System|Runtime)\\.load.*|StackWalker\\..*)");
+
+  private static final Pattern REFLECTIVE =
+      Pattern.compile(
+          "java/lang/Class\\.(?!(getName|getSimpleName|getCanonicalName|getTypeName|toString|cast"
+              + "|is[A-Z]\\w+|getComponentType|getEnumConstants|getSuperclass|getClassLoader"
+              + "|desiredAssertionStatus|equals|hashCode)$).*"
+              + "|java/lang/(ClassLoader|Module\\w*|Package)\\..*"
+              + "|java/lang/(reflect/(?!Array\\.)|invoke/|constant/).*"
+              + "|java/io/Object(Input|Output|Stream)\\w*\\..*|java/net/URLClassLoader\\..*"
+              + "|java/util/(ServiceLoader|ResourceBundle).*");
+
+  private static final Pattern KNOWN_PACKAGE =
+      Pattern.compile("(java/(lang|util|math|text|time|nio|io|net|security)/|javax/crypto/).*");
+
+  private static final Pattern JDK_PACKAGE =
+      Pattern.compile("(java|javax|jdk|sun|com/sun|org/w3c|org/xml|org/ietf)/.*");
+
+  private static final Map<Member, Effect> KNOWN = new ConcurrentHashMap<>();
+
+  private JdkCalls() {}
+
+  static Effect effectOf(Member method) {
+    if (!JDK_PACKAGE.matcher(method.owner()).matches()) {
+      return Effect.NONE;
+    }
+    return KNOWN.computeIfAbsent(method, JdkCalls::classify);
+  }
+
+  /**
+   * Returns a call's first argument, if that is a string literal and any other is a literal too.
+   */
+  static Optional<String> keyOf(MethodInsnNode call) {
+    if (!call.desc.startsWith("(Ljava/lang/String;")) {
+      return Optional.empty();
+    }
+    AbstractInsnNode push = call.getPrevious();
+    for (int later = org.objectweb.asm.Type.getArgumentCount(call.desc) - 1; later > 0; later--) {
+      // A label has no opcode, and means that the arguments may have been pushed elsewhere.
+      if (push == null
+          || push.getOpcode() < Opcodes.ACONST_NULL
+          || push.getOpcode() > Opcodes.LDC) {
+        return Optional.empty();
+      }
+      push = push.getPrevious();
+    }
+    return push instanceof LdcInsnNode load && load.cst instanceof String key
+        ? Optional.of(key)
+        : Optional.empty();
+  }
+
+  /** Describes what a name means now, as a system property and as an environment variable. */
+  static String setting(String name) {
+    return name.isEmpty()
+        ? ""
+        : Optional.ofNullable(System.getProperty(name))
+            + " "
+            + Optional.ofNullable(System.getenv(name));
+  }
+
+  private static Effect classify(Member method) {
+    String name = method.owner() + "." + method.name();
+    boolean scansFile =
+        name.equals("java/util/Scanner.<init>")
+            && method.descriptor().matches("\\(Ljava/(io/File|nio/file/Path);.*");
+    if (SETTING.matcher(name).matches()) {
+      return Effect.READS_SETTING;
+    } else if (scansFile || OUTSIDE.matcher(name).matches()) {
+      return Effect.READS_OUTSIDE;
+    } else if (REFLECTIVE.matcher(name).matches() || !KNOWN_PACKAGE.matcher(name).matches()) {
+      return Effect.REFLECTS;
+    }
+    return Effect.NONE;
+  }
+}

@@ -1,0 +1,110 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.cost.Costs;
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.reuse.Action;
+import dev.deltaforge.engine.reuse.RebuildPlan;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.State;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Runs a job on state that another job made, in two phases. The first turns that state into what
+ * the new job would have made of the same input: it keeps the sets of unchanged steps, and fills
+ * the others from the nearest saved state above them. The second is an ordinary run on the pending
+ * batches. Nothing is published in between.
+ */
+record Rebuild(Run run, Destination destination) {
+  /** Replaying a byte of saved state costs about as much as mapping this many bytes of input. */
+  private static final int COST_OF_SAVED_BYTE = 8;
+
+  /** Returns how a run after a change of the job will begin, and why. */
+  static Choice foresee(RebuildPlan plan, Choice wish) {
+    return new Choice(
+        plan.keepsState() ? Mode.INCREMENTAL : Mode.FULL, wish.reason() + "; " + plan.summary());
+  }
+
+  Outcome compute(State base, Pending pending, Choice wish) {
+    RebuildPlan plan = RebuildPlan.of(run.job(), base);
+    Choice choice = foresee(plan, wish);
+    if (choice.isFull()) {
+      return run.compute(base, pending, choice, destination);
+    } else if (pending.timelines().isEmpty()) {
+      return rebuild(plan, base, choice);
+    }
+    try {
+      Outcome rebuilt = rebuild(plan, base, choice);
+      Choice next = new Choice(wish.mode(), "the pending batches were applied");
+      return run.compute(rebuilt.state(), pending, next, destination).after(rebuilt);
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() != ErrorCode.Blame.JOB) {
+        throw e;
+      }
+      // The pending batches may correct or delete the very rows that the new code fails on.
+      String why = "; it failed on the input as it was before the pending batches";
+      return run.compute(base, pending, Choice.full(wish.reason() + why), destination);
+    }
+  }
+
+  /** Notes in a full run's state what made it, so that a later job can tell what it may keep. */
+  Outcome recordSteps(Outcome full) {
+    if (destination.stateFolder().isEmpty()) {
+      return full;
+    }
+    return withSteps(RebuildPlan.of(run.job(), State.EMPTY), full, full.state());
+  }
+
+  private Outcome rebuild(RebuildPlan plan, State base, Choice choice) {
+    Replays replays = new Replays(plan, base);
+    Costs costs = Costs.of(base, run.job().identity());
+    int remapped = plan.steps(Action.REMAP).size();
+    long bytes = COST_OF_SAVED_BYTE * replays.bytes() + (remapped > 0 ? costs.kept().bytes() : 0);
+    Runner runner = run.runner();
+    Lanes lanes = new Lanes(runner.roamingLanes(bytes, run.partitions()), run.partitions());
+    Pending none = Pending.of(List.of());
+    Tasks tasks =
+        new Tasks(
+            plan.plan(),
+            runner.thresholds(),
+            lanes,
+            none,
+            Map.of(),
+            destination,
+            base,
+            run.salt(),
+            true);
+    try (Stages stages = new Stages(tasks, runner.open(run.job(), lanes.count()), run.tracker())) {
+      Outcome outcome = stages.rebuild(replays, keptOf(base, plan), choice);
+      if (remapped == run.job().graph().inputs().size()) {
+        costs = costs.remapped(outcome.tally().mapped().fresh());
+      }
+      return withSteps(plan, outcome, costs.savedIn(outcome.state()));
+    }
+  }
+
+  private static State keptOf(State base, RebuildPlan plan) {
+    StateEdit kept = new StateEdit(StateEdit.inputOf(base));
+    base.sets().keySet().stream()
+        .filter(plan::keeps)
+        .forEach(set -> kept.add(set, base.segments(set)));
+    Set<String> operators =
+        plan.steps(Action.KEEP, Action.REPLAY).stream()
+            .flatMap(step -> step.stations().stream())
+            .map(station -> station.operator().name())
+            .collect(Collectors.toSet());
+    return SpreadKeys.of(base).retain(operators).savedIn(kept.finish());
+  }
+
+  private static Outcome withSteps(RebuildPlan plan, Outcome outcome, State state) {
+    return outcome.withState(
+        plan.recordedIn(state, channel -> outcome.tally().of(channel).cpuNanos));
+  }
+}
