@@ -51,6 +51,15 @@ final class Jars {
     return classes.computeIfAbsent(name, this::parse);
   }
 
+  /** Returns whether the job's class loader cannot find a class, such as {@code com.example.A}. */
+  boolean lacks(String className) {
+    String name = className.replace('.', '/');
+    return !className.startsWith("[")
+        && !isApi(name)
+        && find(name).isEmpty()
+        && ClassLoader.getPlatformClassLoader().getResource(name + CLASS) == null;
+  }
+
   Hierarchy hierarchyOf(String name) {
     Hierarchy found = hierarchies.get(name);
     if (found == null) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -67,14 +68,18 @@ final class JdkCalls {
   }
 
   /**
-   * Returns a call's first argument, if that is a string literal and any other is a literal too.
+   * Returns a call's first argument if that is a string literal. Each of the others must be a
+   * constant, perhaps followed by calls without arguments, as in {@code A.class.getClassLoader()}.
    */
   static Optional<String> keyOf(MethodInsnNode call) {
     if (!call.desc.startsWith("(Ljava/lang/String;")) {
       return Optional.empty();
     }
     AbstractInsnNode push = call.getPrevious();
-    for (int later = org.objectweb.asm.Type.getArgumentCount(call.desc) - 1; later > 0; later--) {
+    for (int later = Type.getArgumentCount(call.desc) - 1; later > 0; later--) {
+      while (push instanceof MethodInsnNode getter && isGetter(getter)) {
+        push = push.getPrevious();
+      }
       // A label has no opcode, and means that the arguments may have been pushed elsewhere.
       if (push == null
           || push.getOpcode() < Opcodes.ACONST_NULL
@@ -86,6 +91,10 @@ final class JdkCalls {
     return push instanceof LdcInsnNode load && load.cst instanceof String key
         ? Optional.of(key)
         : Optional.empty();
+  }
+
+  private static boolean isGetter(MethodInsnNode call) {
+    return call.getOpcode() == Opcodes.INVOKEVIRTUAL && call.desc.startsWith("()L");
   }
 
   /** Describes what a name means now, as a system property and as an environment variable. */

@@ -56,7 +56,7 @@ final class Reach {
   /** Follows all that has been added so far. */
   void finish() {
     while (!unread.isEmpty()) {
-      unread.remove().instructions.forEach(this::follow);
+      LiveCode.of(unread.remove(), jars).forEach(this::follow);
     }
   }
 
