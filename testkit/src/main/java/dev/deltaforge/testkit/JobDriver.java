@@ -1,5 +1,7 @@
 package dev.deltaforge.testkit;
 
+import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.ContextLoader;
@@ -106,17 +108,30 @@ public final class JobDriver implements AutoCloseable {
 
   /** Throws an {@link AssertionError} unless each table equals a rerun over all that was sent. */
   public void checkAgainstRerun() {
+    check(job.graph(), sent());
+  }
+
+  /** As {@link #checkAgainstRerun()}, for a version that another job with the same inputs made. */
+  public void checkAgainstRerunOf(Job other) {
+    check(Pipeline.graphOf(other), sent());
+  }
+
+  private Map<String, Collection<Record>> sent() {
     Map<String, Collection<Record>> records = new HashMap<>();
     inputs.forEach((input, byKey) -> records.put(input, byKey.values()));
-    checkAgainstRerun(records);
+    return records;
   }
 
   /** As {@link #checkAgainstRerun()}, over these records of each input instead of those sent. */
   public void checkAgainstRerun(Map<String, ? extends Collection<Record>> records) {
+    check(job.graph(), records);
+  }
+
+  private void check(Graph graph, Map<String, ? extends Collection<Record>> records) {
     Rerun rerun = new Rerun(records);
     Published published = new Published(store);
-    try (var unused = ContextLoader.set(job.graph().loader())) {
-      job.graph().tables().forEach(table -> published.check(table, rerun));
+    try (var unused = ContextLoader.set(graph.loader())) {
+      graph.tables().forEach(table -> published.check(table, rerun));
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.deltaforge.engine.job;
 
+import java.util.List;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.Job;
@@ -32,6 +36,30 @@ final class JobJars {
     String api = Job.class.getProtectionDomain().getCodeSource().getLocation().getPath();
     run("javac", "-proc:none", "-cp", api, "-d", classes.toString(), file.toString());
     // Without compression, sources of one length give jars of one size.
+    run("jar", "-cf0", jar.toString(), "-C", classes.toString(), ".");
+    return jar;
+  }
+
+  /** Writes a jar of these files, by their paths. Those that end in {@code .java} are compiled. */
+  static Path of(Path scratch, String name, Map<String, String> files, List<Path> libraries)
+      throws IOException {
+    Path sources = Files.createTempDirectory(scratch, "sources");
+    Path classes = Files.createTempDirectory(scratch, "classes");
+    StringBuilder path =
+        new StringBuilder(Job.class.getProtectionDomain().getCodeSource().getLocation().getPath());
+    libraries.forEach(library -> path.append(File.pathSeparator).append(library));
+    List<String> javac =
+        new ArrayList<>(List.of("-proc:none", "-cp", path.toString(), "-d", classes.toString()));
+    for (Map.Entry<String, String> file : files.entrySet()) {
+      if (file.getKey().endsWith(".java")) {
+        javac.add(Files.writeString(sources.resolve(file.getKey()), IMPORTS + file.getValue()).toString());
+      } else {
+        Files.createDirectories(classes.resolve(file.getKey()).getParent());
+        Files.writeString(classes.resolve(file.getKey()), file.getValue());
+      }
+    }
+    run("javac", javac.toArray(String[]::new));
+    Path jar = sources.resolve(name);
     run("jar", "-cf0", jar.toString(), "-C", classes.toString(), ".");
     return jar;
   }

@@ -1,0 +1,181 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.engine.reuse.RebuildPlan;
+import java.util.List;
+import java.util.jar.JarOutputStream;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.io.InputStream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import dev.deltaforge.engine.job.Jobs;
+import java.io.IOException;
+import java.nio.file.Path;
+import dev.deltaforge.engine.report.Mode;
+import java.util.stream.Collectors;
+import dev.deltaforge.engine.operator.Operator;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.AfterAll;
+import dev.deltaforge.api.Job;
+import org.junit.jupiter.api.io.TempDir;
+import dev.deltaforge.engine.report.RunReport;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import java.util.stream.LongStream;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.engine.reuse.Action;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.engine.plan.PlannedStep;
+import java.util.Random;
+import java.nio.file.Files;
+import java.util.jar.JarEntry;
+import dev.deltaforge.engine.job.JobCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.EditedJob.Draft;
+
+/** A random pipeline is edited and deployed as a new jar between random batches. */
+class RandomEditsTest {
+  private static final int SEEDS = 40;
+
+  /** What the rebuilds did, such as "replay join", and "hot" if the step had hot keys. */
+  private static final Set<String> SEEN = ConcurrentHashMap.newKeySet();
+
+  static LongStream seeds() {
+    return Drivers.seeds(SEEDS);
+  }
+
+  @AfterAll
+  static void theSeedsReuseStateInEveryWay() {
+    if (seeds().count() >= SEEDS) {
+      assertThat(SEEN)
+          .contains(
+              "replay invertible", "replay ordered", "replay mergeable", "replay arbitrary",
+              "replay join", "replay join hot", "replay ordered hot", "resize ordered",
+              "resize ordered hot", "remap map", "keep map", "kept a table", "with batches");
+    }
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void everyVersionEqualsARerunOfItsJobAndUntouchedTablesAreKept(long seed, @TempDir Path folder)
+      throws IOException {
+    Random random = new Random(~seed * 31);
+    List<Draft> drafts = new ArrayList<>();
+    for (int steps = 3 + random.nextInt(5); steps > 0; steps--) {
+      drafts.add(anyDraft(random, drafts.size()));
+    }
+    Job first = new EditedJob(drafts);
+    try (JobDriver driver =
+            seed % 2 == 0
+                ? Drivers.anyThresholds(first, folder, random)
+                : Drivers.anyShape(first, folder, random, same -> same);
+        Store store = Store.open(new LocalStorage(folder.resolve("store")))) {
+      JobCode job = deploy(store, drafts, folder);
+      for (int round = 0; round < 14; round++) {
+        List<Draft> before = List.copyOf(drafts);
+        if (round > 0 && random.nextInt(3) > 0) {
+          edit(drafts, random);
+          job = deploy(store, drafts, folder);
+        }
+        boolean hasBatches = round == 0 || drafts.equals(before) || random.nextBoolean();
+        if (hasBatches) {
+          RandomPipelinesTest.submitSome(driver, random);
+        }
+        State old = store.state(store.head().number());
+        if (round > 0 && !drafts.equals(before)) {
+          note(RebuildPlan.of(job, old), old, hasBatches);
+        }
+
+        RunReport report = driver.engine().run(job, Mode.INCREMENTAL);
+
+        assertThat(store.head().job()).isEqualTo(job.identity());
+        driver.checkAgainstRerunOf(new EditedJob(drafts));
+        if (round > 0) {
+          checkReuse(before, drafts, report, hasBatches);
+        }
+        if (random.nextInt(3) == 0) {
+          driver.engine().prepare(job);
+        }
+      }
+      assertThat(driver.engine().verify(job, store.head().number()).ok()).isTrue();
+    }
+  }
+
+  /** A table is untouched if its own step and all above it are. No row may be sent to it again. */
+  private static void checkReuse(List<Draft> before, List<Draft> now, RunReport report, boolean hadBatches) {
+    List<Boolean> same = new ArrayList<>(List.of(true, true));
+    for (int i = 0; i < Math.min(before.size(), now.size()); i++) {
+      Draft old = before.get(i);
+      Draft draft = now.get(i);
+      same.add(
+          same.get(draft.one())
+              && same.get(draft.other())
+              && draft.equals(new Draft(old.one(), old.other(), old.seed(), old.knob(), draft.published())));
+      if (same.get(i + 2) && old.published() && draft.published()) {
+        SEEN.add("kept a table");
+        assertThat(report.mode()).as(report.reason()).isEqualTo(Mode.INCREMENTAL);
+        if (!hadBatches) {
+          assertThat(report.stages().stream().flatMap(stage -> stage.steps().stream()))
+              .extracting(RunReport.StepReport::name)
+              .doesNotContain("table s" + (i + 2));
+        }
+      }
+    }
+  }
+
+  private static void note(RebuildPlan plan, State old, boolean hasBatches) {
+    if (!plan.keepsState()) {
+      return;
+    }
+    SEEN.add(hasBatches ? "with batches" : "alone");
+    for (Action action : Action.values()) {
+      for (PlannedStep step : plan.steps(action)) {
+        boolean hot = !old.segments(Operator.setOf(step.name() + " (hot keys)")).isEmpty();
+        SEEN.add(action + " " + step.main().operator().kind().label() + (hot ? " hot" : ""));
+      }
+    }
+  }
+
+  private static void edit(List<Draft> drafts, Random random) {
+    int place = random.nextInt(drafts.size());
+    Draft old = drafts.get(place);
+    switch (random.nextInt(8)) {
+      case 0 -> drafts.set(place, anyDraft(random, place));
+      case 1, 2 -> drafts.add(anyDraft(random, drafts.size()));
+      case 3 -> drafts.subList(Math.max(2, drafts.size() - 1), drafts.size()).clear();
+      case 4 -> drafts.set(place, new Draft(old.one(), old.other(), old.seed(), old.knob(), !old.published()));
+      default -> drafts.set(place, new Draft(old.one(), old.other(), old.seed(), 1 + random.nextInt(9), old.published()));
+    }
+  }
+
+  private static Draft anyDraft(Random random, int place) {
+    return new Draft(
+        random.nextInt(place + 2), random.nextInt(place + 2), random.nextLong(), 1 + random.nextInt(9), random.nextInt(3) > 0);
+  }
+
+  private static JobCode deploy(Store store, List<Draft> drafts, Path folder) throws IOException {
+    Path jar = folder.resolve("edited.jar");
+    try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
+      for (Class<?> outer : List.of(EditedJob.class, RandomJob.class, RandomTotals.class)) {
+        for (Class<?> type : outer.getNestMembers()) {
+          String name = type.getName().replace('.', '/') + ".class";
+          try (InputStream in = type.getClassLoader().getResourceAsStream(name)) {
+            add(out, name, in.readAllBytes());
+          }
+        }
+      }
+      String steps = drafts.stream().map(Draft::line).collect(Collectors.joining("\n"));
+      add(out, EditedJob.RESOURCE, steps.getBytes(StandardCharsets.UTF_8));
+    }
+    return Jobs.deploy(store, EditedJob.class.getName(), List.of(jar));
+  }
+
+  private static void add(JarOutputStream out, String name, byte[] bytes) throws IOException {
+    JarEntry entry = new JarEntry(name);
+    entry.setTime(0);
+    out.putNextEntry(entry);
+    out.write(bytes);
+  }
+}
