@@ -20,6 +20,11 @@ final class Jars {
     compile("Tally", jar, text -> text.replace("@PREFIX@", prefix));
   }
 
+  /** Compiles {@code com.example.Tally} without a prefix, and with some of its source replaced. */
+  static void editedTally(Path jar, String old, String replacement) throws IOException {
+    compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace(old, replacement));
+  }
+
   /** Compiles the job {@code com.example.Hostile}, which misbehaves as each record tells it to. */
   static void hostile(Path jar) throws IOException {
     compile("Hostile", jar, UnaryOperator.identity());

@@ -1,10 +1,10 @@
 package dev.deltaforge.testkit;
 
-import dev.deltaforge.api.graph.Graph;
-import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.Ingest;

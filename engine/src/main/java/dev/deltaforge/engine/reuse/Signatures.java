@@ -13,6 +13,7 @@ import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
+import dev.deltaforge.engine.reuse.code.CodeHash;
 import dev.deltaforge.engine.reuse.code.CodeHasher;
 import dev.deltaforge.store.error.DeltaForgeException;
 import java.lang.reflect.RecordComponent;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /** Computes the signatures of a job's steps. */
@@ -59,10 +61,19 @@ final class Signatures {
   }
 
   private List<StepSignature> all() {
-    return plan.steps().stream().map(this::signatureOf).toList();
+    List<CodeHash> hashes = hasher.hashEach(plan.steps().stream().map(this::partsOf).toList());
+    return IntStream.range(0, hashes.size())
+        .mapToObj(i -> signatureOf(plan.steps().get(i), hashes.get(i)))
+        .toList();
   }
 
-  private StepSignature signatureOf(PlannedStep step) {
+  private List<Object> partsOf(PlannedStep step) {
+    Parts parts = new Parts();
+    parts.addDeclaration(step.declaration());
+    return parts.all;
+  }
+
+  private StepSignature signatureOf(PlannedStep step, CodeHash hash) {
     HashStream64 layout = Hashing.xxh3_64().hashStream().putString(Identity.platform());
     for (Plan.Station station : step.stations()) {
       Operator operator = station.operator();
@@ -75,14 +86,12 @@ final class Signatures {
       }
     }
     neighbours.forEach(layout::putString);
-    Parts parts = new Parts();
-    parts.addDeclaration(step.declaration());
     int limit =
         step.declaration() instanceof Node.Reduce<?, ?, ?> reduce
                 && reduce.reducer() instanceof Reducer.Ordered<?, ?, ?> ordered
             ? ordered.limit()
             : 0;
-    return new StepSignature(step.name(), layout.getAsLong(), limit, hasher.hash(parts.all));
+    return new StepSignature(step.name(), layout.getAsLong(), limit, hash);
   }
 
   /** The functions, codecs and settings on the way into one step, in a fixed order. */

@@ -18,7 +18,8 @@ record StepSignature(String name, long layout, int limit, CodeHash hash) {
     } else if (!old.hash.doubt().isEmpty()) {
       return Optional.of("the old step cannot be compared: " + old.hash.doubt());
     } else if (layout != old.layout) {
-      return Optional.of("it is connected or stored in another way");
+      return Optional.of(
+          "the steps that feed it, the way it is stored, or the version of Java changed");
     } else if (hash.values() != old.hash.values()) {
       return Optional.of("its functions, or the values or types that they use, changed");
     } else if (hash.code() == old.hash.code()) {

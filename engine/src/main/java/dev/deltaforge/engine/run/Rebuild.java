@@ -10,6 +10,8 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.error.FailedRecord;
+import dev.deltaforge.store.error.PoisonRecordException;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.Map;
@@ -40,15 +42,16 @@ record Rebuild(Run run, Destination destination) {
     } else if (pending.timelines().isEmpty()) {
       return rebuild(plan, base, choice);
     }
+    Outcome rebuilt = null;
     try {
-      Outcome rebuilt = rebuild(plan, base, choice);
+      rebuilt = rebuild(plan, base, choice);
       Choice next = new Choice(wish.mode(), "the pending batches were applied");
       return run.compute(rebuilt.state(), pending, next, destination).after(rebuilt);
     } catch (DeltaForgeException e) {
-      if (e.code().blame() != ErrorCode.Blame.JOB) {
+      if (e.code().blame() != ErrorCode.Blame.JOB || (rebuilt != null && !concernsOldRows(e))) {
         throw e;
       }
-      // The pending batches may correct or delete the very rows that the new code fails on.
+      // The pending batches may correct or delete the very rows that the code fails on.
       String why = "; it failed on the input as it was before the pending batches";
       return run.compute(base, pending, Choice.full(wish.reason() + why), destination);
     }
@@ -88,6 +91,15 @@ record Rebuild(Run run, Destination destination) {
       }
       return withSteps(plan, outcome, costs.savedIn(outcome.state()));
     }
+  }
+
+  /**
+   * Returns whether an incremental run failed as it retracted rows, which a full run never does.
+   */
+  private static boolean concernsOldRows(DeltaForgeException failure) {
+    return failure instanceof PoisonRecordException poison
+        ? poison.records().stream().anyMatch(FailedRecord::retraction)
+        : failure.code() == ErrorCode.NON_DETERMINISTIC;
   }
 
   private static State keptOf(State base, RebuildPlan plan) {

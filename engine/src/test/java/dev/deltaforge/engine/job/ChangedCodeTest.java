@@ -1,38 +1,37 @@
 package dev.deltaforge.engine.job;
 
-import dev.deltaforge.engine.reuse.RebuildPlan;
-import java.util.regex.Pattern;
-import dev.deltaforge.engine.Engine;
-import java.util.List;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.ArrayList;
-import java.util.Map;
-import dev.deltaforge.engine.local.ThreadRunner;
-import java.io.IOException;
-import dev.deltaforge.engine.ingest.Submission;
-import java.nio.file.Path;
-import dev.deltaforge.engine.report.Mode;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.io.TempDir;
-import dev.deltaforge.engine.report.RunReport;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.UnaryOperator;
-import dev.deltaforge.store.Store;
-import dev.deltaforge.store.model.State;
-import org.junit.jupiter.api.BeforeEach;
-import dev.deltaforge.engine.ingest.Ingest;
-import java.util.HashMap;
-import dev.deltaforge.store.io.LocalStorage;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.deltaforge.store.model.Table;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.reuse.RebuildPlan;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.State;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Tries to make a changed job keep state that is no longer right. In each case, the text
- * «old|new» is edited, a new jar is deployed, and the tables are compared with a full run's.
+ * Tries to make a changed job keep state that is no longer right. In each case, the text «old|new»
+ * is edited, a new jar is deployed, and the tables are compared with a full run's.
  */
 class ChangedCodeTest {
   private static final Pattern EDIT = Pattern.compile("«([^|»]*)\\|([^»]*)»");
@@ -84,70 +83,299 @@ class ChangedCodeTest {
   static List<Edit> effective() {
     return List.of(
         new Edit("a lambda", "", "", "row.a() «+|-» 1"),
-        new Edit("a method", "static long f(long a) { return g(a); } static long g(long a) { return a «+|*» 3; }", "", "f(row.a())"),
+        new Edit(
+            "a method",
+            "static long f(long a) { return g(a); } static long g(long a) { return a «+|*» 3; }",
+            "",
+            "f(row.a())"),
         new Edit("a constant", "static final long K = «1|2»;", "", "K"),
         new Edit("a string in a concatenation", "", "", "(row.id() + \"«a|b»\").hashCode()"),
-        new Edit("a caught exception", "static long f() { try { try { return Long.parseLong(\"x\"); } catch («IllegalArgument|IllegalState»Exception e) { return 1; } } catch (RuntimeException e) { return 2; } }", "", "f()"),
-        new Edit("which lambda is chosen", "", "LongSupplier one = () -> 1, two = () -> 2, f = «one|two»;", "f.getAsLong()"),
-        new Edit("two lambdas change places", "static long f() { LongSupplier a = () -> «1|2», b = () -> «2|1»; return a.getAsLong() - b.getAsLong(); }", "", "f()"),
+        new Edit(
+            "a caught exception",
+            "static long f() { try { try { return Long.parseLong(\"x\"); } catch («IllegalArgument|IllegalState»Exception e) { return 1; } } catch (RuntimeException e) { return 2; } }",
+            "",
+            "f()"),
+        new Edit(
+            "which lambda is chosen",
+            "",
+            "LongSupplier one = () -> 1, two = () -> 2, f = «one|two»;",
+            "f.getAsLong()"),
+        new Edit(
+            "two lambdas change places",
+            "static long f() { LongSupplier a = () -> «1|2», b = () -> «2|1»; return a.getAsLong() - b.getAsLong(); }",
+            "",
+            "f()"),
         new Edit("a captured number", "", "long k = Long.parseLong(\"«1|2»\");", "k"),
-        new Edit("a captured transient field", "static class Box { transient long k; }", "Box box = new Box(); box.k = «1|2»;", "box.k"),
+        new Edit(
+            "a captured transient field",
+            "static class Box { transient long k; }",
+            "Box box = new Box(); box.k = «1|2»;",
+            "box.k"),
         new Edit("a field of the job", "long k = «1|2»;", "", "k"),
-        new Edit("a value changed after it was captured", "", "long[] k = {0}; LongSupplier f = () -> k[0]; k[0] = «1|2»;", "f.getAsLong()"),
-        new Edit("which of two equal objects is captured", "static class Mark {} static final Mark A = new Mark(), B = new Mark();", "Mark mark = «A|B»;", "mark == A ? 1 : 2"),
-        new Edit("the order of a captured set", "", "Set<String> set = new HashSet<>(List.of(«\"Aa\", \"BB\"|\"BB\", \"Aa\"»));", "set.iterator().next().charAt(0)"),
-        new Edit("a captured comparator", "", "Comparator<String> order = Comparator.comparing(s -> «|-»s.length());", "order.compare(\"a\", \"bb\")"),
-        new Edit("a comparator behind a view", "", "Set<String> words = new TreeSet<>(«|String.CASE_INSENSITIVE_ORDER»); words.add(\"a\"); Set<String> view = Collections.unmodifiableSet(words);", "view.contains(\"A\") ? 1 : 2"),
-        new Edit("a captured formatter", "", "var format = new java.text.DecimalFormat(\"«0|00»\");", "((java.text.Format) format.clone()).format(1).length()"),
-        new Edit("a captured reducer's limit", "", "var top = Reducers.<Row, Long>top(«1|2», Long.class, Row::a);", "top.limit()"),
-        new Edit("a static initializer", "static class Lazy { static long k; static { k = «1|2»; } }", "", "Lazy.k"),
-        new Edit("a superclass's initializer", "static class Box { static long k; } static class Base { static { Box.k = «1|2»; } } static class Sub extends Base { static long f() { return Box.k; } }", "", "Sub.f()"),
-        new Edit("a static field that define sets", "static class Config { static long k; }", "Config.k = «1|2»;", "Config.k"),
-        new Edit("a static list that define fills", "static final List<Long> KS = new ArrayList<>();", "List.of(«1L|2L»).forEach(k -> KS.add(k));", "KS.get(0)"),
-        new Edit("a static field that an unrelated initializer sets", "static class Config { static long k; } static class Plugin { static { Config.k = «1|2»; } static void load() {} }", "Plugin.load();", "Config.k"),
-        new Edit("a function in a static field", "static class Config { static LongSupplier f; } static long g() { return «1|2»; }", "Config.f = () -> g();", "Config.f.getAsLong()"),
-        new Edit("a static comparator", "static class Config { static final Comparator<String> ORDER = Comparator.comparing(s -> «|-»s.length()); }", "Config.ORDER.reversed();", "Config.ORDER.compare(\"a\", \"bb\")"),
-        new Edit("a system property that define sets", "", "System.setProperty(\"" + SETTING + "\", \"«1|2»\");", "Long.getLong(\"" + SETTING + "\")"),
-        new Edit("the same, under a computed name", "", "String name = \"" + SETTING + "\".trim(); System.setProperty(name, \"«1|2»\");", "Long.getLong(name)"),
-        new Edit("an overriding method", "static class Base { long f() { return 0; } } static class Sub extends Base { long f() { return «1|2»; } }", "Base base = new Sub();", "base.f()"),
-        new Edit("a new override", "static class Base { long f() { return 1; } } static class Sub extends Base { «|long f() { return 2; }» }", "", "new Sub().f()"),
-        new Edit("another superclass", "static class A { long f() { return 1; } } static class B extends A { long f() { return 2; } } static class Sub extends «A|B» {}", "A a = new Sub();", "a.f()"),
-        new Edit("a new interface", "interface Mark {} static class Box «|implements Mark» {}", "Object box = new Box();", "box instanceof Mark ? 1 : 2"),
-        new Edit("a default method of a lambda", "interface F { long g(); default long f() { return g() + «1|2»; } }", "F f = () -> 1;", "f.f()"),
-        new Edit("a method that only the JDK calls", "static class Box { public String toString() { return \"«a|aa»\"; } }", "", "String.valueOf(new Box()).length()"),
-        new Edit("a method of a row that a map made", "static class Base { long f() { return 0; } } static class Sub extends Base { long f() { return «1|2»; } }", "source = rows.map(Base.class, row -> new Sub()).map(Row.class, base -> new Row(\"x\", base.f()));", "row.a()"),
-        new Edit("an enum's order", "enum Size { «S, L|L, S» }", "", "Enum.valueOf(Size.class, \"S\").ordinal()"),
-        new Edit("an enum constant's body", "enum Op { A { long f() { return «1|2»; } }; abstract long f(); }", "Op op = Op.A;", "op.f()"),
-        new Edit("a constructor that only a codec calls", "record Inner(long a) { Inner { a = Math.min(a, «1|2»); } } record Outer(String id, List<Inner> all) {}", "Codec<Outer> codec = Codec.of(Outer.class); RowWriter out = new RowWriter(); out.writeString(\"\"); out.writeBoolean(true); out.writeLong(9); out.writeBoolean(false); byte[] bytes = Arrays.copyOf(out.bytes(), 64);", "codec.read(new RowReader().reset(bytes, 0)).all().get(0).a()"),
-        new Edit("the order of a top list", "record Best(«|@Descending» long a) {}", "source = rows.groupBy(String.class, row -> \"\").reduce(\"best\", Reducers.min(Best.class, row -> new Best(row.a()))).map(Row.class, (id, best) -> new Row(id, best.a()));", "row.a()"),
-        new Edit("a class found by name", "public static class Hidden implements LongSupplier { public long getAsLong() { return «1|2»; } }", "", "call(() -> ((LongSupplier) Class.forName(\"Mine$\" + \"Hidden\".trim()).getConstructor().newInstance()).getAsLong())"),
-        new Edit("a method found by name, which define calls too", "static long k() { return «1|2»; }", "k();", "call(() -> Mine.class.getDeclaredMethod(\"k\").invoke(null))"),
-        new Edit("a field found by name, which define sets", "static long k;", "k = «1|2»;", "call(() -> Mine.class.getDeclaredField(\"k\").get(null))"),
-        new Edit("a captured Method", "static long one() { return 1; } static long two() { return 2; }", "var method = Arrays.stream(Mine.class.getDeclaredMethods()).filter(m -> m.getName().equals(\"«one|two»\")).findAny().get();", "call(() -> method.invoke(null))"),
-        new Edit("an annotation", "record Box(@Named(\"«a|aa»\") long a) {}", "", "Box.class.getRecordComponents()[0].getAnnotation(Named.class).value().length()"),
-        new Edit("an optional class that appears", "static class «Absent|Extra» {} static long f() { try { Class.forName(\"Mine$Extra\"); return 1; } catch (ClassNotFoundException e) { return 2; } }", "", "f()"),
-        new Edit("the code after a failed probe", "static long g() { return «1|2»; } static long f() { try { Class.forName(\"Absent\"); return 0; } catch (ClassNotFoundException e) { } return g(); }", "", "f()"),
-        new Edit("a resource", "", "", "read(Mine.class.getResourceAsStream(\"/k.txt\"))", Map.of("k.txt", "«1|2»")),
-        new Edit("a resource that an initializer reads", "static class Lazy { static final long K = read(Mine.class.getClassLoader().getResourceAsStream(\"k.txt\")); }", "", "Lazy.K", Map.of("k.txt", "«1|2»")),
-        new Edit("a resource that define reads", "", "long k = read(Mine.class.getResourceAsStream(\"/k.txt\"));", "k", Map.of("k.txt", "«1|2»")),
-        new Edit("a plug-in", "public static class One implements LongSupplier { public long getAsLong() { return 1; } } public static class Two extends One { public long getAsLong() { return 2; } }", "", "ServiceLoader.load(LongSupplier.class).findFirst().get().getAsLong()", Map.of("META-INF/services/java.util.function.LongSupplier", "Mine$«One|Two»")),
-        new Edit("a library's method", "", "", "Lib.f()", Map.of("lib:Lib.java", "public class Lib { public static long f() { return «1|2»; } }")),
-        new Edit("a library's object", "", "Lib lib = new Lib(«1|2»);", "lib.k", Map.of("lib:Lib.java", "public class Lib { public final long k; public Lib(long k) { this.k = k; } }")),
-        new Edit("a library's resource", "", "", "Lib.f()", Map.of("lib:k.txt", "«1|2»", "lib:Lib.java", "public class Lib { public static long f() { return new Scanner(Lib.class.getResourceAsStream(\"k.txt\")).nextLong(); } }")),
-        new Edit("a class that now hides a library's", "", "", "Lib.f()", Map.of("lib:Lib.java", "public class Lib { public static long f() { return 1; } }", "Shadow.java", "class «Lob|Lib» { public static long f() { return 2; } }")));
+        new Edit(
+            "a value changed after it was captured",
+            "",
+            "long[] k = {0}; LongSupplier f = () -> k[0]; k[0] = «1|2»;",
+            "f.getAsLong()"),
+        new Edit(
+            "which of two equal objects is captured",
+            "static class Mark {} static final Mark A = new Mark(), B = new Mark();",
+            "Mark mark = «A|B»;",
+            "mark == A ? 1 : 2"),
+        new Edit(
+            "the order of a captured set",
+            "",
+            "Set<String> set = new HashSet<>(List.of(«\"Aa\", \"BB\"|\"BB\", \"Aa\"»));",
+            "set.iterator().next().charAt(0)"),
+        new Edit(
+            "a captured comparator",
+            "",
+            "Comparator<String> order = Comparator.comparing(s -> «|-»s.length());",
+            "order.compare(\"a\", \"bb\")"),
+        new Edit(
+            "a comparator behind a view",
+            "",
+            "Set<String> words = new TreeSet<>(«|String.CASE_INSENSITIVE_ORDER»); words.add(\"a\"); Set<String> view = Collections.unmodifiableSet(words);",
+            "view.contains(\"A\") ? 1 : 2"),
+        new Edit(
+            "a captured formatter",
+            "",
+            "var format = new java.text.DecimalFormat(\"«0|00»\");",
+            "((java.text.Format) format.clone()).format(1).length()"),
+        new Edit(
+            "a captured reducer's limit",
+            "",
+            "var top = Reducers.<Row, Long>top(«1|2», Long.class, Row::a);",
+            "top.limit()"),
+        new Edit(
+            "a static initializer",
+            "static class Lazy { static long k; static { k = «1|2»; } }",
+            "",
+            "Lazy.k"),
+        new Edit(
+            "a superclass's initializer",
+            "static class Box { static long k; } static class Base { static { Box.k = «1|2»; } } static class Sub extends Base { static long f() { return Box.k; } }",
+            "",
+            "Sub.f()"),
+        new Edit(
+            "a static field that define sets",
+            "static class Config { static long k; }",
+            "Config.k = «1|2»;",
+            "Config.k"),
+        new Edit(
+            "a static list that define fills",
+            "static final List<Long> KS = new ArrayList<>();",
+            "List.of(«1L|2L»).forEach(k -> KS.add(k));",
+            "KS.get(0)"),
+        new Edit(
+            "a static field that an unrelated initializer sets",
+            "static class Config { static long k; } static class Plugin { static { Config.k = «1|2»; } static void load() {} }",
+            "Plugin.load();",
+            "Config.k"),
+        new Edit(
+            "a function in a static field",
+            "static class Config { static LongSupplier f; } static long g() { return «1|2»; }",
+            "Config.f = () -> g();",
+            "Config.f.getAsLong()"),
+        new Edit(
+            "a static comparator",
+            "static class Config { static final Comparator<String> ORDER = Comparator.comparing(s -> «|-»s.length()); }",
+            "Config.ORDER.reversed();",
+            "Config.ORDER.compare(\"a\", \"bb\")"),
+        new Edit(
+            "a system property that define sets",
+            "",
+            "System.setProperty(\"" + SETTING + "\", \"«1|2»\");",
+            "Long.getLong(\"" + SETTING + "\")"),
+        new Edit(
+            "the same, under a computed name",
+            "",
+            "String name = \"" + SETTING + "\".trim(); System.setProperty(name, \"«1|2»\");",
+            "Long.getLong(name)"),
+        new Edit(
+            "an overriding method",
+            "static class Base { long f() { return 0; } } static class Sub extends Base { long f() { return «1|2»; } }",
+            "Base base = new Sub();",
+            "base.f()"),
+        new Edit(
+            "a new override",
+            "static class Base { long f() { return 1; } } static class Sub extends Base { «|long f() { return 2; }» }",
+            "",
+            "new Sub().f()"),
+        new Edit(
+            "another superclass",
+            "static class A { long f() { return 1; } } static class B extends A { long f() { return 2; } } static class Sub extends «A|B» {}",
+            "A a = new Sub();",
+            "a.f()"),
+        new Edit(
+            "a new interface",
+            "interface Mark {} static class Box «|implements Mark» {}",
+            "Object box = new Box();",
+            "box instanceof Mark ? 1 : 2"),
+        new Edit(
+            "a default method of a lambda",
+            "interface F { long g(); default long f() { return g() + «1|2»; } }",
+            "F f = () -> 1;",
+            "f.f()"),
+        new Edit(
+            "a method that only the JDK calls",
+            "static class Box { public String toString() { return \"«a|aa»\"; } }",
+            "",
+            "String.valueOf(new Box()).length()"),
+        new Edit(
+            "a method of a row that a map made",
+            "static class Base { long f() { return 0; } } static class Sub extends Base { long f() { return «1|2»; } }",
+            "source = rows.map(Base.class, row -> new Sub()).map(Row.class, base -> new Row(\"x\", base.f()));",
+            "row.a()"),
+        new Edit(
+            "an enum's order",
+            "enum Size { «S, L|L, S» }",
+            "",
+            "Enum.valueOf(Size.class, \"S\").ordinal()"),
+        new Edit(
+            "an enum constant's body",
+            "enum Op { A { long f() { return «1|2»; } }; abstract long f(); }",
+            "Op op = Op.A;",
+            "op.f()"),
+        new Edit(
+            "a constructor that only a codec calls",
+            "record Inner(long a) { Inner { a = Math.min(a, «1|2»); } } record Outer(String id, List<Inner> all) {}",
+            "Codec<Outer> codec = Codec.of(Outer.class); RowWriter out = new RowWriter(); out.writeString(\"\"); out.writeBoolean(true); out.writeLong(9); out.writeBoolean(false); byte[] bytes = Arrays.copyOf(out.bytes(), 64);",
+            "codec.read(new RowReader().reset(bytes, 0)).all().get(0).a()"),
+        new Edit(
+            "the order of a top list",
+            "record Best(«|@Descending» long a) {}",
+            "source = rows.groupBy(String.class, row -> \"\").reduce(\"best\", Reducers.min(Best.class, row -> new Best(row.a()))).map(Row.class, (id, best) -> new Row(id, best.a()));",
+            "row.a()"),
+        new Edit(
+            "a class found by name",
+            "public static class Hidden implements LongSupplier { public long getAsLong() { return «1|2»; } }",
+            "",
+            "call(() -> ((LongSupplier) Class.forName(\"Mine$\" + \"Hidden\".trim()).getConstructor().newInstance()).getAsLong())"),
+        new Edit(
+            "a method found by name, which define calls too",
+            "static long k() { return «1|2»; }",
+            "k();",
+            "call(() -> Mine.class.getDeclaredMethod(\"k\").invoke(null))"),
+        new Edit(
+            "a field found by name, which define sets",
+            "static long k;",
+            "k = «1|2»;",
+            "call(() -> Mine.class.getDeclaredField(\"k\").get(null))"),
+        new Edit(
+            "a captured Method",
+            "static long one() { return 1; } static long two() { return 2; }",
+            "var method = Arrays.stream(Mine.class.getDeclaredMethods()).filter(m -> m.getName().equals(\"«one|two»\")).findAny().get();",
+            "call(() -> method.invoke(null))"),
+        new Edit(
+            "an annotation",
+            "record Box(@Named(\"«a|aa»\") long a) {}",
+            "",
+            "Box.class.getRecordComponents()[0].getAnnotation(Named.class).value().length()"),
+        new Edit(
+            "an optional class that appears",
+            "static class «Absent|Extra» {} static long f() { try { Class.forName(\"Mine$Extra\"); return 1; } catch (ClassNotFoundException e) { return 2; } }",
+            "",
+            "f()"),
+        new Edit(
+            "the code after a failed probe",
+            "static long g() { return «1|2»; } static long f() { try { Class.forName(\"Absent\"); return 0; } catch (ClassNotFoundException e) { } return g(); }",
+            "",
+            "f()"),
+        new Edit(
+            "a resource",
+            "",
+            "",
+            "read(Mine.class.getResourceAsStream(\"/k.txt\"))",
+            Map.of("k.txt", "«1|2»")),
+        new Edit(
+            "a resource that an initializer reads",
+            "static class Lazy { static final long K = read(Mine.class.getClassLoader().getResourceAsStream(\"k.txt\")); }",
+            "",
+            "Lazy.K",
+            Map.of("k.txt", "«1|2»")),
+        new Edit(
+            "a resource that define reads",
+            "",
+            "long k = read(Mine.class.getResourceAsStream(\"/k.txt\"));",
+            "k",
+            Map.of("k.txt", "«1|2»")),
+        new Edit(
+            "a plug-in",
+            "public static class One implements LongSupplier { public long getAsLong() { return 1; } } public static class Two extends One { public long getAsLong() { return 2; } }",
+            "",
+            "ServiceLoader.load(LongSupplier.class).findFirst().get().getAsLong()",
+            Map.of("META-INF/services/java.util.function.LongSupplier", "Mine$«One|Two»")),
+        new Edit(
+            "a library's method",
+            "",
+            "",
+            "Lib.f()",
+            Map.of(
+                "lib:Lib.java", "public class Lib { public static long f() { return «1|2»; } }")),
+        new Edit(
+            "a library's object",
+            "",
+            "Lib lib = new Lib(«1|2»);",
+            "lib.k",
+            Map.of(
+                "lib:Lib.java",
+                "public class Lib { public final long k; public Lib(long k) { this.k = k; } }")),
+        new Edit(
+            "a library's resource",
+            "",
+            "",
+            "Lib.f()",
+            Map.of(
+                "lib:k.txt",
+                "«1|2»",
+                "lib:Lib.java",
+                "public class Lib { public static long f() { return new Scanner(Lib.class.getResourceAsStream(\"k.txt\")).nextLong(); } }")),
+        new Edit(
+            "a class that now hides a library's",
+            "",
+            "",
+            "Lib.f()",
+            Map.of(
+                "lib:Lib.java",
+                "public class Lib { public static long f() { return 1; } }",
+                "Shadow.java",
+                "class «Lob|Lib» { public static long f() { return 2; } }")));
   }
 
   static List<Edit> harmless() {
     return List.of(
         new Edit("a comment that moves all lines", "«|\n// Hello.\n»", "", "row.a()"),
-        new Edit("a method that nothing calls", "static long unused() { return «1|2»; }", "", "row.a()"),
-        new Edit("a lambda that renumbers the others", "", "«|Runnable unused = () -> {};»", "row.a()"),
+        new Edit(
+            "a method that nothing calls", "static long unused() { return «1|2»; }", "", "row.a()"),
+        new Edit(
+            "a lambda that renumbers the others", "", "«|Runnable unused = () -> {};»", "row.a()"),
         new Edit("define, when a function holds the job", "long k = 1;", "«|job.toString();»", "k"),
-        new Edit("define, when a function reads a resource", "", "«|Runnable unused = () -> {};»", "read(Mine.class.getResourceAsStream(\"/k.txt\"))", Map.of("k.txt", "1")),
+        new Edit(
+            "define, when a function reads a resource",
+            "",
+            "«|Runnable unused = () -> {};»",
+            "read(Mine.class.getResourceAsStream(\"/k.txt\"))",
+            Map.of("k.txt", "1")),
         new Edit("a resource that nothing reads", "", "", "row.a()", Map.of("k.txt", "«1|2»")),
-        new Edit("a library's other method", "", "", "Lib.f()", Map.of("lib:Lib.java", "public class Lib { public static long f() { return 1; } static long g() { return «1|2»; } }")),
-        new Edit("a class beside a failed probe", "static class Unused { long k = «1|2»; } static long f() { try { return Class.forName(\"Absent\", false, Mine.class.getClassLoader()).getMethods().length; } catch (ClassNotFoundException e) { return 1; } }", "", "f()"),
-        new Edit("code beside usual static fields", "static long unused() { return «1|2»; } static final java.util.logging.Logger LOG = java.util.logging.Logger.getLogger(\"mine\"); static final Set<String> STOP = Set.of(\"x\", \"y\", \"z\"); static final java.util.regex.Pattern WORD = java.util.regex.Pattern.compile(\"a\"); static final Comparator<Row> ORDER = Comparator.comparing(Row::id);", "", "LOG.getName().length() + STOP.size() + WORD.flags() + ORDER.compare(row, row)"));
+        new Edit(
+            "a library's other method",
+            "",
+            "",
+            "Lib.f()",
+            Map.of(
+                "lib:Lib.java",
+                "public class Lib { public static long f() { return 1; } static long g() { return «1|2»; } }")),
+        new Edit(
+            "a class beside a failed probe",
+            "static class Unused { long k = «1|2»; } static long f() { try { return Class.forName(\"Absent\", false, Mine.class.getClassLoader()).getMethods().length; } catch (ClassNotFoundException e) { return 1; } }",
+            "",
+            "f()"),
+        new Edit(
+            "code beside usual static fields",
+            "static long unused() { return «1|2»; } static final java.util.logging.Logger LOG = java.util.logging.Logger.getLogger(\"mine\"); static final Set<String> STOP = Set.of(\"x\", \"y\", \"z\"); static final java.util.regex.Pattern WORD = java.util.regex.Pattern.compile(\"a\"); static final Comparator<Row> ORDER = Comparator.comparing(Row::id);",
+            "",
+            "LOG.getName().length() + STOP.size() + WORD.flags() + ORDER.compare(row, row)"));
   }
 
   @BeforeEach
@@ -175,7 +403,9 @@ class ChangedCodeTest {
     assertThat(engine.verify(job, 2).ok()).isTrue();
     assertThat(store.state(2).digest("table/edited")).isNotEqualTo(old.digest("table/edited"));
     assertThat(report.mode()).as(report.reason()).isEqualTo(Mode.INCREMENTAL);
-    assertThat(store.state(2).segments("step/other")).isNotEmpty().isEqualTo(old.segments("step/other"));
+    assertThat(store.state(2).segments("step/other"))
+        .isNotEmpty()
+        .isEqualTo(old.segments("step/other"));
     checkNextBatch(job);
   }
 
@@ -195,7 +425,8 @@ class ChangedCodeTest {
   @Test
   void aStepThatReadsAFileIsRebuiltWheneverTheJobChanges() throws IOException {
     Path file = Files.writeString(folder.resolve("k.txt"), "1");
-    String lazy = "static class Lazy { static final long K = call(() -> read(new java.io.FileInputStream(\"%s\"))); }";
+    String lazy =
+        "static class Lazy { static final long K = call(() -> read(new java.io.FileInputStream(\"%s\"))); }";
     Edit edit = new Edit("file", lazy.formatted(file), "«|job.toString();»", "Lazy.K");
     build(edit);
     Files.writeString(file, "2");
@@ -203,9 +434,33 @@ class ChangedCodeTest {
     JobCode job = deploy(edit, 2);
 
     assertThat(RebuildPlan.preview(store, job).steps())
-        .anyMatch(step -> step.name().equals("edited") && step.reason().contains("FileInputStream"));
+        .anyMatch(
+            step -> step.name().equals("edited") && step.reason().contains("FileInputStream"));
     engine.run(job, Mode.AUTO);
     assertThat(engine.verify(job, 2).ok()).isTrue();
+  }
+
+  @Test
+  void soIsAStepThatReadsWhatAnotherStepsInitializerRegisters() throws IOException {
+    String registry =
+        """
+        static class Registry {
+          static final List<Long> KS = new ArrayList<>();
+          static void register(long k) { KS.add(k); }
+        }
+        static class Plugin {
+          static { Registry.register(«1|2»); }
+          static Row pass(Row row) { return row; }
+        }""";
+    String first = "job.output(\"first\", rows.map(Row.class, row -> Plugin.pass(row)), \"id\");";
+    Edit edit = new Edit("registry", registry, first, "Registry.KS.get(0)");
+    State old = build(edit);
+
+    JobCode job = deploy(edit, 2);
+    engine.run(job, Mode.AUTO);
+
+    assertThat(engine.verify(job, 2).ok()).isTrue();
+    assertThat(store.state(2).digest("table/edited")).isNotEqualTo(old.digest("table/edited"));
   }
 
   @Test
@@ -252,7 +507,8 @@ class ChangedCodeTest {
     State old = build(newTable());
 
     assertThat(engine.run(deploy(newTable(), 2), Mode.FULL).mode()).isEqualTo(Mode.FULL);
-    assertThat(store.state(2).segments("step/other")).doesNotContainAnyElementsOf(old.segments("step/other"));
+    assertThat(store.state(2).segments("step/other"))
+        .doesNotContainAnyElementsOf(old.segments("step/other"));
   }
 
   /** The new table comes first, so that the planner numbers the other steps in another order. */
@@ -294,7 +550,9 @@ class ChangedCodeTest {
     UnaryOperator<String> choose = text -> EDIT.matcher(text).replaceAll("$" + side);
     own.put("Mine.java", choose.apply(JOB.formatted(edit.members, edit.setUp, edit.value)));
     edit.files.forEach(
-        (name, text) -> (name.startsWith("lib:") ? library : own).put(name.replace("lib:", ""), choose.apply(text)));
+        (name, text) ->
+            (name.startsWith("lib:") ? library : own)
+                .put(name.replace("lib:", ""), choose.apply(text)));
     List<Path> jars = new ArrayList<>();
     if (!library.isEmpty()) {
       jars.add(JobJars.of(folder, "lib.jar", library, List.of()));

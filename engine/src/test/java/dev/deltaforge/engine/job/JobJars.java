@@ -1,15 +1,15 @@
 package dev.deltaforge.engine.job;
 
-import java.util.List;
-import java.io.File;
-import java.util.ArrayList;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.Job;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.spi.ToolProvider;
 
 /** Compiles a job from a string, with the JDK's own tools. */
@@ -52,7 +52,9 @@ final class JobJars {
         new ArrayList<>(List.of("-proc:none", "-cp", path.toString(), "-d", classes.toString()));
     for (Map.Entry<String, String> file : files.entrySet()) {
       if (file.getKey().endsWith(".java")) {
-        javac.add(Files.writeString(sources.resolve(file.getKey()), IMPORTS + file.getValue()).toString());
+        javac.add(
+            Files.writeString(sources.resolve(file.getKey()), IMPORTS + file.getValue())
+                .toString());
       } else {
         Files.createDirectories(classes.resolve(file.getKey()).getParent());
         Files.writeString(classes.resolve(file.getKey()), file.getValue());

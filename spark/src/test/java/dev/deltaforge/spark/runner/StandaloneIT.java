@@ -220,6 +220,22 @@ class StandaloneIT {
   }
 
   @Test
+  void aChangedJobKeepsItsStateAndIsExactThoughTasksFailAndHaveTwins() throws IOException {
+    connect("faults.fail=0.1", "faults.twin=0.2", "exchange.driverBytes=64k");
+    Engine engine = new Engine(store, runner);
+    engine.run(submit(store, writeBatch(0, 20_000)), Mode.AUTO);
+    submit(store, writeBatch(1, 200));
+
+    JobCode changed = Jobs.deploy(store, MoreWords.class.getName(), List.of(cluster.testJar()));
+    RunReport report = engine.run(changed, Mode.INCREMENTAL);
+
+    assertThat(report.reason()).contains("steps are rebuilt ('rarest', 'table rarest')");
+    assertThat(store.state(2).segments("step/uses"))
+        .containsAll(store.state(1).segments("step/uses"));
+    assertThat(engine.verify(changed, 2).ok()).isTrue();
+  }
+
+  @Test
   void aRollbackIsExactThoughTasksFailAndHaveTwins() throws IOException {
     connect("faults.fail=0.1", "faults.twin=0.2", "exchange.driverBytes=64k");
     Engine engine = new Engine(store, runner);
@@ -552,6 +568,10 @@ class StandaloneIT {
 
     @Override
     public void define(Pipeline pipeline) {
+      counts(pipeline);
+    }
+
+    static Rows<Count> counts(Pipeline pipeline) {
       Rows<Count> counts =
           pipeline
               .input(Input.of("notes", Note.class, "id"))
@@ -570,6 +590,21 @@ class StandaloneIT {
               .groupBy(String.class, count -> count.word().substring(0, 2))
               .reduce("most uses", Reducers.max(Long.class, Count::notes))
               .map(Count.class, Count::new),
+          "word");
+      return counts;
+    }
+  }
+
+  /** {@link Words}, with one more table. */
+  public static final class MoreWords implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline.output(
+          "rarest",
+          Words.counts(pipeline)
+              .groupBy(String.class, count -> count.word().substring(0, 2))
+              .reduce("rarest", Reducers.min(Long.class, Words.Count::notes))
+              .map(Words.Count.class, Words.Count::new),
           "word");
     }
   }

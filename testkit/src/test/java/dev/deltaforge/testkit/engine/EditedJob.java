@@ -1,22 +1,22 @@
 package dev.deltaforge.testkit.engine;
 
-import java.util.List;
-import java.io.InputStream;
-import java.util.ArrayList;
-import java.io.IOException;
-import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.api.input.Input;
-import java.nio.charset.StandardCharsets;
-import dev.deltaforge.api.Job;
-import dev.deltaforge.api.reduce.Reducers;
-import java.util.Random;
-import java.util.Scanner;
 import dev.deltaforge.api.Groups;
+import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Keyed;
+import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
 import dev.deltaforge.testkit.engine.RandomTotals.Cell;
 import dev.deltaforge.testkit.engine.RandomTotals.Total;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Scanner;
 
 /** A random pipeline in which one step can be edited without touching the others. */
 public final class EditedJob implements Job {
@@ -44,7 +44,8 @@ public final class EditedJob implements Job {
   /** Reads the steps from its jar. */
   public EditedJob() throws IOException {
     try (InputStream in = EditedJob.class.getClassLoader().getResourceAsStream(RESOURCE)) {
-      drafts = new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().map(Draft::parse).toList();
+      drafts =
+          new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().map(Draft::parse).toList();
     }
   }
 
@@ -73,14 +74,24 @@ public final class EditedJob implements Job {
     int width = 1 << random.nextInt(5);
     Groups<Long, Item> groups = grouped(one, width);
     return switch (random.nextInt(10)) {
-      case 0 -> one.map(Item.class, item -> new Item(item.id() % 50, item.tag(), item.amount() + knob));
+      case 0 ->
+          one.map(Item.class, item -> new Item(item.id() % 50, item.tag(), item.amount() + knob));
       case 1 -> one.union(other).filter(item -> (item.id() + item.amount()) % (knob + 1) != 0);
-      case 2 -> groups.reduceWhole(name, Item.class, (key, items, out) -> out.accept(RandomJob.itemOf(key, items.iterator().next() + "" + knob)));
+      case 2 ->
+          groups.reduceWhole(
+              name,
+              Item.class,
+              (key, items, out) ->
+                  out.accept(RandomJob.itemOf(key, items.iterator().next() + "" + knob)));
       case 3 -> {
         Keyed<Long, ?> first = reduced(name + " first", random, groups, knob);
         Keyed<Long, ?> second = reduced(name + " second", random, grouped(other, 2 * width), 2);
-        yield Keyed.zip(name, List.of(first, second), Item.class,
-            (key, row) -> RandomJob.itemOf(key, row.get(first, null) + "|" + row.get(second, null) + knob));
+        yield Keyed.zip(
+            name,
+            List.of(first, second),
+            Item.class,
+            (key, row) ->
+                RandomJob.itemOf(key, row.get(first, null) + "|" + row.get(second, null) + knob));
       }
       case 4, 5 -> joined(name, random, one, other, knob);
       case 6, 7 -> ranked(pipeline, name, random, one, knob);
@@ -88,34 +99,50 @@ public final class EditedJob implements Job {
     };
   }
 
-  private static Keyed<Long, ?> reduced(String name, Random random, Groups<Long, Item> groups, int knob) {
+  private static Keyed<Long, ?> reduced(
+      String name, Random random, Groups<Long, Item> groups, int knob) {
     return switch (random.nextInt(8)) {
       case 0 -> groups.reduce(name, Reducers.count());
       case 1 -> groups.reduce(name, Reducers.sum(item -> item.amount() * knob));
       case 2 -> groups.reduce(name, Reducers.mean(item -> item.amount() / 3.0));
       case 3 -> groups.countDistinct(name, Long.class, item -> item.amount() % knob);
-      case 4 -> groups.reduce(name, Reducers.merging(Long.class, item -> 2 * (item.id() * knob + item.amount()) + 3, (a, b) -> a * b));
+      case 4 ->
+          groups.reduce(
+              name,
+              Reducers.merging(
+                  Long.class, item -> 2 * (item.id() * knob + item.amount()) + 3, (a, b) -> a * b));
       default -> groups.reduce(name, Reducers.top(knob, Item.class, item -> item));
     };
   }
 
   /** The left side has a hot key. The right has at most two rows a key, so joins can be chained. */
-  private static Rows<Item> joined(String name, Random random, Rows<Item> one, Rows<Item> other, int knob) {
-    Groups<Long, Item> left = one.groupBy(Long.class, item -> item.amount() < 3 ? 0L : Math.floorMod(item.id(), 40));
+  private static Rows<Item> joined(
+      String name, Random random, Rows<Item> one, Rows<Item> other, int knob) {
+    Groups<Long, Item> left =
+        one.groupBy(Long.class, item -> item.amount() < 3 ? 0L : Math.floorMod(item.id(), 40));
     Groups<Long, Item> right =
         grouped(other, 80)
             .reduce(name + " least", Reducers.min(Item.class, item -> item))
             .map(Item.class, (key, item) -> item)
             .groupBy(Long.class, item -> (long) Math.floorMod(item.id(), 40));
     return switch (random.nextInt(3)) {
-      case 0 -> left.join(name, right, Item.class, (l, r) -> RandomJob.itemOf(l.id(), l + "" + r + knob));
-      case 1 -> left.leftJoin(name, right, Item.class, (l, r) -> RandomJob.itemOf(l.id(), l + "" + r + knob));
-      default -> left.outerJoin(name, right, Item.class, (l, r) -> RandomJob.itemOf(l.or(() -> r).orElseThrow().id(), l + "" + r + knob));
+      case 0 ->
+          left.join(name, right, Item.class, (l, r) -> RandomJob.itemOf(l.id(), l + "" + r + knob));
+      case 1 ->
+          left.leftJoin(
+              name, right, Item.class, (l, r) -> RandomJob.itemOf(l.id(), l + "" + r + knob));
+      default ->
+          left.outerJoin(
+              name,
+              right,
+              Item.class,
+              (l, r) -> RandomJob.itemOf(l.or(() -> r).orElseThrow().id(), l + "" + r + knob));
     };
   }
 
   /** Totals with two top-k steps behind them, which have shortlists if the totals are published. */
-  private static Rows<Item> ranked(Pipeline pipeline, String name, Random random, Rows<Item> items, int knob) {
+  private static Rows<Item> ranked(
+      Pipeline pipeline, String name, Random random, Rows<Item> items, int knob) {
     int rows = 1 + random.nextInt(4);
     Rows<Total> totals =
         items
@@ -128,7 +155,10 @@ public final class EditedJob implements Job {
     return families
         .reduce(name + " top", Reducers.top(knob, Long.class, Total::amount))
         .map(Item.class, RandomJob::itemOf)
-        .union(families.reduce(name + " max", Reducers.max(Long.class, Total::column)).map(Item.class, RandomJob::itemOf));
+        .union(
+            families
+                .reduce(name + " max", Reducers.max(Long.class, Total::column))
+                .map(Item.class, RandomJob::itemOf));
   }
 
   private static Groups<Long, Item> grouped(Rows<Item> rows, int width) {

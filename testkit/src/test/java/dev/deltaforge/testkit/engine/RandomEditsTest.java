@@ -1,39 +1,39 @@
 package dev.deltaforge.testkit.engine;
 
-import dev.deltaforge.engine.reuse.RebuildPlan;
-import java.util.List;
-import java.util.jar.JarOutputStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.io.InputStream;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.ArrayList;
-import dev.deltaforge.engine.job.Jobs;
-import java.io.IOException;
-import java.nio.file.Path;
-import dev.deltaforge.engine.report.Mode;
-import java.util.stream.Collectors;
-import dev.deltaforge.engine.operator.Operator;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.AfterAll;
-import dev.deltaforge.api.Job;
-import org.junit.jupiter.api.io.TempDir;
-import dev.deltaforge.engine.report.RunReport;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.stream.LongStream;
-import dev.deltaforge.store.Store;
-import dev.deltaforge.store.model.State;
-import dev.deltaforge.engine.reuse.Action;
-import dev.deltaforge.store.io.LocalStorage;
-import dev.deltaforge.engine.plan.PlannedStep;
-import java.util.Random;
-import java.nio.file.Files;
-import java.util.jar.JarEntry;
-import dev.deltaforge.engine.job.JobCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.plan.PlannedStep;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.reuse.Action;
+import dev.deltaforge.engine.reuse.RebuildPlan;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.State;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.EditedJob.Draft;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A random pipeline is edited and deployed as a new jar between random batches. */
 class RandomEditsTest {
@@ -51,9 +51,19 @@ class RandomEditsTest {
     if (seeds().count() >= SEEDS) {
       assertThat(SEEN)
           .contains(
-              "replay invertible", "replay ordered", "replay mergeable", "replay arbitrary",
-              "replay join", "replay join hot", "replay ordered hot", "resize ordered",
-              "resize ordered hot", "remap map", "keep map", "kept a table", "with batches");
+              "replay invertible",
+              "replay ordered",
+              "replay mergeable",
+              "replay arbitrary",
+              "replay join",
+              "replay join hot",
+              "replay ordered hot",
+              "resize ordered",
+              "resize ordered hot",
+              "remap map",
+              "keep map",
+              "kept a table",
+              "with batches");
     }
   }
 
@@ -104,7 +114,8 @@ class RandomEditsTest {
   }
 
   /** A table is untouched if its own step and all above it are. No row may be sent to it again. */
-  private static void checkReuse(List<Draft> before, List<Draft> now, RunReport report, boolean hadBatches) {
+  private static void checkReuse(
+      List<Draft> before, List<Draft> now, RunReport report, boolean hadBatches) {
     List<Boolean> same = new ArrayList<>(List.of(true, true));
     for (int i = 0; i < Math.min(before.size(), now.size()); i++) {
       Draft old = before.get(i);
@@ -112,7 +123,8 @@ class RandomEditsTest {
       same.add(
           same.get(draft.one())
               && same.get(draft.other())
-              && draft.equals(new Draft(old.one(), old.other(), old.seed(), old.knob(), draft.published())));
+              && draft.equals(
+                  new Draft(old.one(), old.other(), old.seed(), old.knob(), draft.published())));
       if (same.get(i + 2) && old.published() && draft.published()) {
         SEEN.add("kept a table");
         assertThat(report.mode()).as(report.reason()).isEqualTo(Mode.INCREMENTAL);
@@ -145,14 +157,24 @@ class RandomEditsTest {
       case 0 -> drafts.set(place, anyDraft(random, place));
       case 1, 2 -> drafts.add(anyDraft(random, drafts.size()));
       case 3 -> drafts.subList(Math.max(2, drafts.size() - 1), drafts.size()).clear();
-      case 4 -> drafts.set(place, new Draft(old.one(), old.other(), old.seed(), old.knob(), !old.published()));
-      default -> drafts.set(place, new Draft(old.one(), old.other(), old.seed(), 1 + random.nextInt(9), old.published()));
+      case 4 ->
+          drafts.set(
+              place, new Draft(old.one(), old.other(), old.seed(), old.knob(), !old.published()));
+      default ->
+          drafts.set(
+              place,
+              new Draft(
+                  old.one(), old.other(), old.seed(), 1 + random.nextInt(9), old.published()));
     }
   }
 
   private static Draft anyDraft(Random random, int place) {
     return new Draft(
-        random.nextInt(place + 2), random.nextInt(place + 2), random.nextLong(), 1 + random.nextInt(9), random.nextInt(3) > 0);
+        random.nextInt(place + 2),
+        random.nextInt(place + 2),
+        random.nextLong(),
+        1 + random.nextInt(9),
+        random.nextInt(3) > 0);
   }
 
   private static JobCode deploy(Store store, List<Draft> drafts, Path folder) throws IOException {

@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.JobCopy;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -36,11 +38,20 @@ public final class CodeHasher {
     jars = new Jars(job.jars());
   }
 
-  /** Hashes these objects together, such as the functions and codecs of one step. */
-  public CodeHash hash(List<?> roots) {
-    Reach reach = new Reach(jars);
-    ObjectWalk objects = new ObjectWalk(loader, reach);
+  /** Returns a hash for each list of objects, such as the functions and codecs of each step. */
+  public List<CodeHash> hashEach(List<? extends List<?>> groups) {
+    StaticWrites writes = new StaticWrites();
+    List<Supplier<CodeHash>> hashes = new ArrayList<>();
     try (var unused = ContextLoader.set(loader)) {
+      groups.forEach(roots -> hashes.add(hash(roots, new Reach(jars, writes))));
+    }
+    return hashes.stream().map(Supplier::get).toList();
+  }
+
+  /** Whether there is a doubt is known only when all groups have been hashed. */
+  private Supplier<CodeHash> hash(List<?> roots, Reach reach) {
+    ObjectWalk objects = new ObjectWalk(loader, reach);
+    try {
       roots.forEach(objects::add);
       long values = objects.hash();
       addStatics(objects, reach);
@@ -49,10 +60,15 @@ public final class CodeHasher {
       if (reach.reflection().isPresent()) {
         code.putLong(jars.hashOfAll(loadedByDefine));
       }
-      return new CodeHash(
-          values, code.getAsLong(), reach.reflection().orElse(""), reach.doubt().orElse(""));
-    } catch (ReflectiveOperationException | RuntimeException | LinkageError e) {
-      return new CodeHash(0, 0, "", "its code cannot be inspected (" + e + ")");
+      return () ->
+          new CodeHash(
+              values, code.getAsLong(), reach.reflection().orElse(""), reach.doubt().orElse(""));
+    } catch (ThreadDeath stopped) {
+      throw stopped;
+    } catch (ReflectiveOperationException | RuntimeException | Error e) {
+      // Reading a static field runs its class's initializer, which can throw anything.
+      return () ->
+          new CodeHash(0, 0, "", "its code cannot be inspected (" + e.getClass().getName() + ")");
     }
   }
 

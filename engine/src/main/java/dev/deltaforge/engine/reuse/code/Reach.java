@@ -4,11 +4,9 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,7 +35,8 @@ final class Reach {
   private static final String INITIALIZER = "<clinit>()V";
 
   private final Jars jars;
-  private final Set<ClassFile.Body> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final StaticWrites writes;
+  private final Set<MethodNode> reached = new HashSet<>();
   private final Deque<MethodNode> unread = new ArrayDeque<>();
   private final Set<String> initialized = new HashSet<>();
   private final Set<String> instantiated = new HashSet<>();
@@ -46,17 +45,20 @@ final class Reach {
   private final Map<String, List<ClassFile>> uncalled = new HashMap<>();
   private final Set<Member> staticsRead = new HashSet<>();
   private final Set<Long> facts = new HashSet<>();
+  private MethodNode current;
   private String reflection;
   private String doubt;
 
-  Reach(Jars jars) {
+  Reach(Jars jars, StaticWrites writes) {
+    this.writes = writes;
     this.jars = jars;
   }
 
   /** Follows all that has been added so far. */
   void finish() {
     while (!unread.isEmpty()) {
-      LiveCode.of(unread.remove(), jars).forEach(this::follow);
+      current = unread.remove();
+      LiveCode.of(current, jars).forEach(this::follow);
     }
   }
 
@@ -73,8 +75,17 @@ final class Reach {
     return Optional.ofNullable(reflection);
   }
 
+  /** Must be asked once the code of all steps has been followed. */
   Optional<String> doubt() {
-    return Optional.ofNullable(doubt);
+    return Optional.ofNullable(doubt)
+        .or(
+            () ->
+                writes
+                    .changedByOthers(staticsRead, reached)
+                    .map(
+                        field ->
+                            "another step's code can change the static field "
+                                + field.shortName()));
   }
 
   void doubt(String why) {
@@ -223,9 +234,10 @@ final class Reach {
     initialize(owner);
     for (ClassFile file : jars.hierarchyOf(owner).own()) {
       Optional<FieldNode> field = file.field(name).filter(it -> Modifier.isStatic(it.access));
-      if (field.isPresent() && reads) {
+      if (field.isPresent()) {
         Member member = new Member(file.name(), name, field.get().desc);
-        if (staticsRead.add(member)) {
+        writes.note(member, current, !reads);
+        if (reads && staticsRead.add(member)) {
           note(member + " = " + field.get().value, 0);
         }
       }
@@ -233,7 +245,7 @@ final class Reach {
   }
 
   private void reach(ClassFile file, String selector) {
-    if (file.selectors().contains(selector) && reached.add(file.body(selector))) {
+    if (file.selectors().contains(selector) && reached.add(file.body(selector).code())) {
       ClassFile.Body body = file.body(selector);
       note(file.name() + "." + (file.isLambda(selector) ? "lambda" : selector), body.hash());
       unread.add(body.code());

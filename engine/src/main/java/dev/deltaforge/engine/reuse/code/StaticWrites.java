@@ -1,0 +1,56 @@
+package dev.deltaforge.engine.reuse.code;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Notes which methods may change which static fields.
+ *
+ * <p>A job's functions must not talk to each other through static fields, but a registry that one
+ * step's classes fill and another step reads can work by luck. This finds the plain cases: a method
+ * that assigns the field, or that reads a collection or an array from it and then changes one.
+ */
+final class StaticWrites {
+  private static final Pattern CHANGES =
+      Pattern.compile("(put|add|set|remove|clear|compute|merge|replace|offer|push)([A-Z]\\w*)?");
+
+  private final Map<Member, Set<MethodNode>> writers = new HashMap<>();
+  private final Map<MethodNode, Boolean> changesContainers = new HashMap<>();
+
+  void note(Member field, MethodNode method, boolean assigns) {
+    boolean isContainer =
+        field.descriptor().startsWith("[")
+            || field.descriptor().matches("Ljava/(util/(?!regex|function).*|lang/ThreadLocal;)");
+    if (assigns
+        || (isContainer && changesContainers.computeIfAbsent(method, StaticWrites::changesAny))) {
+      writers.computeIfAbsent(field, none -> new HashSet<>()).add(method);
+    }
+  }
+
+  /** Returns the first of these fields that a method outside of {@code own} may change. */
+  Optional<Member> changedByOthers(Set<Member> fields, Set<MethodNode> own) {
+    return fields.stream()
+        .filter(field -> !own.containsAll(writers.getOrDefault(field, Set.of())))
+        .min(Comparator.comparing(Member::toString));
+  }
+
+  private static boolean changesAny(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      int opcode = instruction.getOpcode();
+      if ((Opcodes.IASTORE <= opcode && opcode <= Opcodes.SASTORE)
+          || (instruction instanceof MethodInsnNode call && CHANGES.matcher(call.name).matches())) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
