@@ -42,6 +42,18 @@ final class Jars {
     pack(classes, jar);
   }
 
+  /** Compiles the class {@code WebIndex} alone, with some of its source replaced. */
+  static void editedWebIndex(Path jar, String old, String replacement) throws IOException {
+    Path original =
+        Path.of("../examples/src/main/java/dev/deltaforge/examples/webindex/WebIndex.java");
+    Path classes = Files.createTempDirectory(jar.getParent(), "classes");
+    Path source = Files.createTempDirectory(jar.getParent(), "source").resolve("WebIndex.java");
+    Files.writeString(source, Files.readString(original).replace(old, replacement));
+    String path = System.getProperty("java.class.path");
+    tool("javac", "-proc:none", "-cp", path, "-d", classes.toString(), source.toString());
+    pack(classes, jar);
+  }
+
   /** Puts in {@code folder} the jars that these classes come from. */
   static void copy(Path folder, Class<?>... classes) throws IOException {
     Files.createDirectories(folder);

@@ -10,6 +10,7 @@ import dev.deltaforge.examples.webindex.WebIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jsoup.Jsoup;
 import org.junit.jupiter.api.AfterAll;
@@ -53,6 +54,26 @@ class WebIndexTest {
     assertThat(Cli.onTerminal("get", store, "domains").out()).contains("  top_links\n");
     run("export", store, "--out", folder.resolve("out"), "--table", "pages", "--version", 1)
         .failed(2, "is of version 3");
+  }
+
+  @Test
+  void aLongerListOfTopPagesParsesNoPageAgain() throws IOException {
+    Path store = folder.resolve("store");
+    json("init", store, "--pipeline", "webindex");
+    json("submit", store, EXAMPLE.resolve("batch-000"));
+    json("run", store);
+    Path edited = folder.resolve("edited.jar");
+    Jars.editedWebIndex(edited, "top(10, TopPage", "top(20, TopPage");
+    List<Object> deploy =
+        new ArrayList<>(List.of("deploy", store, "--pipeline=webindex", "--jar", edited));
+    try (var installed = Files.list(Path.of(System.getProperty("deltaforge.home"), "lib/jobs"))) {
+      installed.forEach(jar -> deploy.add("--jar=" + jar));
+    }
+    json(deploy.toArray());
+
+    assertThat(json("run", store).get("reason").asText())
+        .endsWith("3 of 13 steps are rebuilt ('top pages', 'domains', 'table domains')");
+    assertThat(json("verify", store).get("ok").asBoolean()).isTrue();
   }
 
   @Test

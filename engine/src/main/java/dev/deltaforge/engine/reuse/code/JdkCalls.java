@@ -38,7 +38,8 @@ final class JdkCalls {
               + "|java/util/(zip/ZipFile|jar/JarFile|prefs/.*)\\..*"
               + "|java/net/URL\\.(openStream|openConnection|getContent)"
               + "|java/sql/DriverManager\\..*|java/time/[\\w/]+\\.now"
-              + "|java/lang/(ProcessBuilder\\..*|Runtime\\.exec|(System|Runtime)\\.load.*|Stack(Walker|TraceElement)\\..*)");
+              + "|java/lang/(ProcessBuilder\\..*|Runtime\\.exec|(System|Runtime)\\.load.*|StackWalker\\..*)"
+              + "|java/lang/StackTraceElement\\.getLineNumber");
 
   private static final Pattern REFLECTIVE =
       Pattern.compile(
