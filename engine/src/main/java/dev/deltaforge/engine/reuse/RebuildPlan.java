@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.reuse;
 
+import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.plan.Plan;
@@ -19,6 +20,15 @@ import java.util.function.IntToLongFunction;
 /** What a job does with each step of a state that another job made, and why. */
 public final class RebuildPlan {
   private static final int MOST_NAMES = 8;
+
+  /** The steps whose saved rows alone are known to give their results. Any other is rebuilt. */
+  private static final Set<Class<?>> REPLAYABLE =
+      Set.of(
+          Node.Reduce.class,
+          Node.Totals.class,
+          Node.ReduceWhole.class,
+          Node.Join.class,
+          Node.Zip.class);
 
   private final Plan plan;
   private final State state;
@@ -135,6 +145,9 @@ public final class RebuildPlan {
     StepSignature now = signatures.get(step);
     if (now == null) {
       return new Verdict(afresh, "the job does not declare the same plan each time it is loaded");
+    } else if (step.declaration() instanceof Node<?> node
+        && !REPLAYABLE.contains(node.getClass())) {
+      return new Verdict(afresh, "a step of this kind cannot be replayed");
     } else if (!saved.containsKey(step.name())) {
       return new Verdict(
           afresh, saved.isEmpty() ? "the store has no record of this step" : "it is new");
