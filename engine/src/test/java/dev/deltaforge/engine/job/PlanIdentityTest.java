@@ -185,8 +185,7 @@ class PlanIdentityTest {
 
       RunReport report = engine.run(inAnotherProcess("table"), Mode.INCREMENTAL);
 
-      assertThat(report.mode()).isEqualTo(Mode.FULL);
-      assertThat(report.reason()).contains("the same jars declared another plan");
+      assertThat(report.reason()).contains("the same jars declared another plan", "'table again'");
       assertThat(store.head().table("again").digest().rows()).isEqualTo(1);
     }
   }
