@@ -26,7 +26,7 @@ public final class JobCopy {
       return Optional.empty();
     }
     JobLoader loader = running.copy();
-    Graph graph = loader.graphOf(job.className());
+    Graph graph = loader.graphOf(job.className(), job.parameters());
     return PlanFingerprint.of(graph, job.className()).equals(job.plan())
         ? Optional.of(new JobCopy(loader, graph))
         : Optional.empty();

@@ -82,6 +82,7 @@ record Rebuild(Run run, Destination destination) {
             Map.of(),
             destination,
             base,
+            run.schemas().get(),
             run.salt(),
             true);
     try (Stages stages = new Stages(tasks, runner.open(run.job(), lanes.count()), run.tracker())) {

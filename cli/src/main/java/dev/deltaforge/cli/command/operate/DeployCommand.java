@@ -33,10 +33,10 @@ public final class DeployCommand extends Subcommand {
     try (Store store = Store.open(Storage.at(job.store))) {
       if (dryRun) {
         RebuildReport plan =
-            RebuildPlan.preview(store, Jobs.preview(store, job.pipeline, job.jars));
+            RebuildPlan.preview(store, Jobs.preview(store, job.pipeline, job.jars, job.parameters));
         return report(plan, () -> RebuildText.of(plan));
       }
-      JobCode code = Jobs.deploy(store, job.pipeline, job.jars);
+      JobCode code = Jobs.deploy(store, job.pipeline, job.jars, job.parameters);
       boolean changed = !code.identity().equals(store.head().job());
       return report(
           new Deployed(code.className(), changed),
