@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.graph.Graph;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -12,10 +13,12 @@ import java.util.jar.JarFile;
  * {@code define} has used.
  */
 public final class JobCopy {
+  private final JobCode running;
   private final JobLoader loader;
   private final Graph graph;
 
-  private JobCopy(JobLoader loader, Graph graph) {
+  private JobCopy(JobCode running, JobLoader loader, Graph graph) {
+    this.running = running;
     this.loader = loader;
     this.graph = graph;
   }
@@ -28,7 +31,7 @@ public final class JobCopy {
     JobLoader loader = running.copy();
     Graph graph = loader.graphOf(job.className(), job.parameters());
     return PlanFingerprint.of(graph, job.className()).equals(job.plan())
-        ? Optional.of(new JobCopy(loader, graph))
+        ? Optional.of(new JobCopy(job, loader, graph))
         : Optional.empty();
   }
 
@@ -44,5 +47,19 @@ public final class JobCopy {
   /** Returns the binary names of the classes that have been loaded from the jars so far. */
   public Set<String> loadedClasses() {
     return loader.definedClasses();
+  }
+
+  /**
+   * Returns whether one of this copy's static fields has the same value in the running job. It may
+   * not if {@code define} filled it from a file that has changed since.
+   */
+  public boolean agreesWithRunningJob(Field field) throws ReflectiveOperationException {
+    Class<?> twin = running.graph().loader().loadClass(field.getDeclaringClass().getName());
+    return hashOf(field) == hashOf(twin.getDeclaredField(field.getName()));
+  }
+
+  private long hashOf(Field field) throws IllegalAccessException {
+    field.setAccessible(true);
+    return new ValueHasher(running.className(), step -> 0).hash(field.get(null));
   }
 }

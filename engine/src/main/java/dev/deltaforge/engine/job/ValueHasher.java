@@ -108,7 +108,7 @@ public final class ValueHasher {
     return out.getAsLong();
   }
 
-  private long hash(Object value) {
+  long hash(Object value) {
     Optional<String> text = textOf(value);
     if (text.isPresent()) {
       return start(text.get()).getAsLong();

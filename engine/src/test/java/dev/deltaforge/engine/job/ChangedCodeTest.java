@@ -16,6 +16,7 @@ import dev.deltaforge.store.model.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +58,18 @@ class ChangedCodeTest {
           %s
           job.output("edited", source.groupBy(String.class, new Id()).reduce("edited", Reducers.sum(row -> %s)).map(Sum.class, Sum::new), "id");
         }
+      }""";
+
+  private static final String DIGEST =
+      """
+      static class Own extends java.security.Provider {
+        Own() { super("Own", "1", ""); put("MessageDigest.Own", "Mine$Digest"); }
+      }
+      public static class Digest extends java.security.MessageDigestSpi {
+        protected void engineUpdate(byte b) {}
+        protected void engineUpdate(byte[] b, int from, int length) {}
+        protected void engineReset() {}
+        protected byte[] engineDigest() { return new byte[] {«1|2»}; }
       }""";
 
   @TempDir Path folder;
@@ -343,6 +356,105 @@ class ChangedCodeTest {
                 "class «Lob|Lib» { public static long f() { return 2; } }")));
   }
 
+  /** Changes that reach a step without a call or a field access in its own code. */
+  static List<Edit> indirect() {
+    String first = "job.output(\"first\", rows.map(Row.class, row -> %s), \"id\");";
+    return List.of(
+        new Edit(
+            "a parameter that define stores in a static field",
+            "static long k;",
+            "k = job.parameters().integer(\"side\");",
+            "k"),
+        new Edit(
+            "an object behind a static comparator, which define changes",
+            "static class Weights { long k; long of(String s) { return s.length() * k; } } static class Config { static final Weights WEIGHTS; static final Comparator<String> ORDER; static { Weights own = new Weights(); WEIGHTS = own; ORDER = Comparator.comparing(own::of); } }",
+            "Config.WEIGHTS.k = «1|-1»;",
+            "Config.ORDER.compare(\"a\", \"bb\")"),
+        new Edit(
+            "a static formatter made from a value that define then clears",
+            "static String pattern; static class Dates { static final java.time.format.DateTimeFormatter F = java.time.format.DateTimeFormatter.ofPattern(pattern); }",
+            "pattern = \"«d|dd»\"; Dates.F.getZone(); pattern = null;",
+            "Dates.F.format(java.time.LocalDate.EPOCH).length()"),
+        new Edit(
+            "a system property that define sets and a plug-in reads",
+            "public static class Plugin implements LongSupplier { public long getAsLong() { return Long.getLong(\""
+                + SETTING
+                + "\"); } }",
+            "System.setProperty(\"" + SETTING + "\", \"«1|2»\");",
+            "ServiceLoader.load(LongSupplier.class).findFirst().get().getAsLong()",
+            Map.of("META-INF/services/java.util.function.LongSupplier", "Mine$Plugin")),
+        new Edit(
+            "a digest that a security provider loads by name",
+            DIGEST,
+            "",
+            "call(() -> java.security.MessageDigest.getInstance(\"Own\", new Own()).digest()[0])"),
+        new Edit(
+            "a registry that another step's initializer fills through a getter",
+            "static class Registry { static final List<Long> KS = new ArrayList<>(); static List<Long> all() { return KS; } } static class Plugin { static { Registry.all().add(«1L|2L»); } static Row pass(Row row) { return row; } }",
+            first.formatted("Plugin.pass(row)"),
+            "Registry.all().get(0)"),
+        new Edit(
+            "a registry that both steps' initializers fill",
+            "static class Registry { static final Map<String, Long> KS = new HashMap<>(); static { put(\"own\", 0); } static void put(String name, long k) { KS.put(name, k); } } static class Plugin { static { Registry.put(\"k\", «1|2»); } static Row pass(Row row) { return row; } }",
+            first.formatted("Plugin.pass(row)"),
+            "Registry.KS.get(\"k\")"),
+        new Edit(
+            "a singleton that another step's initializer sets up",
+            "static class Config { static final Config ONE = new Config(); long k; void use(long k) { this.k = k; } } static class Plugin { static { Config.ONE.use(«1|2»); } static Row pass(Row row) { return row; } }",
+            first.formatted("Plugin.pass(row)"),
+            "Config.ONE.k"),
+        new Edit(
+            "a singleton that another step assigns to",
+            "static class Config { static final Config ONE = new Config(); long k; }",
+            first.formatted("{ Config.ONE.k = «1|2»; return row; }"),
+            "Config.ONE.k"),
+        new Edit(
+            "a method handle",
+            "static long k() { return «1|2»; } static long f() { try { return (long) java.lang.invoke.MethodHandles.lookup().findStatic(Mine.class, \"k\", java.lang.invoke.MethodType.methodType(long.class)).invokeExact(); } catch (Throwable e) { throw new IllegalStateException(e); } }",
+            "",
+            "f()"),
+        new Edit(
+            "an annotation that a class inherits",
+            "@java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) «|@java.lang.annotation.Inherited» @interface Mark {} @Mark static class Base {} static class Sub extends Base {}",
+            "",
+            "Sub.class.isAnnotationPresent(Mark.class) ? 1 : 2"),
+        new Edit(
+            "a bridge to an inherited compareTo",
+            "static class Base { long k; public int compareTo(Sub other) { return «|-»Long.compare(k, other.k); } } static class Sub extends Base implements Comparable<Sub> { Sub(long k) { this.k = k; } }",
+            "",
+            "Collections.max(List.of(new Sub(1), new Sub(2))).k"),
+        new Edit(
+            "the order of a record's fields",
+            "record Best(«long a, long b|long b, long a») { static Best of(Row row) { return new Best(«row.a(), -row.a()|-row.a(), row.a()»); } }",
+            "source = rows.groupBy(String.class, row -> \"\").reduce(\"best\", Reducers.min(Best.class, Best::of)).map(Row.class, (id, best) -> new Row(id, best.a()));",
+            "row.a()"),
+        new Edit(
+            "one of the API's reducers for another",
+            "",
+            "source = rows.groupBy(String.class, row -> \"\").reduce(\"all\", Reducers.«exactSum|mean»(Row::a)).map(Row.class, (id, all) -> new Row(id, all.longValue()));",
+            "row.a()"),
+        new Edit(
+            "min for max",
+            "",
+            "source = rows.groupBy(String.class, row -> \"\").reduce(\"all\", Reducers.«min|max»(Long.class, Row::a)).map(Row.class, Row::new);",
+            "row.a()"),
+        new Edit(
+            "a codec's direction",
+            "",
+            "Codec<Long> codec = Codec.of(Long.class)«|.descending()»;",
+            "{ RowWriter out = new RowWriter(); codec.write(out, 1L); return out.bytes()[0]; }"),
+        new Edit(
+            "which of a zip's columns is read",
+            "",
+            "Keyed<String, Long> one = rows.groupBy(String.class, new Id()).reduce(\"one\", Reducers.count()), two = rows.groupBy(String.class, new Id()).reduce(\"two\", Reducers.sum(Row::a)), read = «one|two»; source = Keyed.zip(\"both\", List.of(one, two), Row.class, (id, values) -> new Row(id, values.get(read, 0L)));",
+            "row.a()"),
+        new Edit(
+            "a reversed comparator's second key",
+            "",
+            "Comparator<String> order = Comparator.<String>comparingInt(s -> 0).thenComparing(s -> s.length(), Comparator.«naturalOrder|reverseOrder»());",
+            "order.compare(\"a\", \"bb\")"));
+  }
+
   static List<Edit> harmless() {
     return List.of(
         new Edit("a comment that moves all lines", "«|\n// Hello.\n»", "", "row.a()"),
@@ -357,6 +469,16 @@ class ChangedCodeTest {
             "«|Runnable unused = () -> {};»",
             "read(Mine.class.getResourceAsStream(\"/k.txt\"))",
             Map.of("k.txt", "1")),
+        new Edit(
+            "define, when a function fills a static cache",
+            "static final Map<Long, Long> CACHE = new HashMap<>();",
+            "«|job.toString();»",
+            "CACHE.computeIfAbsent(row.a(), a -> a + 1)"),
+        new Edit(
+            "define, when a function holds a comparator",
+            "",
+            "Comparator<Row> order = Comparator.comparing(Row::id).reversed().thenComparingLong(Row::a); «|job.toString();»",
+            "1 + order.compare(row, row)"),
         new Edit("a resource that nothing reads", "", "", "row.a()", Map.of("k.txt", "«1|2»")),
         new Edit(
             "a library's other method",
@@ -390,10 +512,11 @@ class ChangedCodeTest {
     runner.close();
     store.close();
     System.clearProperty(SETTING);
+    Security.removeProvider("Own");
   }
 
   @ParameterizedTest
-  @MethodSource("effective")
+  @MethodSource({"effective", "indirect"})
   void aStepThatAnEditCanAffectIsRebuiltAndAnotherIsKept(Edit edit) throws IOException {
     State old = build(edit);
 
@@ -454,8 +577,49 @@ class ChangedCodeTest {
         }""";
     String first = "job.output(\"first\", rows.map(Row.class, row -> Plugin.pass(row)), \"id\");";
     Edit edit = new Edit("registry", registry, first, "Registry.KS.get(0)");
-    State old = build(edit);
 
+    checkNewAnswer(edit, build(edit));
+  }
+
+  @Test
+  void soIsAStepThatHasTheJdkReadAFile() throws IOException {
+    Path file = Files.writeString(folder.resolve("k.xml"), "<k>1</k>");
+    String value =
+        "call(() -> Long.valueOf(javax.xml.parsers.DocumentBuilderFactory.newDefaultInstance().newDocumentBuilder().parse(file).getDocumentElement().getTextContent()))";
+    String setUp = "var file = new java.io.File(\"%s\"); «|job.toString();»".formatted(file);
+    Edit edit = new Edit("xml", "", setUp, value);
+    State old = build(edit);
+    Files.writeString(file, "<k>2</k>");
+
+    checkNewAnswer(edit, old);
+  }
+
+  @Test
+  void soIsEveryStepOfAJobThatInstallsASecurityProvider() throws IOException {
+    Edit edit =
+        new Edit(
+            "provider",
+            DIGEST,
+            "java.security.Security.removeProvider(\"Own\"); java.security.Security.addProvider(new Own());",
+            "call(() -> java.security.MessageDigest.getInstance(\"Own\").digest()[0])");
+
+    checkNewAnswer(edit, build(edit));
+  }
+
+  @Test
+  void aFileThatChangesAfterDefineHasReadItIsNotTakenForWhatMadeTheState() throws IOException {
+    Path file = Files.writeString(folder.resolve("k.txt"), "1");
+    String setUp = "k = call(() -> read(new java.io.FileInputStream(\"%s\"))); «|job.toString();»";
+    Edit edit = new Edit("late", "static long k;", setUp.formatted(file), "k");
+    JobCode running = deploy(edit, 1);
+    Files.writeString(file, "2");
+    submit("{\"id\":\"a\",\"a\":5}");
+    engine.run(running, Mode.AUTO);
+
+    checkNewAnswer(edit, store.state(1));
+  }
+
+  private void checkNewAnswer(Edit edit, State old) throws IOException {
     JobCode job = deploy(edit, 2);
     engine.run(job, Mode.AUTO);
 
@@ -558,6 +722,7 @@ class ChangedCodeTest {
       jars.add(JobJars.of(folder, "lib.jar", library, List.of()));
     }
     jars.add(0, JobJars.of(folder, "mine.jar", own, jars));
-    return Jobs.deploy(store, "Mine", jars);
+    boolean hasParameter = edit.setUp.contains("parameters()");
+    return Jobs.deploy(store, "Mine", jars, hasParameter ? Map.of("side", "" + side) : Map.of());
   }
 }

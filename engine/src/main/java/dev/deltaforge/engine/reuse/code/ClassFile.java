@@ -6,6 +6,7 @@ import static org.objectweb.asm.ClassReader.SKIP_FRAMES;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ final class ClassFile {
   private static final Pattern PIPELINE_TYPE =
       Pattern.compile("dev/deltaforge/api/(Pipeline|Rows|Groups|Keyed|Tried)(;|$)");
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
+  private static final int CONSTANT_METHODREF = 10;
 
   private final ClassReader reader;
   private final ClassNode outline = new ClassNode();
@@ -80,6 +82,23 @@ final class ClassFile {
 
   Optional<FieldNode> field(String name) {
     return outline.fields.stream().filter(field -> field.name.equals(name)).findFirst();
+  }
+
+  /** Returns the methods that its code names, as in {@code java/lang/System.getenv}. */
+  List<String> callsInto(String packagePrefix) {
+    List<String> calls = new ArrayList<>();
+    char[] buffer = new char[reader.getMaxStringLength()];
+    for (int item = 1; item < reader.getItemCount(); item++) {
+      int offset = reader.getItem(item);
+      if (offset > 0 && reader.readByte(offset - 1) == CONSTANT_METHODREF) {
+        String owner = reader.readClass(offset, buffer);
+        int nameAndType = reader.getItem(reader.readUnsignedShort(offset + 2));
+        if (owner.startsWith(packagePrefix)) {
+          calls.add(owner + "." + reader.readUTF8(nameAndType, buffer));
+        }
+      }
+    }
+    return calls;
   }
 
   /** If it is a record, returns the methods that its codec calls. */
@@ -160,7 +179,8 @@ final class ClassFile {
 
   private MethodNode parse(String selector) {
     MethodNode wanted = declared.get(selector);
-    MethodNode code = new MethodNode(wanted.access, "method", wanted.desc, null, null);
+    String stableName = wanted.name.startsWith("<") ? wanted.name : "method";
+    MethodNode code = new MethodNode(wanted.access, stableName, wanted.desc, null, null);
     reader.accept(
         new ClassVisitor(Opcodes.ASM9) {
           @Override

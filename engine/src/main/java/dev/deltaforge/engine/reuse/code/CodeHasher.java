@@ -4,8 +4,8 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.JobCopy;
+import java.lang.reflect.Field;
 import java.nio.charset.Charset;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -24,73 +23,156 @@ import java.util.stream.Collectors;
  * define} may have changed it, so its present value is hashed as well.
  */
 public final class CodeHasher {
+  private final JobCopy job;
   private final ClassLoader loader;
   private final Set<String> loadedByDefine;
   private final Jars jars;
+  private final Initializers initializers;
 
   /** Must be given a copy on which nothing but {@code define} has run. */
   public CodeHasher(JobCopy job) {
+    this.job = job;
     loader = job.graph().loader();
     loadedByDefine =
         job.loadedClasses().stream()
             .map(name -> name.replace('.', '/'))
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(TreeSet::new));
     jars = new Jars(job.jars());
+    initializers = new Initializers(jars);
   }
 
   /** Returns a hash for each list of objects, such as the functions and codecs of each step. */
-  public List<CodeHash> hashEach(List<? extends List<?>> groups) {
+  public List<CodeHash> hashEach(List<? extends List<?>> roots) {
     StaticWrites writes = new StaticWrites();
-    List<Supplier<CodeHash>> hashes = new ArrayList<>();
     try (var unused = ContextLoader.set(loader)) {
-      groups.forEach(roots -> hashes.add(hash(roots, new Reach(jars, writes))));
+      List<Group> groups = roots.stream().map(own -> new Group(own, writes)).toList();
+      groups.forEach(group -> group.attempt(group::addRoots));
+      Set<String> initialized = new TreeSet<>();
+      groups.forEach(group -> initialized.addAll(group.reach.initialized()));
+      groups.forEach(group -> group.attempt(() -> group.addInitializersAmong(initialized)));
+      List<String> defineCalls =
+          loadedByDefine.stream()
+              .flatMap(name -> jars.find(name).stream())
+              .flatMap(file -> file.callsInto("java/").stream())
+              .distinct()
+              .toList();
+      groups.forEach(group -> group.attempt(() -> group.checkWhatDefineLeft(defineCalls)));
+      return groups.stream().map(Group::hash).toList();
     }
-    return hashes.stream().map(Supplier::get).toList();
   }
 
-  /** Whether there is a doubt is known only when all groups have been hashed. */
-  private Supplier<CodeHash> hash(List<?> roots, Reach reach) {
-    ObjectWalk objects = new ObjectWalk(loader, reach);
-    try {
+  private interface Inspection {
+    void run() throws ReflectiveOperationException;
+  }
+
+  /** One list of objects, and all that it is so far known to depend on. */
+  private final class Group {
+    private final List<?> roots;
+    private final StaticWrites writes;
+    private final Reach reach;
+    private final ObjectWalk objects;
+    private final Set<Member> hashedStatics = new HashSet<>();
+    private long values;
+
+    Group(List<?> roots, StaticWrites writes) {
+      this.roots = roots;
+      this.writes = writes;
+      reach = new Reach(jars, writes);
+      objects = new ObjectWalk(loader, reach);
+    }
+
+    void attempt(Inspection inspection) {
+      try {
+        inspection.run();
+      } catch (ThreadDeath stopped) {
+        throw stopped;
+      } catch (ReflectiveOperationException | RuntimeException | Error e) {
+        // Reading a static field runs its class's initializer, which can throw anything.
+        reach.doubt("its code cannot be inspected (" + e.getClass().getName() + ")");
+      }
+    }
+
+    void addRoots() throws ReflectiveOperationException {
       roots.forEach(objects::add);
-      long values = objects.hash();
-      addStatics(objects, reach);
-      HashStream64 code = Hashing.xxh3_64().hashStream();
-      code.putLong(objects.hash()).putLong(reach.hash()).putString(defaults());
-      if (reach.reflection().isPresent()) {
-        code.putLong(jars.hashOfAll(loadedByDefine));
-      }
-      return () ->
-          new CodeHash(
-              values, code.getAsLong(), reach.reflection().orElse(""), reach.doubt().orElse(""));
-    } catch (ThreadDeath stopped) {
-      throw stopped;
-    } catch (ReflectiveOperationException | RuntimeException | Error e) {
-      // Reading a static field runs its class's initializer, which can throw anything.
-      return () ->
-          new CodeHash(0, 0, "", "its code cannot be inspected (" + e.getClass().getName() + ")");
+      values = objects.hash();
+      addStatics();
     }
-  }
 
-  /** A static field can hold objects, whose code reads further static fields. */
-  private void addStatics(ObjectWalk objects, Reach reach) throws ReflectiveOperationException {
-    Set<Member> done = new HashSet<>();
-    for (int before = -1; done.size() > before; ) {
-      before = done.size();
-      reach.finish();
-      Set<Member> fields = new TreeSet<>(Comparator.comparing(Member::toString));
-      fields.addAll(reach.staticsRead());
-      if (reach.reflection().isPresent()) {
-        loadedByDefine.forEach(name -> fields.addAll(jars.find(name).orElseThrow().staticFields()));
+    /** Adds the classes that only other steps use, but whose initializers affect this one. */
+    void addInitializersAmong(Set<String> classes) throws ReflectiveOperationException {
+      for (int before = -1; reach.initialized().size() > before; ) {
+        before = reach.initialized().size();
+        for (String name : classes) {
+          if (!reach.initialized().contains(name)
+              && initializers.mayChange(name, reach.staticsRead())) {
+            reach.initialize(name);
+          }
+        }
+        addStatics();
       }
-      for (Member field : fields) {
-        if (loadedByDefine.contains(field.owner()) && done.add(field)) {
-          reach.initialize(field.owner());
-          Class<?> owner = Class.forName(field.owner().replace('/', '.'), false, loader);
-          objects.addStatic(owner.getDeclaredField(field.name()));
+    }
+
+    /** Doubts what {@code define} may have left in the JDK, or in only one copy of the job. */
+    void checkWhatDefineLeft(List<String> defineCalls) throws ReflectiveOperationException {
+      for (String call : defineCalls) {
+        if (JdkCalls.INSTALLS_PROVIDER.matcher(call).matches()) {
+          reach.doubt("define() may install code in the JDK with " + call.replace('/', '.'));
+        } else if (reach.reflection().isPresent()
+            && JdkCalls.SETS_PROPERTY.matcher(call).matches()) {
+          reach.doubt("define() may set a system property, and the step uses reflection");
+        }
+      }
+      for (Member field : sorted(reach.staticsRead())) {
+        if (hashedStatics.contains(field)
+            && !writes.isChangedBySteps(field)
+            && !job.agreesWithRunningJob(fieldOf(field))) {
+          reach.doubt(
+              "the static field %s has another value each time that the job is loaded"
+                  .formatted(field.shortName()));
         }
       }
     }
+
+    CodeHash hash() {
+      HashStream64 code = Hashing.xxh3_64().hashStream();
+      code.putLong(objects.hash()).putLong(reach.hash()).putString(defaults());
+      if (reach.reflection().isPresent()) {
+        attempt(() -> code.putLong(jars.hashOfAll(loadedByDefine)));
+      }
+      return new CodeHash(
+          values, code.getAsLong(), reach.reflection().orElse(""), reach.doubt().orElse(""));
+    }
+
+    /** A static field can hold objects, whose code reads further static fields. */
+    private void addStatics() throws ReflectiveOperationException {
+      for (int before = -1; hashedStatics.size() > before; ) {
+        before = hashedStatics.size();
+        reach.finish();
+        Set<Member> fields = new HashSet<>(reach.staticsRead());
+        if (reach.reflection().isPresent()) {
+          loadedByDefine.forEach(
+              name -> fields.addAll(jars.find(name).orElseThrow().staticFields()));
+        }
+        fields.removeIf(field -> !loadedByDefine.contains(field.owner()));
+        for (Member field : sorted(fields)) {
+          if (hashedStatics.add(field)) {
+            reach.initialize(field.owner());
+            objects.addStatic(fieldOf(field));
+          }
+        }
+      }
+    }
+  }
+
+  private Field fieldOf(Member field) throws ReflectiveOperationException {
+    return Class.forName(field.owner().replace('/', '.'), false, loader)
+        .getDeclaredField(field.name());
+  }
+
+  private static List<Member> sorted(Set<Member> fields) {
+    return fields.stream()
+        .sorted(Comparator.comparing(Member::owner).thenComparing(Member::name))
+        .toList();
   }
 
   /** The JDK's own settings, which {@code define} may have changed. */

@@ -37,6 +37,7 @@ final class JdkCalls {
               + "|java/nio/channels/.*FileChannel\\.open"
               + "|java/util/(zip/ZipFile|jar/JarFile|prefs/.*)\\..*"
               + "|java/net/URL\\.(openStream|openConnection|getContent)"
+              + "|java/net/(Socket|DatagramSocket|http/.*)\\..*|java/nio/channels/.*SocketChannel\\..*"
               + "|java/sql/DriverManager\\..*|java/time/[\\w/]+\\.now"
               + "|java/lang/(ProcessBuilder\\..*|Runtime\\.exec|(System|Runtime)\\.load.*|StackWalker\\..*)"
               + "|java/lang/StackTraceElement\\.getLineNumber");
@@ -49,7 +50,24 @@ final class JdkCalls {
               + "|java/lang/(ClassLoader|Module\\w*|Package)\\..*"
               + "|java/lang/(reflect/(?!Array\\.)|invoke/|constant/).*"
               + "|java/io/Object(Input|Output|Stream)\\w*\\..*|java/net/URLClassLoader\\..*"
-              + "|java/util/(ServiceLoader|ResourceBundle).*");
+              + "|java/util/(ServiceLoader|ResourceBundle).*|java/security/(Provider|Security)\\b.*");
+
+  /** Matches, with its descriptor, a call that is given the place of something to read. */
+  private static final Pattern GIVEN_A_PLACE =
+      Pattern.compile(
+          "(?!java/(nio/file/Path|net/URL)\\.)[^(]*\\([^)]*Ljava/(io/File|nio/file/Path|net/URL);.*"
+              + "|(javax|org)/xml/.*(\\.parse|Source\\.<init>|\\.setSystemId)\\(Ljava/lang/String;.*");
+
+  /** After such a call, any code may read another system property. */
+  static final Pattern SETS_PROPERTY =
+      Pattern.compile("java/lang/System\\.(setProperty|clearProperty|[gs]etProperties)");
+
+  /** After such a call, the JDK's own methods may run the job's code. */
+  static final Pattern INSTALLS_PROVIDER =
+      Pattern.compile(
+          "java/security/Security\\.(addProvider|insertProviderAt)"
+              + "|java/time/zone/ZoneRulesProvider\\.registerProvider"
+              + "|java/net/URL\\.setURLStreamHandlerFactory");
 
   private static final Pattern KNOWN_PACKAGE =
       Pattern.compile("(java/(lang|util|math|text|time|nio|io|net|security)/|javax/crypto/).*");
@@ -109,12 +127,10 @@ final class JdkCalls {
 
   private static Effect classify(Member method) {
     String name = method.owner() + "." + method.name();
-    boolean scansFile =
-        name.equals("java/util/Scanner.<init>")
-            && method.descriptor().matches("\\(Ljava/(io/File|nio/file/Path);.*");
     if (SETTING.matcher(name).matches()) {
       return Effect.READS_SETTING;
-    } else if (scansFile || OUTSIDE.matcher(name).matches()) {
+    } else if (OUTSIDE.matcher(name).matches()
+        || GIVEN_A_PLACE.matcher(name + method.descriptor()).matches()) {
       return Effect.READS_OUTSIDE;
     } else if (REFLECTIVE.matcher(name).matches() || !KNOWN_PACKAGE.matcher(name).matches()) {
       return Effect.REFLECTS;

@@ -1,6 +1,11 @@
 package dev.deltaforge.engine.reuse.code;
 
 import dev.deltaforge.engine.job.ValueHasher;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.invoke.SerializedLambda;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -58,6 +63,8 @@ final class JdkObjects {
           Comparator.reverseOrder(),
           String.CASE_INSENSITIVE_ORDER);
 
+  private static final Class<?> REVERSED = String.CASE_INSENSITIVE_ORDER.reversed().getClass();
+
   private JdkObjects() {}
 
   static boolean isJdk(Class<?> type) {
@@ -98,10 +105,47 @@ final class JdkObjects {
       return Optional.of(List.of(value.toString()));
     } else if (value instanceof Map.Entry<?, ?> entry) {
       return Optional.of(Arrays.asList(entry.getKey(), entry.getValue()));
+    } else if (value.getClass().isHidden()) {
+      return serializedForm(value).map(JdkObjects::contentsOfLambda);
+    } else if (value.getClass() == REVERSED) {
+      return Optional.of(List.of(((Comparator<?>) value).reversed()));
     } else if (PLAIN_COLLECTION.matcher(value.getClass().getName()).matches()) {
       return Optional.of(elementsOf(value));
     }
     return ValueHasher.textOf(value).map(List::of);
+  }
+
+  /** The JDK's comparators are serializable, which reveals what they have captured. */
+  private static Optional<SerializedLambda> serializedForm(Object lambda) {
+    List<SerializedLambda> seen = new ArrayList<>();
+    try (ObjectOutputStream out =
+        new ObjectOutputStream(OutputStream.nullOutputStream()) {
+          {
+            enableReplaceObject(true);
+          }
+
+          @Override
+          protected Object replaceObject(Object written) {
+            if (written instanceof SerializedLambda form) {
+              seen.add(form);
+            }
+            return null;
+          }
+        }) {
+      out.writeObject(lambda);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return seen.stream().findFirst();
+  }
+
+  private static List<Object> contentsOfLambda(SerializedLambda lambda) {
+    List<Object> contents = new ArrayList<>();
+    contents.add(lambda.getImplClass() + "." + lambda.getImplMethodName());
+    for (int i = 0; i < lambda.getCapturedArgCount(); i++) {
+      contents.add(lambda.getCapturedArg(i));
+    }
+    return contents;
   }
 
   /**

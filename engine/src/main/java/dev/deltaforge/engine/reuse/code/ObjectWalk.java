@@ -59,19 +59,15 @@ final class ObjectWalk {
     origin = field;
     out.putString(field.toString());
     Object value = valueOf(field, null);
-    add(isFixedByItsInitializer(field, value) ? null : value);
+    boolean isFinal = Modifier.isFinal(field.getModifiers());
+    if (isFinal && value instanceof DateTimeFormatter formatter) {
+      // Its text omits some settings. The initializer that chose them is hashed, and it is
+      // immutable.
+      add(formatter.toString());
+    } else {
+      add(isFinal && JdkObjects.isLogger(field.getType()) ? null : value);
+    }
     origin = null;
-  }
-
-  /**
-   * Nothing can change such an object once the class's initializer, which is hashed, has made it.
-   */
-  private static boolean isFixedByItsInitializer(Field field, Object value) {
-    return Modifier.isFinal(field.getModifiers())
-        && value != null
-        && (value instanceof DateTimeFormatter
-            || JdkObjects.isLogger(field.getType())
-            || (value.getClass().isHidden() && JdkObjects.isJdk(value.getClass())));
   }
 
   private void refer(Object value) {

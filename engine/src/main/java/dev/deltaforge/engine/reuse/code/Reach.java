@@ -71,6 +71,10 @@ final class Reach {
     return staticsRead;
   }
 
+  Set<String> initialized() {
+    return initialized;
+  }
+
   Optional<String> reflection() {
     return Optional.ofNullable(reflection);
   }

@@ -9,15 +9,16 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Notes which methods may change which static fields.
  *
- * <p>A job's functions must not talk to each other through static fields, but a registry that one
- * step's classes fill and another step reads can work by luck. This finds the plain cases: a method
- * that assigns the field, or that reads a collection or an array from it and then changes one.
+ * <p>A job's functions must not talk to each other through static fields, but it can work by luck.
+ * This finds the plain cases: a method that assigns the field or a field of its object, or that
+ * reads a collection or an array from it and then changes one. See also {@link Initializers}.
  */
 final class StaticWrites {
   private static final Pattern CHANGES =
@@ -31,6 +32,7 @@ final class StaticWrites {
         field.descriptor().startsWith("[")
             || field.descriptor().matches("Ljava/(util/(?!regex|function).*|lang/ThreadLocal;)");
     if (assigns
+        || assignsToObjectIn(field, method)
         || (isContainer && changesContainers.computeIfAbsent(method, StaticWrites::changesAny))) {
       writers.computeIfAbsent(field, none -> new HashSet<>()).add(method);
     }
@@ -41,6 +43,25 @@ final class StaticWrites {
     return fields.stream()
         .filter(field -> !own.containsAll(writers.getOrDefault(field, Set.of())))
         .min(Comparator.comparing(Member::toString));
+  }
+
+  /** Returns whether a step may change the field while it runs, as it does a cache. */
+  boolean isChangedBySteps(Member field) {
+    return writers.getOrDefault(field, Set.of()).stream()
+        .anyMatch(method -> !method.name.equals("<clinit>"));
+  }
+
+  private static boolean assignsToObjectIn(Member field, MethodNode method) {
+    if (field.descriptor().startsWith("L") && (method.access & Opcodes.ACC_STATIC) != 0) {
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction instanceof FieldInsnNode put
+            && put.getOpcode() == Opcodes.PUTFIELD
+            && field.descriptor().equals("L" + put.owner + ";")) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean changesAny(MethodNode method) {
