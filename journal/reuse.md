@@ -50,7 +50,23 @@ table of pages into the same step, as an edit of its order must, cost 13.5. For 
 **Each record's hash of its output** used the numbers of the channels, which shift when a step is added anywhere. It now uses the steps' names, so adding a table below a reducer leaves the input alone.
 Dropping a step that the input feeds still remaps the input. To skip that, we would have had to stop checking that an old record maps as it did, which is what catches non-deterministic jobs.
 
+## What an independent review found
+
+The review wrote 21 more edits, and 11 of them kept stale state. Each is now a test.
+
+| the change | why it was missed | now |
+| --- | --- | --- |
+| An object behind a `static final` comparator, or the pattern of a formatter (2 edits) | They were taken to be fixed by their initializer. | The JDK's comparators are read through their serialized form, and a formatter by its text. |
+| Another step's code fills a registry or sets up a singleton (4) | Only direct writes were found. | An initializer that uses a step's static fields counts as that step's code. Assigning to a singleton's field is a doubt. |
+| A security provider's class, or a system property that `define` sets for a plug-in (3) | The JDK stood between the change and the step. | A provider counts as reflection, and the other cases are doubts. |
+| A file that the JDK's XML parser reads (1) | Only calls that open files were listed. | Passing a `File`, `Path` or `URL` to the JDK is a doubt. |
+| A file that changed between the running job's `define` and the copy's (1) | The signature described the copy, but the running job had made the state. | Static fields must agree in both. |
+
+The review also considered leaving the first build's inspection until a second job is deployed, since the old jars are stored. That was not built. The old job's `define` would run again
+days later, and see the files and settings of that day, so the last row above would become the usual case. It would be sound only if the build still hashed the job's objects and recorded its settings.
+
 ## How it is checked
 
-`ChangedCodeTest` edits a job in more than 50 ways that change its answer, and requires a full run's tables and that an unrelated step is kept. Nine harmless edits must rebuild nothing.
+`ChangedCodeTest` edits a job in more than 70 ways that change its answer, and requires a full run's tables and that an unrelated step is kept. Eleven harmless edits must rebuild nothing.
 `RandomEditsTest` edits random pipelines between random batches, with hot keys and shortlists, and holds each version to a plain rerun.
+`RandomQuarantinesTest` does the same among snapshots, rollbacks, quarantines and releases, with up to two deployments before each run.

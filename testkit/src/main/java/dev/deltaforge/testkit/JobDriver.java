@@ -123,7 +123,12 @@ public final class JobDriver implements AutoCloseable {
 
   /** As {@link #checkAgainstRerun()}, for a version that another job with the same inputs made. */
   public void checkAgainstRerunOf(Job other) {
-    check(Pipeline.graphOf(other), sent());
+    checkAgainstRerunOf(other, sent());
+  }
+
+  /** As {@link #checkAgainstRerunOf(Job)}, over these records instead of those sent. */
+  public void checkAgainstRerunOf(Job other, Map<String, ? extends Collection<Record>> records) {
+    check(Pipeline.graphOf(other), records);
   }
 
   private Map<String, Collection<Record>> sent() {

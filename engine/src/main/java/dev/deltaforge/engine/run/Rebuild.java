@@ -28,6 +28,9 @@ record Rebuild(Run run, Destination destination) {
   /** Replaying a byte of saved state costs about as much as mapping this many bytes of input. */
   private static final int COST_OF_SAVED_BYTE = 8;
 
+  /** Pending batches of this share of the kept input may cost another full run to apply. */
+  private static final double LARGE_SHARE = 0.25;
+
   /** Returns how a run after a change of the job will begin, and why. */
   static Choice foresee(RebuildPlan plan, Choice wish) {
     return new Choice(
@@ -39,6 +42,9 @@ record Rebuild(Run run, Destination destination) {
     Choice choice = foresee(plan, wish);
     if (choice.isFull()) {
       return run.compute(base, pending, choice, destination);
+    } else if (wish.isOpen() && wouldMapMuchTwice(plan, base, pending)) {
+      String why = "; every input must be mapped again, and much is pending";
+      return run.compute(base, pending, Choice.full(wish.reason() + why), destination);
     } else if (pending.timelines().isEmpty()) {
       return rebuild(plan, base, choice);
     }
@@ -63,6 +69,11 @@ record Rebuild(Run run, Destination destination) {
       return full;
     }
     return withSteps(RebuildPlan.of(run.job(), State.EMPTY), full, full.state());
+  }
+
+  private boolean wouldMapMuchTwice(RebuildPlan plan, State base, Pending pending) {
+    return plan.steps(Action.REMAP).size() == run.job().graph().inputs().size()
+        && pending.bytes() > LARGE_SHARE * Costs.inputBytesIn(base);
   }
 
   private Outcome rebuild(RebuildPlan plan, State base, Choice choice) {

@@ -636,7 +636,22 @@ class ChangedCodeTest {
 
     submit("{\"id\":\"a\",\"a\":6}");
 
-    assertThat(engine.run(job, Mode.AUTO).mode()).isEqualTo(Mode.FULL);
+    assertThat(engine.run(job, Mode.INCREMENTAL).mode()).isEqualTo(Mode.FULL);
+    assertThat(engine.verify(job, 2).ok()).isTrue();
+  }
+
+  @Test
+  void theInputIsMappedOnlyOnceIfMostOfItIsAboutToBeReplaced() throws IOException {
+    Edit edit = new Edit("map", "", "", "row.a() «+|-» 1");
+    build(edit);
+    JobCode job = deploy(edit, 2);
+    submit("{\"id\":\"a\",\"a\":6}\n{\"id\":\"b\",\"a\":8}");
+
+    RunReport report = engine.run(job, Mode.AUTO);
+
+    assertThat(report.stages().stream().flatMap(stage -> stage.steps().stream()))
+        .extracting(RunReport.StepReport::name)
+        .containsOnlyOnce("map rows");
     assertThat(engine.verify(job, 2).ok()).isTrue();
   }
 

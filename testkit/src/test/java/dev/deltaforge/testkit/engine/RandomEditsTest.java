@@ -150,7 +150,7 @@ class RandomEditsTest {
     }
   }
 
-  private static void edit(List<Draft> drafts, Random random) {
+  static void edit(List<Draft> drafts, Random random) {
     int place = random.nextInt(drafts.size());
     Draft old = drafts.get(place);
     switch (random.nextInt(8)) {
@@ -168,7 +168,7 @@ class RandomEditsTest {
     }
   }
 
-  private static Draft anyDraft(Random random, int place) {
+  static Draft anyDraft(Random random, int place) {
     return new Draft(
         random.nextInt(place + 2),
         random.nextInt(place + 2),
@@ -177,7 +177,7 @@ class RandomEditsTest {
         random.nextInt(3) > 0);
   }
 
-  private static JobCode deploy(Store store, List<Draft> drafts, Path folder) throws IOException {
+  static JobCode deploy(Store store, List<Draft> drafts, Path folder) throws IOException {
     Path jar = folder.resolve("edited.jar");
     try (JarOutputStream out = new JarOutputStream(Files.newOutputStream(jar))) {
       for (Class<?> outer : List.of(EditedJob.class, RandomJob.class, RandomTotals.class)) {

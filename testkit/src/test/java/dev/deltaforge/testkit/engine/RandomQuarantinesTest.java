@@ -3,7 +3,9 @@ package dev.deltaforge.testkit.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.quarantine.QuarantineList;
 import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.quarantine.Quarantines;
@@ -16,8 +18,10 @@ import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.EditedJob.Draft;
 import dev.deltaforge.testkit.engine.QuarantineModel.Key;
 import dev.deltaforge.testkit.engine.RandomJob.Item;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,6 +72,47 @@ class RandomQuarantinesTest {
     checkAHistory(Drivers.anyThresholds(new RandomJob(seed), folder, random), folder);
   }
 
+  /** Up to two jobs are deployed among the batches of each run. */
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewSeeds")
+  void theSameHoldsWhileTheJobIsEdited(long seed, @TempDir Path folder) throws IOException {
+    random = new Random(~seed * 17);
+    List<Draft> drafts = new ArrayList<>();
+    while (drafts.size() < 5) {
+      drafts.add(RandomEditsTest.anyDraft(random, drafts.size()));
+    }
+    try (JobDriver started = Drivers.anyThresholds(new EditedJob(drafts), folder, random);
+        Store opened = Store.open(new LocalStorage(folder.resolve("store")))) {
+      driver = started;
+      store = opened;
+      quarantines = new Quarantines(store, driver.job());
+      JobCode job = RandomEditsTest.deploy(store, drafts, folder);
+      submitSnapshot(RandomJob.INPUTS.get(0));
+      for (int round = 0; round < 10; round++) {
+        for (int deployments = random.nextInt(3); deployments > 0; deployments--) {
+          RandomEditsTest.edit(drafts, random);
+          job = RandomEditsTest.deploy(store, drafts, folder);
+          for (int batches = random.nextInt(8); batches > 0; batches--) {
+            acceptAnyBatch(RandomJob.INPUTS.get(random.nextInt(2)));
+          }
+        }
+        driver.engine().run(job, random.nextInt(3) == 0 ? Mode.AUTO : Mode.INCREMENTAL);
+        if (random.nextBoolean()) {
+          driver.engine().prepare(job);
+          store.clean(4);
+        }
+        driver.checkAgainstRerunOf(new EditedJob(drafts), model.live());
+        checkQuarantine();
+        modelsByVersion.put(store.head().number(), model.copy());
+      }
+      assertThat(driver.engine().verify(job, store.head().number()).ok()).isTrue();
+    }
+  }
+
+  static LongStream fewSeeds() {
+    return Drivers.seeds(8);
+  }
+
   private void checkAHistory(JobDriver started, Path folder) {
     try (started;
         Store opened = Store.open(new LocalStorage(folder.resolve("store")))) {
@@ -96,6 +141,10 @@ class RandomQuarantinesTest {
     if (store.head().number() > 0) {
       driver.checkAgainstRerun(model.live());
     }
+    checkQuarantine();
+  }
+
+  private void checkQuarantine() {
     Map<Key, String> listed = new HashMap<>();
     for (QuarantineList.Entry entry : quarantines.list(Optional.empty(), 100).records()) {
       Key key = new Key(entry.input(), entry.key().get("id").asLong());
@@ -135,7 +184,7 @@ class RandomQuarantinesTest {
   private void rollBack() {
     long version = store.head().number() - random.nextInt(3);
     if (modelsByVersion.containsKey(version)) {
-      driver.rollBack(version);
+      store.rollBack(Submission.fresh().id(), version, true);
       model = modelsByVersion.get(version).copy();
     }
   }

@@ -80,9 +80,6 @@ final class JdkCalls {
   private JdkCalls() {}
 
   static Effect effectOf(Member method) {
-    if (!JDK_PACKAGE.matcher(method.owner()).matches()) {
-      return Effect.NONE;
-    }
     return KNOWN.computeIfAbsent(method, JdkCalls::classify);
   }
 
@@ -127,7 +124,9 @@ final class JdkCalls {
 
   private static Effect classify(Member method) {
     String name = method.owner() + "." + method.name();
-    if (SETTING.matcher(name).matches()) {
+    if (!JDK_PACKAGE.matcher(name).matches()) {
+      return Effect.NONE;
+    } else if (SETTING.matcher(name).matches()) {
       return Effect.READS_SETTING;
     } else if (OUTSIDE.matcher(name).matches()
         || GIVEN_A_PLACE.matcher(name + method.descriptor()).matches()) {

@@ -24,13 +24,14 @@ final class StaticWrites {
   private static final Pattern CHANGES =
       Pattern.compile("(put|add|set|remove|clear|compute|merge|replace|offer|push)([A-Z]\\w*)?");
 
+  private static final Pattern CONTAINER =
+      Pattern.compile("\\[|Ljava/(util/(?!regex|function)|lang/ThreadLocal;)");
+
   private final Map<Member, Set<MethodNode>> writers = new HashMap<>();
   private final Map<MethodNode, Boolean> changesContainers = new HashMap<>();
 
   void note(Member field, MethodNode method, boolean assigns) {
-    boolean isContainer =
-        field.descriptor().startsWith("[")
-            || field.descriptor().matches("Ljava/(util/(?!regex|function).*|lang/ThreadLocal;)");
+    boolean isContainer = CONTAINER.matcher(field.descriptor()).lookingAt();
     if (assigns
         || assignsToObjectIn(field, method)
         || (isContainer && changesContainers.computeIfAbsent(method, StaticWrites::changesAny))) {
