@@ -83,15 +83,25 @@ record Deployment(
   /** Commits the job and its schemas together, unless either has been changed meanwhile. */
   private Optional<Deployment> tryToReplace(Store store, Candidate job) {
     Optional<byte[]> seen = store.schemas();
-    // Schemas are saved before the first batch is accepted, except in a store of version 0.1.
-    boolean mayHaveRecords = seen.isPresent() || store.accepted() > 0;
-    Map<String, String> kept = mayHaveRecords ? inputs : Map.of();
-    Optional<byte[]> schemas =
-        new SchemaChange(job.graph(), kept, hasCodeOf(store.head().job())).applyTo(seen);
-    Deployment next = after(Optional.of(this), kept, store, job);
+    SchemaChange change = schemaChange(store, seen, job);
+    Optional<byte[]> schemas = change.applyTo(seen);
+    Deployment next = after(Optional.of(this), change.formats(), store, job);
     return store.deployIf(current -> parse(current).equals(this), seen, next.json(), schemas)
         ? Optional.of(next)
         : Optional.empty();
+  }
+
+  /** Throws if {@code job} could not take this one's place. It writes nothing. */
+  void checkReplacement(Store store, Candidate job) {
+    Optional<byte[]> seen = store.schemas();
+    var unused = schemaChange(store, seen, job).applyTo(seen);
+  }
+
+  private SchemaChange schemaChange(Store store, Optional<byte[]> schemas, Candidate job) {
+    // Schemas are saved before the first batch is accepted, except in a store of version 0.1.
+    boolean mayHaveRecords = schemas.isPresent() || store.accepted() > 0;
+    return new SchemaChange(
+        job.graph(), mayHaveRecords ? inputs : Map.of(), hasCodeOf(store.head().job()));
   }
 
   /** Returns whether the jars at the origin have other bytes now. Sizes and times prove nothing. */

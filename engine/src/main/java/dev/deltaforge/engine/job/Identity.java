@@ -60,6 +60,13 @@ public final class Identity {
         : "#" + HexFormat.of().toHexDigits(Hashing.xxh3_64().hashCharsToLong(value));
   }
 
+  /**
+   * Returns what saved state depends on besides the job: the versions of Java and of its layout.
+   */
+  public static String platform() {
+    return "java" + Runtime.version().feature() + " " + STATE_FORMAT;
+  }
+
   static String withoutPlan(String identity) {
     int plan = identity.indexOf(PLAN);
     return plan < 0 ? identity : identity.substring(0, plan);

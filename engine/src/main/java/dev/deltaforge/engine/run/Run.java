@@ -39,6 +39,9 @@ public record Run(
   /** Returns the audited outcome, whose files are durable. */
   public Outcome compute(State base, Pending pending, Choice wish, Destination destination) {
     pending.checkDeclaredIn(job.graph());
+    if (wish.jobChanged()) {
+      return new Rebuild(this, destination).compute(base, pending, wish);
+    }
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
     long bytes =
         readsAll
@@ -78,7 +81,8 @@ public record Run(
         wider = width.widenedFor(choice, bytes);
       }
       if (wider.isEmpty()) {
-        return stages.apply(choice, costs);
+        Outcome outcome = stages.apply(choice, costs);
+        return choice.isFull() ? new Rebuild(this, destination).recordSteps(outcome) : outcome;
       }
     }
     return compute(base, pending, choice, destination, wider.get());

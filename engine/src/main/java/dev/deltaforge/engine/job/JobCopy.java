@@ -1,0 +1,65 @@
+package dev.deltaforge.engine.job;
+
+import dev.deltaforge.api.graph.Graph;
+import java.lang.reflect.Field;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.jar.JarFile;
+
+/**
+ * A job that is loaded and defined a second time, only to be inspected. Its objects are as {@code
+ * define} left them, whatever the running copy has cached since, and its loader knows which classes
+ * {@code define} has used.
+ */
+public final class JobCopy {
+  private final JobCode running;
+  private final JobLoader loader;
+  private final Graph graph;
+
+  private JobCopy(JobCode running, JobLoader loader, Graph graph) {
+    this.running = running;
+    this.loader = loader;
+    this.graph = graph;
+  }
+
+  /** Returns nothing if the job came from no jars, or declares another plan this time. */
+  public static Optional<JobCopy> of(JobCode job) {
+    if (!(job.graph().loader() instanceof JobLoader running)) {
+      return Optional.empty();
+    }
+    JobLoader loader = running.copy();
+    Graph graph = loader.graphOf(job.className(), job.parameters());
+    return PlanFingerprint.of(graph, job.className()).equals(job.plan())
+        ? Optional.of(new JobCopy(job, loader, graph))
+        : Optional.empty();
+  }
+
+  public Graph graph() {
+    return graph;
+  }
+
+  /** Returns its jars, in the order in which they are searched. They must stay open. */
+  public List<JarFile> jars() {
+    return List.copyOf(loader.jars());
+  }
+
+  /** Returns the binary names of the classes that have been loaded from the jars so far. */
+  public Set<String> loadedClasses() {
+    return loader.definedClasses();
+  }
+
+  /**
+   * Returns whether one of this copy's static fields has the same value in the running job. It may
+   * not if {@code define} filled it from a file that has changed since.
+   */
+  public boolean agreesWithRunningJob(Field field) throws ReflectiveOperationException {
+    Class<?> twin = running.graph().loader().loadClass(field.getDeclaringClass().getName());
+    return hashOf(field) == hashOf(twin.getDeclaredField(field.getName()));
+  }
+
+  private long hashOf(Field field) throws IllegalAccessException {
+    field.setAccessible(true);
+    return new ValueHasher(running.className(), step -> 0).hash(field.get(null));
+  }
+}
