@@ -20,9 +20,19 @@ final class Jars {
     compile("Tally", jar, text -> text.replace("@PREFIX@", prefix));
   }
 
+  /** Compiles {@code com.example.Tally} without a prefix, and with some of its source replaced. */
+  static void editedTally(Path jar, String old, String replacement) throws IOException {
+    compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace(old, replacement));
+  }
+
   /** Compiles the job {@code com.example.Hostile}, which misbehaves as each record tells it to. */
   static void hostile(Path jar) throws IOException {
     compile("Hostile", jar, UnaryOperator.identity());
+  }
+
+  /** Compiles the job {@code com.example.Sizes}, whose records have these fields after the key. */
+  static void sizes(Path jar, String fields) throws IOException {
+    compile("Sizes", jar, text -> text.replace("@FIELDS@", fields));
   }
 
   private static void compile(String name, Path jar, UnaryOperator<String> edit)
@@ -34,6 +44,18 @@ final class Jars {
       Files.writeString(source, edit.apply(text));
     }
     tool("javac", "-cp", homeOf(Job.class).toString(), "-d", classes.toString(), source.toString());
+    pack(classes, jar);
+  }
+
+  /** Compiles the class {@code WebIndex} alone, with some of its source replaced. */
+  static void editedWebIndex(Path jar, String old, String replacement) throws IOException {
+    Path original =
+        Path.of("../examples/src/main/java/dev/deltaforge/examples/webindex/WebIndex.java");
+    Path classes = Files.createTempDirectory(jar.getParent(), "classes");
+    Path source = Files.createTempDirectory(jar.getParent(), "source").resolve("WebIndex.java");
+    Files.writeString(source, Files.readString(original).replace(old, replacement));
+    String path = System.getProperty("java.class.path");
+    tool("javac", "-proc:none", "-cp", path, "-d", classes.toString(), source.toString());
     pack(classes, jar);
   }
 

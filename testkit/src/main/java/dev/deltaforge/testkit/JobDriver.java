@@ -1,8 +1,10 @@
 package dev.deltaforge.testkit;
 
 import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.ingest.Ingest;
@@ -44,7 +46,12 @@ public final class JobDriver implements AutoCloseable {
 
   /** Starts a job on a new store and a runner, and closes both when it is closed. */
   public JobDriver(Job job, Store store, Runner runner) {
-    this.job = JobCode.of("under-test", job);
+    this(job, Map.of(), store, runner);
+  }
+
+  /** As {@link #JobDriver(Job, Store, Runner)}, with the job's parameters. */
+  public JobDriver(Job job, Map<String, String> parameters, Store store, Runner runner) {
+    this.job = JobCode.of("under-test", job, parameters);
     attach(store, runner);
     this.job.graph().inputs().forEach(input -> inputs.put(input.name(), new HashMap<>()));
     remember(0);
@@ -52,9 +59,14 @@ public final class JobDriver implements AutoCloseable {
 
   /** Starts a job on a store in a temporary folder, which is deleted on closing. */
   public static JobDriver of(Job job) {
+    return of(job, Map.of());
+  }
+
+  /** As {@link #of(Job)}, with the job's parameters. */
+  public static JobDriver of(Job job, Map<String, String> parameters) {
     Path folder = Path.of(System.getProperty("java.io.tmpdir"), "deltaforge-" + UUID.randomUUID());
     Store store = Store.create(new LocalStorage(folder), PARTITIONS);
-    JobDriver driver = new JobDriver(job, store, new ThreadRunner(store.storage(), 1));
+    JobDriver driver = new JobDriver(job, parameters, store, new ThreadRunner(store.storage(), 1));
     driver.temporary = Optional.of(folder.toFile());
     return driver;
   }
@@ -106,17 +118,35 @@ public final class JobDriver implements AutoCloseable {
 
   /** Throws an {@link AssertionError} unless each table equals a rerun over all that was sent. */
   public void checkAgainstRerun() {
+    check(job.graph(), sent());
+  }
+
+  /** As {@link #checkAgainstRerun()}, for a version that another job with the same inputs made. */
+  public void checkAgainstRerunOf(Job other) {
+    checkAgainstRerunOf(other, sent());
+  }
+
+  /** As {@link #checkAgainstRerunOf(Job)}, over these records instead of those sent. */
+  public void checkAgainstRerunOf(Job other, Map<String, ? extends Collection<Record>> records) {
+    check(Pipeline.graphOf(other), records);
+  }
+
+  private Map<String, Collection<Record>> sent() {
     Map<String, Collection<Record>> records = new HashMap<>();
     inputs.forEach((input, byKey) -> records.put(input, byKey.values()));
-    checkAgainstRerun(records);
+    return records;
   }
 
   /** As {@link #checkAgainstRerun()}, over these records of each input instead of those sent. */
   public void checkAgainstRerun(Map<String, ? extends Collection<Record>> records) {
+    check(job.graph(), records);
+  }
+
+  private void check(Graph graph, Map<String, ? extends Collection<Record>> records) {
     Rerun rerun = new Rerun(records);
     Published published = new Published(store);
-    try (var unused = ContextLoader.set(job.graph().loader())) {
-      job.graph().tables().forEach(table -> published.check(table, rerun));
+    try (var unused = ContextLoader.set(graph.loader())) {
+      graph.tables().forEach(table -> published.check(table, rerun));
     }
   }
 

@@ -23,6 +23,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.zip.ZipException;
@@ -39,10 +42,26 @@ final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   private final List<JarFile> jars = new ArrayList<>();
+  private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private volatile boolean tainted;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
+  }
+
+  /** Returns a loader of the same jars that has loaded nothing yet. */
+  JobLoader copy() {
+    JobLoader copy = new JobLoader();
+    copy.jars.addAll(jars);
+    return copy;
+  }
+
+  List<JarFile> jars() {
+    return jars;
+  }
+
+  Set<String> definedClasses() {
+    return Set.copyOf(defined);
   }
 
   @Override
@@ -74,10 +93,10 @@ final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   /** Runs a job's {@code define}. */
-  Graph graphOf(String className) {
+  Graph graphOf(String className, Map<String, String> parameters) {
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
-        return Pipeline.graphOf(job);
+        return Pipeline.graphOf(job, parameters);
       }
       throw unfit(className, "it does not implement " + Job.class.getName(), null);
     } catch (NoSuchMethodException | IllegalAccessException | InstantiationException e) {
@@ -88,6 +107,11 @@ final class JobLoader extends ClassLoader implements JobClasses {
       throw e;
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
       throw unfit(className, String.valueOf(e.getCause()), e);
+    } catch (IllegalArgumentException e) {
+      // The API reports a mistake in a declaration or a parameter this way, in whole sentences.
+      boolean ours =
+          e.getStackTrace().length > 0 && e.getStackTrace()[0].getClassName().startsWith(API);
+      throw unfit(className, ours ? e.getMessage() : e.toString(), e);
     } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
     }
@@ -109,6 +133,7 @@ final class JobLoader extends ClassLoader implements JobClasses {
     }
     try (InputStream in = resource.openStream()) {
       byte[] bytes = LambdaLinking.redirect(JobRewriter.rewrite(in.readAllBytes()));
+      defined.add(name);
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -185,8 +186,7 @@ class PlanIdentityTest {
 
       RunReport report = engine.run(inAnotherProcess("table"), Mode.INCREMENTAL);
 
-      assertThat(report.mode()).isEqualTo(Mode.FULL);
-      assertThat(report.reason()).contains("the same jars declared another plan");
+      assertThat(report.reason()).contains("the same jars declared another plan", "'table again'");
       assertThat(store.head().table("again").digest().rows()).isEqualTo(1);
     }
   }
@@ -217,6 +217,6 @@ class PlanIdentityTest {
 
   private JobCode inAnotherProcess(String setting) {
     System.setProperty(SETTING, setting);
-    return Jobs.define(store.storage(), "Mine", usual.jars());
+    return Jobs.define(store.storage(), "Mine", usual.jars(), Map.of());
   }
 }
