@@ -2,17 +2,20 @@ package dev.deltaforge.server.schedule;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Holds a run back while batches keep arriving. A run that left with the first of them would make
  * all the others wait for it, and then for their own.
  *
  * <p>It waits until no server has an upload under way, and no batch has come for an eighth of the
- * last run's time. Limits keep that from taking for ever. After twice that run's time, it waits
- * only for as many batches as had been begun by then, so a steady stream is cut off. And uploads of
- * which none has begun or ended for a run's time are no longer waited for, since a run of their own
- * would cost no more. Uploads that are refused begin and end without adding a batch, so a late run
- * also starts when no batch has come for a run's time, and after half a minute in any case.
+ * last run's time, or less if many are waiting. Limits keep that from taking for ever. After twice
+ * that run's time, it waits only for as many batches as had been begun by then, so a steady stream
+ * is cut off. And uploads of which none has begun or ended for a run's time are no longer waited
+ * for, since a run of their own would cost no more. Uploads that are refused begin and end without
+ * adding a batch, so a late run also starts when no batch has come for a run's time, and after half
+ * a minute in any case.
  */
 final class Burst {
   /** A longer run counts as this long, since a big build says nothing of the small run after it. */
@@ -22,6 +25,11 @@ final class Burst {
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
 
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+
+  private static final int MANY_BATCHES = 64;
+
+  /** Long enough to hear of an upload that has begun on another server. */
+  private static final Duration SHORT_PAUSE = Duration.ofMillis(100);
 
   private Duration run = Duration.ZERO;
   private Duration patience = FIRST_PATIENCE;
@@ -88,8 +96,14 @@ final class Burst {
     return hasPassed(pause(), latest, now);
   }
 
+  /** A pause delays every waiting batch for the sake of the next, so many batches shorten it. */
   private Duration pause() {
-    return run.dividedBy(8);
+    Duration usual = run.dividedBy(8);
+    if (waiting <= MANY_BATCHES || usual.compareTo(SHORT_PAUSE) <= 0) {
+      return usual;
+    }
+    return Collections.max(
+        List.of(SHORT_PAUSE, usual.multipliedBy(MANY_BATCHES).dividedBy(waiting)));
   }
 
   /** A clock that was set back ends a wait, as one that was set forward does. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 /** Times are in tenths of a second, and the last run took 40 of them. */
 class BurstTest {
   private static final int PAUSE = 5;
+  private static final int SHORT_PAUSE = 1;
   private static final int RUN = 40;
 
   private Burst burst = new Burst();
@@ -27,10 +28,20 @@ class BurstTest {
   }
 
   @Test
+  void theMoreBatchesWaitTheShorterIsThePause() {
+    assertThat(firstDue(0, t -> 64, t -> 0)).isEqualTo(PAUSE);
+    timeARun();
+    assertThat(firstDue(0, t -> 160, t -> 0)).isEqualTo(2);
+    timeARun();
+    assertThat(firstDue(0, t -> 10_000, t -> 0)).isEqualTo(SHORT_PAUSE);
+  }
+
+  @Test
   void aGapAmongTheAcknowledgementsDoesNotSplitABurst() {
     IntUnaryOperator accepted = t -> t < 30 ? 900 : 1000;
 
-    assertThat(firstDue(0, accepted, t -> 1000 - accepted.applyAsInt(t))).isEqualTo(30 + PAUSE);
+    assertThat(firstDue(0, accepted, t -> 1000 - accepted.applyAsInt(t)))
+        .isEqualTo(30 + SHORT_PAUSE);
   }
 
   @Test
@@ -67,7 +78,8 @@ class BurstTest {
   void aBurstThatIsSlowToStartIsStillOneBurst() {
     IntUnaryOperator accepted = t -> t < 60 ? 0 : t < 80 ? 10 : 1000;
 
-    assertThat(firstDue(0, accepted, t -> 1000 - accepted.applyAsInt(t))).isEqualTo(80 + PAUSE);
+    assertThat(firstDue(0, accepted, t -> 1000 - accepted.applyAsInt(t)))
+        .isEqualTo(80 + SHORT_PAUSE);
   }
 
   @Test
