@@ -189,8 +189,8 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
-  public <R> List<R> each(List<String> names, Function<String, R> work) {
-    return callers.each(names, work);
+  public <T, R> List<R> each(List<T> items, Function<T, R> work) {
+    return callers.each(items, work);
   }
 
   @Override

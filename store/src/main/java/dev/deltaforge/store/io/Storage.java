@@ -102,9 +102,9 @@ public interface Storage extends FileSystem, AutoCloseable {
             });
   }
 
-  /** Works on many names, several at a time if that takes calls to a server. Keeps their order. */
-  default <R> List<R> each(List<String> names, Function<String, R> work) {
-    return names.stream().map(work).toList();
+  /** Works on many items, several at a time if that takes calls to a server. Keeps their order. */
+  default <T, R> List<R> each(List<T> items, Function<T, R> work) {
+    return items.stream().map(work).toList();
   }
 
   /** Lists many folders, several at a time if each listing is a call to a server. */

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** The accepted batches, in their one order. Input version n is batches 1 to n. Thread-safe. */
@@ -128,17 +129,17 @@ public final class BatchLog implements AutoCloseable {
     if (entries.lastEntry().getValue().accepted() < upTo) {
       throw new DeltaForgeException(ErrorCode.NOT_FOUND, "There is no batch " + upTo + " yet.");
     }
-    List<Batch> batches = new ArrayList<>();
+    List<Supplier<List<Batch>>> reads = new ArrayList<>();
     for (Map.Entry<Long, BatchEntry> entry : entries.entrySet()) {
       long first = entry.getValue().acceptedBefore();
       long from = Math.max(after, first) - first;
       long to = Math.min(upTo, entry.getValue().accepted()) - first;
       if (from < to) {
-        log.read(entry.getKey(), file -> BatchCodec.decode(file.body()))
-            .ifPresent(all -> batches.addAll(all.subList((int) from, (int) to)));
+        reads.add(() -> batchesIn(entry.getKey(), (int) from, (int) to));
       }
     }
-    return batches;
+    // A burst of uploads makes dozens of entries, and its run waits for them all.
+    return storage.each(reads, Supplier::get).stream().flatMap(List::stream).toList();
   }
 
   /** Returns once no upload with a number below {@code fence} can be accepted any more. */
@@ -154,6 +155,11 @@ public final class BatchLog implements AutoCloseable {
   @Override
   public void close() {
     tail.close();
+  }
+
+  private List<Batch> batchesIn(long slot, int from, int to) {
+    return log.read(slot, file -> BatchCodec.decode(file.body()).subList(from, to))
+        .orElse(List.of());
   }
 
   /** Reads an input's newest snapshot, and starts over if it is replaced and cleaned meanwhile. */
