@@ -1,9 +1,11 @@
 package dev.deltaforge.spark.placement;
 
 import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,11 @@ public record HomeFile(String path, long length, int firstPartition, int lastPar
   /** A smaller segment or blob file costs a cold task only a few reads. */
   private static final long LEAST_BYTES = 256 << 10;
 
-  /** Returns the files of the state that are worth fetching ahead. */
+  /**
+   * Returns the files of the state that are worth fetching ahead, the most urgent first. A changed
+   * record costs one read of kept input, but many lookups in derived state. And the smaller a file
+   * is, the fewer bytes it takes to spare a task its misses there.
+   */
   public static List<HomeFile> of(State state) {
     Map<String, HomeFile> byPath = new HashMap<>();
     state.sets().values().stream()
@@ -25,7 +31,11 @@ public record HomeFile(String path, long length, int firstPartition, int lastPar
         .flatMap(List::stream)
         .filter(blobs -> blobs.bytes() >= LEAST_BYTES)
         .forEach(blobs -> byPath.merge(blobs.file(), of(blobs), HomeFile::span));
-    return List.copyOf(byPath.values());
+    return byPath.values().stream()
+        .sorted(
+            Comparator.comparing((HomeFile file) -> !Folders.isDerived(file.path()))
+                .thenComparingLong(HomeFile::length))
+        .toList();
   }
 
   private static HomeFile of(Segment segment) {

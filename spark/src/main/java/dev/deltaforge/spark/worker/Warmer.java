@@ -1,17 +1,23 @@
 package dev.deltaforge.spark.worker;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.deltaforge.spark.cache.CachedFiles;
 import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.placement.Stock;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.io.OpenFile;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.spark.util.ThreadUtils;
 import org.slf4j.LoggerFactory;
 
@@ -23,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class Warmer implements AutoCloseable {
   private static final int STEP_BYTES = 2 << 20;
 
+  /** After a build each file is on another machine, which may be slow to answer at first. */
+  private static final int FILES_AT_ONCE = 3;
+
   /** Longer than the gap between two stages. */
   private static final Duration QUIET = Duration.ofMillis(500);
 
@@ -30,12 +39,13 @@ final class Warmer implements AutoCloseable {
   private static final int RESERVE_REST = 2;
 
   private final Site site;
-  private final ExecutorService thread = ThreadUtils.newDaemonSingleThreadExecutor("warmer");
+  private final ExecutorService threads =
+      ThreadUtils.newDaemonFixedThreadPool(FILES_AT_ONCE, "warmer");
   private final AtomicInteger runningTasks = new AtomicInteger();
   private final AtomicInteger newestList = new AtomicInteger();
 
   /** No file is fetched twice, or a cache that is too small would never rest. */
-  private final Set<HomeFile> seenTo = new HashSet<>();
+  private final Set<HomeFile> seenTo = ConcurrentHashMap.newKeySet();
 
   private volatile long lastTaskEndNanos = System.nanoTime();
 
@@ -46,17 +56,13 @@ final class Warmer implements AutoCloseable {
   /** Drops the files wanted before, and goes for these. */
   void want(Stock.Share share) {
     int list = newestList.incrementAndGet();
-    thread.execute(
-        () -> {
-          Set<HomeFile> own = Set.copyOf(share.own());
-          Set<HomeFile> files = new LinkedHashSet<>(share.own());
-          files.addAll(share.reserveWithin(site.cacheBytes()));
-          seenTo.retainAll(files);
-          files.stream()
-              .takeWhile(file -> newestList.get() == list)
-              .filter(seenTo::add)
-              .forEach(file -> fetch(file, own.contains(file) ? 0 : RESERVE_REST));
-        });
+    List<HomeFile> reserve = share.reserveWithin(site.cacheBytes());
+    seenTo.retainAll(Stream.concat(share.own().stream(), reserve.stream()).collect(toSet()));
+    Queue<HomeFile> own = new ConcurrentLinkedQueue<>(share.own());
+    for (int i = 0; i < FILES_AT_ONCE; i++) {
+      threads.execute(() -> fetchAll(own, list, 0));
+    }
+    threads.execute(() -> fetchAll(new ArrayDeque<>(reserve), list, RESERVE_REST));
   }
 
   void taskStarted() {
@@ -75,7 +81,16 @@ final class Warmer implements AutoCloseable {
   @Override
   public void close() {
     newestList.incrementAndGet();
-    thread.shutdownNow();
+    threads.shutdownNow();
+  }
+
+  /** Takes files from the queue in turn, until there is a newer list. */
+  private void fetchAll(Queue<HomeFile> files, int list, int rest) {
+    for (HomeFile file; newestList.get() == list && (file = files.poll()) != null; ) {
+      if (seenTo.add(file)) {
+        fetch(file, rest);
+      }
+    }
   }
 
   /** Rests after each step, so many times as long as the step took. */
