@@ -9,20 +9,35 @@ import org.apache.spark.Partitioner;
  * cross no network whichever way the rest takes. A parcel is its own key.
  */
 final class Addresses extends Partitioner {
-  private static final long serialVersionUID = 2;
+  private static final long serialVersionUID = 3;
   private static final int TRAYS_A_STAGE = 2;
 
   private final int[] stages;
   private final int lanes;
+  private final int transitTrays;
 
   Addresses(List<Integer> stages, int lanes) {
-    this.stages = stages.stream().mapToInt(Integer::intValue).toArray();
+    this(stages.stream().mapToInt(Integer::intValue).toArray(), lanes, 0);
+  }
+
+  private Addresses(int[] stages, int lanes, int transitTrays) {
+    this.stages = stages;
     this.lanes = lanes;
+    this.transitTrays = transitTrays;
+  }
+
+  /** Returns this layout with one more tray at its end, for parcels in {@link Transit}. */
+  Addresses withTransitTray() {
+    return new Addresses(stages, lanes, 1);
+  }
+
+  int transitTray() {
+    return trays();
   }
 
   @Override
   public int numPartitions() {
-    return Math.max(1, trays() * lanes);
+    return Math.max(1, (trays() + transitTrays) * lanes);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -31,6 +32,9 @@ public final class Exchange implements AutoCloseable {
       List<Output> relayed,
       Frames[] carried) {}
 
+  /** The output that holds mail after its first hop, and the route of the second. */
+  private record Halfway(Output output, Route secondHop) {}
+
   private final SparkContext spark;
   private final int lanes;
   private final int lanesPerHome;
@@ -38,6 +42,10 @@ public final class Exchange implements AutoCloseable {
   private final IntFunction<List<String>> homes;
   private final Shuffles shuffles;
   private final NavigableMap<Integer, List<Mail>> waiting = new TreeMap<>();
+
+  /** By the stage that it is for, the mail that an earlier stage's tasks took halfway. */
+  private final NavigableMap<Integer, List<Halfway>> halfway = new TreeMap<>();
+
   private final List<Output> outputs = new ArrayList<>();
   private final long startNanos = System.nanoTime();
   private Delivery delivery;
@@ -63,6 +71,7 @@ public final class Exchange implements AutoCloseable {
     if (delivery == null || delivery.stage() != stage.number()) {
       delivery = deliver(stage.number());
       waiting.headMap(stage.number(), true).clear();
+      halfway.headMap(stage.number(), true).clear();
       dropUnneeded();
     }
     List<Piece<Task<R>>> pieces = new ArrayList<>();
@@ -70,7 +79,11 @@ public final class Exchange implements AutoCloseable {
       byte[] carried = delivery.carried()[task.lane()].toByteArray();
       pieces.add(new Piece<>(pieces.size(), task.lane(), task, carried));
     }
-    LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), pieces, homes);
+    Optional<Integer> later = stageToRelayFor(stage, pieces);
+    if (later.isPresent()) {
+      return planWithFirstHop(stage, work, pieces, later.get());
+    }
+    LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), Transit.NONE, pieces, homes);
     return keep(
         new Output(
             tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources(), replication()));
@@ -101,6 +114,7 @@ public final class Exchange implements AutoCloseable {
     }
     outputs.clear();
     waiting.clear();
+    halfway.clear();
     delivery = null;
   }
 
@@ -113,6 +127,43 @@ public final class Exchange implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Returns the next later stage for which mail waits to take two hops, if this stage can make the
+   * first. For that its tasks must be laid out as a relay's are, one for each lane in their order.
+   * A stage that sends nothing is left alone, since it may be a dry run.
+   */
+  private Optional<Integer> stageToRelayFor(Stage<?> stage, List<? extends Piece<?>> pieces) {
+    boolean fits =
+        !stage.sendsTo().isEmpty()
+            && pieces.size() == lanes
+            && pieces.stream().allMatch(piece -> piece.index() == piece.lane());
+    return waiting.keySet().stream()
+        .filter(later -> fits && waiting.get(later).stream().anyMatch(this::takesTwoHops))
+        .findFirst();
+  }
+
+  /** As {@link #plan}, for tasks that also make the first hop of the mail for a later stage. */
+  private <R extends Serializable> Output planWithFirstHop(
+      Stage<R> stage, Work<Task<R>> work, List<Piece<Task<R>>> pieces, int later) {
+    List<Mail> mails = waiting.get(later).stream().filter(this::takesTwoHops).toList();
+    waiting.get(later).removeIf(this::takesTwoHops);
+    Addresses addresses = new Addresses(stage.sendsTo(), lanes).withTransitTray();
+    Groups groups = new Groups(lanes);
+    Transit transit = new Transit(firstHops(mails, groups), addresses.transitTray());
+    LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), transit, pieces, homes);
+    List<Output> sources =
+        Stream.concat(delivery.sources().stream(), mails.stream().map(Mail::output)).toList();
+    Output output = new Output(tasks, addresses, sources, replication());
+    output.bytes = mails.stream().mapToLong(Mail::bytes).sum();
+    Route secondHop = new Route.FromTransit(output.shuffle(), transit.tray() * lanes, groups);
+    halfway.computeIfAbsent(later, first -> new ArrayList<>()).add(new Halfway(output, secondHop));
+    return keep(output);
+  }
+
+  private boolean takesTwoHops(Mail mail) {
+    return !mail.isWithDriver() && routing.takesTwoHops(mail, lanes);
+  }
+
   private Delivery deliver(int stage) {
     Frames[] carried = Stream.generate(Frames::new).limit(lanes).toArray(Frames[]::new);
     List<Route> routes = new ArrayList<>();
@@ -123,12 +174,16 @@ public final class Exchange implements AutoCloseable {
         for (Traffic sent : mail.traffic()) {
           Frames.split(sent.parcels, 0, parcel -> carried[Parcels.lane(parcel)].add(parcel));
         }
-      } else if (routing.takesTwoHops(mail, lanes)) {
+      } else if (takesTwoHops(mail)) {
         relayed.add(mail);
       } else {
         routes.add(new Route.Direct(mail.output().shuffle(), mail.offset()));
         sources.add(mail.output());
       }
+    }
+    for (Halfway mail : halfway.getOrDefault(stage, List.of())) {
+      routes.add(mail.secondHop());
+      sources.add(mail.output());
     }
     if (!relayed.isEmpty()) {
       Groups groups = new Groups(lanes);
@@ -142,21 +197,26 @@ public final class Exchange implements AutoCloseable {
 
   /** Returns the output of a task in each lane, which gathers a share of its group's parcels. */
   private Output relay(List<Mail> mails, Groups groups) {
-    List<Route> routes = new ArrayList<>();
-    for (Mail mail : mails) {
-      int senders = mail.traffic().size();
-      routes.add(new Route.FirstHop(mail.output().shuffle(), mail.offset(), senders, groups));
-    }
     List<Piece<Void>> pieces =
         IntStream.range(0, lanes)
             .mapToObj(lane -> new Piece<Void>(lane, lane, null, new byte[0]))
             .toList();
-    LaneRdd<?> tasks = new LaneRdd<>(spark, new Relay(), routes, pieces, homes);
+    LaneRdd<?> tasks =
+        new LaneRdd<>(spark, new Relay(), firstHops(mails, groups), Transit.NONE, pieces, homes);
     Output relay =
         new Output(tasks, groups, mails.stream().map(Mail::output).toList(), replication());
     relay.bytes = mails.stream().mapToLong(Mail::bytes).sum();
     relayTasks += lanes;
     return keep(relay);
+  }
+
+  private static List<Route> firstHops(List<Mail> mails, Groups groups) {
+    List<Route> routes = new ArrayList<>();
+    for (Mail mail : mails) {
+      int senders = mail.traffic().size();
+      routes.add(new Route.FirstHop(mail.output().shuffle(), mail.offset(), senders, groups));
+    }
+    return routes;
   }
 
   /** Output that has been used is needed only to make again what a lost executor held. */
@@ -166,6 +226,7 @@ public final class Exchange implements AutoCloseable {
         .flatMap(List::stream)
         .filter(mail -> !mail.isWithDriver())
         .forEach(mail -> unread.add(mail.output()));
+    halfway.values().stream().flatMap(List::stream).forEach(mail -> unread.add(mail.output()));
     unread.addAll(delivery.relayed());
     Set<Output> lineage = new HashSet<>();
     unread.forEach(output -> output.addLineageTo(lineage));

@@ -5,6 +5,7 @@ import dev.deltaforge.spark.fetch.Wanted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.apache.spark.Dependency;
 import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
@@ -33,6 +34,7 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
 
   private final Work<D> work;
   private final List<Route> routes;
+  private final Transit transit;
   private final transient List<Piece<D>> pieces;
   private final transient IntFunction<List<String>> homes;
 
@@ -40,11 +42,13 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
       SparkContext spark,
       Work<D> work,
       List<Route> routes,
+      Transit transit,
       List<Piece<D>> pieces,
       IntFunction<List<String>> homes) {
-    super(spark, dependencies(routes), ClassTag.apply(Product2.class));
+    super(spark, dependencies(routes, transit), ClassTag.apply(Product2.class));
     this.work = work;
     this.routes = List.copyOf(routes);
+    this.transit = transit;
     this.pieces = pieces;
     this.homes = homes;
   }
@@ -65,19 +69,25 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
     Piece<D> piece = (Piece<D>) partition;
     List<byte[]> carried = new ArrayList<>();
     Frames.split(piece.carried(), 0, carried::add);
-    List<Wanted> blocks =
-        routes.stream().flatMap(route -> route.blocks(piece.lane()).stream()).toList();
+    // Before the work, so that a lost block does not waste it.
+    Iterator<byte[]> inTransit =
+        CollectionConverters.asScala(transit.gather(piece.lane(), context));
+    List<Wanted> blocks = Route.blocksOf(routes, piece.lane());
     Iterator<byte[]> parcels =
         CollectionConverters.asScala(carried.iterator())
             .concat(() -> CollectionConverters.asScala(Fetching.current().read(blocks, context)));
     return CollectionConverters.asScala(
             work.run(piece.description(), CollectionConverters.asJava(parcels), context))
+        .concat(() -> inTransit)
         .map(parcel -> new Tuple2<>(parcel, null));
   }
 
-  private static Seq<Dependency<?>> dependencies(List<Route> routes) {
+  private static Seq<Dependency<?>> dependencies(List<Route> routes, Transit transit) {
     return CollectionConverters.asScala(
-            routes.stream().<Dependency<?>>map(Route::shuffle).distinct().toList())
+            Stream.concat(routes.stream(), transit.routes().stream())
+                .<Dependency<?>>map(Route::shuffle)
+                .distinct()
+                .toList())
         .toList();
   }
 }

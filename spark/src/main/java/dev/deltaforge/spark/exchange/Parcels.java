@@ -46,6 +46,12 @@ public final class Parcels {
     return ByteBuffer.wrap(parcel).getChar(0);
   }
 
+  /** Moves a parcel to another tray, in place, and returns it. */
+  static byte[] moveTo(int tray, byte[] parcel) {
+    ByteBuffer.wrap(parcel).putShort((short) tray);
+    return parcel;
+  }
+
   static int lane(byte[] parcel) {
     return ByteBuffer.wrap(parcel).getChar(2);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.TaskCompletionListener;
@@ -19,6 +20,14 @@ record Relay() implements Work<Void> {
 
   @Override
   public Iterator<byte[]> run(Void none, Iterator<byte[]> parcels, TaskContext context) {
+    return byLane(parcels, UnaryOperator.identity(), context);
+  }
+
+  /**
+   * Takes all the parcels, and returns them relabelled and sorted. They last as long as the task.
+   */
+  static Iterator<byte[]> byLane(
+      Iterator<byte[]> parcels, UnaryOperator<byte[]> relabel, TaskContext context) {
     Path scratch = SparkEnv.get().blockManager().diskBlockManager().localDirs()[0].toPath();
     Spool spool = new Spool(scratch, new AtomicLong(MEMORY_BYTES));
     context.addTaskCompletionListener((TaskCompletionListener) ended -> spool.close());
@@ -27,7 +36,7 @@ record Relay() implements Work<Void> {
         parcel ->
             byLane
                 .computeIfAbsent(Parcels.lane(parcel), lane -> new ArrayList<>())
-                .add(spool.add(parcel)));
+                .add(spool.add(relabel.apply(parcel))));
     return Parcels.read(byLane.values());
   }
 }

@@ -13,6 +13,10 @@ sealed interface Route extends Serializable {
   /** Returns the blocks that hold a lane's parcels. */
   List<Wanted> blocks(int lane);
 
+  static List<Wanted> blocksOf(List<Route> routes, int lane) {
+    return routes.stream().flatMap(route -> route.blocks(lane).stream()).toList();
+  }
+
   /** A lane's own parcels, from every sender. Lane 0 has partition {@code offset}. */
   record Direct(ShuffleDependency<byte[], Object, Object> shuffle, int offset) implements Route {
     @Override
@@ -33,6 +37,16 @@ sealed interface Route extends Serializable {
       Range share = new Range((lane - start) * senders / size, (lane - start + 1) * senders / size);
       return Wanted.locate(
           shuffle.shuffleId(), share, new Range(offset + start, offset + start + size));
+    }
+  }
+
+  /** As {@link SecondHop}, after a {@link Transit}. Lane 0 has partition {@code offset}. */
+  record FromTransit(ShuffleDependency<byte[], Object, Object> shuffle, int offset, Groups groups)
+      implements Route {
+    @Override
+    public List<Wanted> blocks(int lane) {
+      Range group = new Range(groups.start(lane), groups.end(lane));
+      return Wanted.locate(shuffle.shuffleId(), group, new Range(offset + lane, offset + lane + 1));
     }
   }
 

@@ -15,7 +15,7 @@ import org.apache.spark.SparkContext;
 
 /**
  * Times a stage in which every lane sends a block to every lane, on each of the exchange's ways.
- * Its arguments are an empty folder, the number of workers, and the blocks' sizes.
+ * Its arguments are an empty folder, the number of workers, that of lanes, and the blocks' sizes.
  */
 final class ExchangeBenchmark {
   private static final int STAGES = 10;
@@ -40,14 +40,15 @@ final class ExchangeBenchmark {
   public static void main(String[] arguments) throws IOException {
     Path folder = Path.of(arguments[0]);
     int workers = Integer.parseInt(arguments[1]);
+    int lanes = Integer.parseInt(arguments[2]);
     try (Standalone cluster = new Standalone(folder, workers);
-        Store store = Store.create(new LocalStorage(folder.resolve("store")), workers);
+        Store store = Store.create(new LocalStorage(folder.resolve("store")), lanes);
         Runner runner = new SparkRunner(cluster.url(), store, cluster.applicationSettings())) {
-      while (runner.lanes(0, workers) < workers) {
+      while (runner.workers().size() < workers) {
         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
       }
-      for (String size : List.of(arguments).subList(2, arguments.length)) {
-        compare(runner, workers, new Load(1, Integer.parseInt(size)));
+      for (String size : List.of(arguments).subList(3, arguments.length)) {
+        compare(runner, lanes, new Load(1, Integer.parseInt(size)));
       }
     }
   }
@@ -76,7 +77,7 @@ final class ExchangeBenchmark {
     for (Way way : Way.values()) {
       long[][] own = nanos[way.ordinal()];
       System.out.printf(
-          "%d workers, blocks of %d bytes, %s: %.0f ms a stage; for each task %.1f core-ms in the driver and %.1f in the workers%n",
+          "%d lanes, blocks of %d bytes, %s: %.0f ms a stage; for each task %.1f core-ms in the driver and %.1f in the workers%n",
           lanes,
           load.blockBytes(),
           way,

@@ -78,6 +78,24 @@ class SparkRunnerTest {
     }
   }
 
+  @ParameterizedTest(name = "faults.fail={0}")
+  @CsvSource({"0", "0.2"})
+  void aStageWithATaskInEveryLaneMakesTheFirstHopOfMailThatPassesOverIt(String failing) {
+    start("exchange.driverBytes=0", "exchange.directPeers=1", "faults.fail=" + failing);
+    try (Couriers couriers = new Couriers(runner, 5, TINY)) {
+      couriers.run(0, 2, 4);
+      couriers.run(1, 3);
+      couriers.run(2, 4);
+      couriers.run(3, 5);
+      couriers.run(4);
+      couriers.run(5);
+
+      // Stage 1 relays for 2, and 2 for 3. Stage 3 relays for 4, from both 0 and 2.
+      // Stage 4 sends nothing, so only stage 5 needs a relay of its own.
+      assertThat(couriers.counts().total()).isEqualTo(6 * 5 + 5);
+    }
+  }
+
   @Test
   void bigBlocksGoInOneHopAndTheirFilesAreDropped() throws Exception {
     start("exchange.directPeers=1");

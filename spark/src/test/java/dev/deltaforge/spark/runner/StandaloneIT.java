@@ -117,6 +117,22 @@ class StandaloneIT {
   }
 
   @Test
+  void mailThatIsLostHalfwayIsMadeAgainAndCountsOnce() throws Exception {
+    connect("exchange.driverBytes=0", "exchange.directPeers=1", NO_REPLICAS);
+    try (Couriers couriers = new Couriers(runner, WORKERS, TINY)) {
+      couriers.run(0, 2);
+      long victim = couriers.run(1, 3).get(0).process();
+      Standalone.signal("KILL", victim);
+
+      assertThat(couriers.run(2, 4)).noneMatch(receipt -> receipt.process() == victim);
+      couriers.run(3, 5);
+
+      assertThat(couriers.counts().retried()).isPositive();
+      assertThat(couriers.counts().total()).as("no stage only relays").isEqualTo(4 * WORKERS);
+    }
+  }
+
+  @Test
   void aTaskMaySendAndGetMoreThanFitsItsShareOfTheHeap() {
     connect();
     try (Couriers couriers = new Couriers(runner, 2, new Load(2000, 50_000))) {
