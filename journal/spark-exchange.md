@@ -51,7 +51,7 @@ Again at `9a60de8`, with small outputs in memory: 8 workers on 8 cores, blocks o
 | two hops | 250 | 26.4 | 12.4 |
 
 In real ticks on 250 workers (`b148b51`), five stages took two hops, and each ended about 0.3 s after its slowest task. One hop was not
-tried there. **Still not measured:** our own two hops against our own one hop above 25 workers, and any blocks big enough to test the limit of 64 KiB.
+tried there. [With 125 lanes on one machine](depth.md#one-hop-or-two-for-125-homes), two hops won. **Still not measured:** our own two hops against our own one hop on separate machines, and any blocks big enough to test the limit of 64 KiB.
 
 ## Spark's broadcast of a stage's code
 

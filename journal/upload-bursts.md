@@ -75,4 +75,15 @@ Each of these was found by reading. The table above was not measured again after
   To halve the cost, fewer bytes must be stored: 98% of a tick's lines are unchanged. [That would change what "never lost" rests on](ingest.md#nearer-the-floor).
 - **One server can win nearly every slot of the batch log,** and the others' uploads are then acknowledged together near the end. Pausing for longer after a win spread the
   acknowledgements out, but did not bring the last one forward, so we removed it.
-- **The scan does not overlap the uploads.** It only finds their bytes nearby.
+- **The scan does not overlap the uploads.** It only finds their bytes nearby. [That would gain little](depth.md#finding-the-changes-during-the-uploads-not-built).
+
+## A second look, on one machine
+
+We sent 333 uploads of 2.95 MB to one server with a heap of 12 GB, which is a server's share of the burst above, and profiled it. We found nothing that would bring either target within reach.
+
+- Of the time in the threads that take uploads, unpacking zstd was 30%, parsing JSON about 20%, the socket 7%, and fingerprints 5%. Growing the buffer of the file to be written took 5%.
+- We suspected pauses of the collector behind the reads' p99. The server's were 10 to 85 ms on four busy cores, a few times a second, and the NameNode's 3 to 4 ms. So they add to the 150 ms, and do not explain it.
+- An upload has a fixed cost, whatever its size. A tick of 1,000 uploads of 5 KB cost the DataNodes 27 core-seconds, the NameNodes 8 and the JournalNodes 3, with its run.
+  Only [a file shared by many uploads](ingest.md#nearer-the-floor) would remove that.
+
+One machine cannot show the limit of the servers' links. A fourth, fifth and sixth server would divide the bytes of each, and is the next thing to try.

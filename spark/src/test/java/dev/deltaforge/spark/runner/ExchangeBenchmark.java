@@ -19,19 +19,23 @@ import org.apache.spark.SparkContext;
  */
 final class ExchangeBenchmark {
   private static final int STAGES = 10;
-  private static final int ROUNDS = 9;
+  private static final int ROUNDS = 5;
 
   private enum Way {
-    DRIVER("1g", Integer.MAX_VALUE),
-    ONE_HOP("0", Integer.MAX_VALUE),
-    TWO_HOPS("0", 0);
+    DRIVER("1g", Integer.MAX_VALUE, 1),
+    ONE_HOP("0", Integer.MAX_VALUE, 1),
+    TWO_HOPS("0", 0, 1),
+    /** Needs as many workers as lanes, and is otherwise the same as two hops. */
+    TWO_HOPS_BY_WAY_OF_THE_NEXT_STAGE("0", 0, 2);
 
     final String driverBytes;
     final int directPeers;
+    final int stagesAhead;
 
-    Way(String driverBytes, int directPeers) {
+    Way(String driverBytes, int directPeers, int stagesAhead) {
       this.driverBytes = driverBytes;
       this.directPeers = directPeers;
+      this.stagesAhead = stagesAhead;
     }
   }
 
@@ -62,10 +66,12 @@ final class ExchangeBenchmark {
             .conf()
             .set("spark.deltaforge.exchange.driverBytes", way.driverBytes)
             .set("spark.deltaforge.exchange.directPeers", way.directPeers + "");
-        long[] before = clocks();
+        long[] before = null;
         try (Couriers couriers = new Couriers(runner, lanes, load)) {
-          for (int stage = 0; stage < STAGES; stage++) {
-            couriers.run(stage, stage + 1);
+          // The stages before the first delivery are not timed.
+          for (int stage = 0; stage < way.stagesAhead + STAGES; stage++) {
+            before = stage == way.stagesAhead ? clocks() : before;
+            couriers.run(stage, stage + way.stagesAhead);
           }
         }
         long[] after = clocks();
