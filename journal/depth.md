@@ -29,7 +29,7 @@ The leader waited for an eighth of the last run's time after the last acknowledg
 The pause is for a client that sends a few batches in a row. But it delays every waiting batch for the sake of one that may not come, so beyond 64 batches it now shrinks in proportion, down to 0.1 s.
 The price is that an upload which begins over 0.1 s after a thousand others have all ended gets a run of its own.
 
-PAUSE_RESULT
+In warm ticks of 1,000 uploads on one machine, the run used to start 0.6 to 1.0 s after the last acknowledgement. In three ticks it now started within 0.1 s of it.
 
 ## One hop or two for 125 homes
 
@@ -46,7 +46,8 @@ A home has one core, so the 23 ms are also wall time, which pays for part of the
 ## Fewer stages
 
 A first hop used to be a Spark stage of its own. But much mail passes over a stage. In `webindex` the maps send to the sums, and the stage of the hot keys lies between them, with tasks of 5 ms.
-The tasks of such a stage now make the first hop besides their own work (`Transit`). That takes two of a tick's 12 or 13 Spark stages away, and 250 tasks.
+The tasks of such a stage now make the first hop besides their own work (`Transit`). At full size that should take two of a tick's 12 or 13 Spark stages away, and 250 tasks.
+In our ticks on one machine, where only one stage of hot keys ran, it took the tasks from 1,125 to 1,000.
 It applies if the stage has a task in every lane, and every lane has a home to itself. Otherwise a relay runs as before.
 
 On 12 executor processes, with blocks of 10 KB, in the last two of three repeats:
