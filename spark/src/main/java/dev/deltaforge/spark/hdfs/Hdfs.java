@@ -9,6 +9,7 @@ import java.io.InterruptedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -66,6 +67,10 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
     return new InterruptedIOException("interrupted");
   }
 
+  static IOException causeOf(ExecutionException e) {
+    return e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
+  }
+
   Path resolve(String path) {
     return path.isEmpty() ? root : new Path(root + "/" + Folders.checkInside(path));
   }
@@ -77,10 +82,6 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
   Duration duration(String setting) {
     return Duration.ofMillis(
         client.getConf().getTimeDuration("deltaforge.hdfs." + setting, 0, TimeUnit.MILLISECONDS));
-  }
-
-  Duration raceReadsAfter() {
-    return Duration.ofMillis(client.getClient().getConf().getHedgedReadThresholdMillis());
   }
 
   List<LocatedBlock> blocks(String path, long from, long length) throws IOException {

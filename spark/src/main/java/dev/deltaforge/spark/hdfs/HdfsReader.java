@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.hdfs;
 
+import dev.deltaforge.spark.hdfs.HedgedReads.Unreadable;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.OpenFile;
@@ -9,7 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
@@ -28,24 +28,20 @@ final class HdfsReader implements OpenFile {
   private static final long PAUSE_MILLIS = 250;
 
   private final Hdfs hdfs;
+  private final HedgedReads hedged;
   private final String path;
-  private volatile DFSInputStream in;
+  private volatile LocatedFile in;
 
-  /**
-   * Whether the last read was so slow that it was raced. A stream would go on asking the same
-   * replica first, even a dead one. A new stream gets them in a new order, with silent ones last.
-   */
-  private volatile boolean stalled;
-
-  HdfsReader(Hdfs hdfs, String path) {
+  HdfsReader(Hdfs hdfs, HedgedReads hedged, String path) {
     this.hdfs = hdfs;
+    this.hedged = hedged;
     this.path = path;
     try {
       try {
-        in = hdfs.open(path);
+        reopen();
       } catch (FileNotFoundException perhapsStale) {
         confirmedBlocks(0, 1);
-        in = hdfs.open(path);
+        reopen();
       }
     } catch (IOException e) {
       throw hdfs.failure("open", path, e);
@@ -55,21 +51,16 @@ final class HdfsReader implements OpenFile {
   @Override
   public void read(long position, byte[] into, int offset, int length) {
     try {
-      if (stalled) {
-        stalled = false;
-        reopen();
-      }
-      long start = System.nanoTime();
-      readFrom(in, position, into, offset, length);
-      if (System.nanoTime() - start >= hdfs.raceReadsAfter().toNanos()) {
-        stalled = true;
-      }
-    } catch (IOException first) {
       try {
+        readFrom(in, position, into, offset, length);
+      } catch (IOException first) {
+        if (Thread.currentThread().isInterrupted()) {
+          throw first;
+        }
         persist(position, into, offset, length);
-      } catch (IOException e) {
-        throw hdfs.failure("read", path, e);
       }
+    } catch (IOException e) {
+      throw hdfs.failure("read", path, e);
     }
   }
 
@@ -93,15 +84,19 @@ final class HdfsReader implements OpenFile {
       } catch (IOException e) {
         List<LocatedBlock> now = confirmedBlocks(position, length);
         if (now.stream().anyMatch(LocatedBlock::isCorrupt)
-            || failsOnlyItsChecksum(position, length)) {
+            || (e instanceof Unreadable all && all.isCorrupt)) {
           throw new DamagedFileException(path, "all replicas of byte " + position + " are corrupt");
         }
-        if (!Folders.isDerived(path)) {
+        Set<String> before = heartbeatsOf(atFirst);
+        boolean areSilent =
+            now.stream().anyMatch(block -> before.containsAll(heartbeatsOf(List.of(block))));
+        // The NameNode hears the holders and this machine does not, so another should read this.
+        boolean isCutOff = !areSilent && e instanceof Unreadable all && all.isOutOfReach;
+        if (!Folders.isDerived(path) || isCutOff) {
           throw e;
         }
         if (System.nanoTime() - deadline > 0) {
-          Set<String> before = heartbeatsOf(atFirst);
-          if (now.stream().anyMatch(block -> before.containsAll(heartbeatsOf(List.of(block))))) {
+          if (areSilent) {
             throw new DamagedFileException(path, "all replicas of byte " + position + " are lost");
           }
           throw e;
@@ -112,44 +107,22 @@ final class HdfsReader implements OpenFile {
   }
 
   /** The old stream is not closed: others may be reading it, and it holds no connection. */
-  private DFSInputStream reopen() throws IOException {
-    DFSInputStream fresh = hdfs.open(path);
+  private LocatedFile reopen() throws IOException {
+    LocatedFile fresh = new LocatedFile(hdfs, hedged, path);
     in = fresh;
     return fresh;
   }
 
-  /** When all replicas fail their checksums, HDFS's client suspects itself and tells nobody. */
-  private boolean failsOnlyItsChecksum(long position, int length) {
-    String absolute = hdfs.absolute(path);
-    try (DFSInputStream unchecked = hdfs.client().getClient().open(absolute, length, false);
-        DFSInputStream checked = hdfs.open(path)) {
-      return canRead(unchecked, position, length)
-          && !canRead(checked, position, length)
-          && canRead(unchecked, position, length);
-    } catch (IOException noVerdict) {
-      return false;
-    }
-  }
-
-  private static boolean canRead(DFSInputStream from, long position, int length) {
-    try {
-      from.readFully(position, new byte[length]);
-      return true;
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
-  private void readFrom(DFSInputStream from, long position, byte[] into, int offset, int length)
+  private void readFrom(LocatedFile from, long position, byte[] into, int offset, int length)
       throws IOException {
-    if (position + length > from.getFileLength()) {
+    if (position + length > from.length()) {
       // A deposed NameNode may have given the length of a file that was still being written.
       if (confirmedBlocks(position + length - 1, 1).stream()
           .noneMatch(block -> block.getStartOffset() + block.getBlockSize() >= position + length)) {
         throw new DamagedFileException(path, "it ends before byte " + (position + length));
       }
     }
-    from.readFully(position, into, offset, length);
+    from.read(position, into, offset, length);
   }
 
   private List<LocatedBlock> confirmedBlocks(long from, int length) {

@@ -37,11 +37,13 @@ final class HdfsStorage implements Storage {
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
   private final Callers callers = new Callers(threads);
   private final Pipelines pipelines = new Pipelines();
+  private final HedgedReads reads;
   private final HedgedWrites hedged;
 
   HdfsStorage(String location, Configuration settings) {
     hdfs = Hdfs.connect(location, settings);
-    hedged = new HedgedWrites(hdfs, threads, pipelines);
+    reads = new HedgedReads(hdfs, threads);
+    hedged = new HedgedWrites(hdfs, threads, pipelines, reads);
   }
 
   @Override
@@ -56,7 +58,7 @@ final class HdfsStorage implements Storage {
 
   @Override
   public OpenFile open(String path) {
-    return new HdfsReader(hdfs, path);
+    return new HdfsReader(hdfs, reads, path);
   }
 
   @Override

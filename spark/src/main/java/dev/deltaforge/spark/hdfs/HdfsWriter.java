@@ -1,20 +1,29 @@
 package dev.deltaforge.spark.hdfs;
 
-import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.spark.hdfs.HedgedWrites.Then;
 import dev.deltaforge.store.io.NewFile;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.apache.hadoop.fs.Options;
 
-/** A new file. Its first 4 MiB are held back, so that their write can be hedged. */
+/**
+ * A new file, which is written in pieces. Each piece is held until every DataNode has it, so that
+ * its write can be hedged. The caller fills the next piece meanwhile.
+ */
 final class HdfsWriter implements NewFile {
-  private static final int SMALL_BYTES = 4 << 20;
+  private static final int FIRST_PIECE_BYTES = 4 << 20;
+  private static final int LATER_PIECE_BYTES = 2 << 20;
 
   private final Hdfs hdfs;
   private final HedgedWrites hedged;
   private final String path;
-  private RowWriter held = new RowWriter();
-  private SyncedFile large;
+  private byte[] held = {};
+  private int heldBytes;
+
+  /** The open file with all earlier pieces. It is null before the first, and after the last. */
+  private CompletableFuture<SyncedFile> sent;
 
   HdfsWriter(Hdfs hdfs, HedgedWrites hedged, String path) {
     this.hdfs = hdfs;
@@ -24,36 +33,32 @@ final class HdfsWriter implements NewFile {
 
   @Override
   public void write(byte[] bytes, int offset, int length) {
-    if (large == null && length <= SMALL_BYTES - held.length()) {
-      held.writeBytes(bytes, offset, offset + length);
-      return;
-    }
-    int first = large == null ? SMALL_BYTES - held.length() : 0;
-    try {
-      if (large == null) {
-        held.writeBytes(bytes, offset, offset + first);
-        large = hedged.writeInTurn(path, held.bytes(), held.length(), Then.WRITE_ON);
-        held = null;
+    for (int done = 0; done < length; ) {
+      int room = (sent == null ? FIRST_PIECE_BYTES : LATER_PIECE_BYTES) - heldBytes;
+      if (room == 0) {
+        sendPiece();
+      } else {
+        int more = Math.min(room, length - done);
+        hold(bytes, offset + done, more);
+        done += more;
       }
-      large.write(bytes, offset + first, length - first);
-    } catch (IOException e) {
-      throw hdfs.failure("write", path, e);
     }
   }
 
   @Override
   public void finish() {
     try {
-      String written;
-      if (large == null) {
-        written = hedged.writeInTurn(path, held.bytes(), held.length(), Then.FINISH).path();
+      SyncedFile whole;
+      if (sent == null) {
+        whole = hedged.writeInTurn(path, held, heldBytes, Then.FINISH);
       } else {
-        large.finish();
-        written = large.path();
+        SyncedFile open = awaitSent();
+        sent = null;
+        whole = hedged.extend(path, open, held, heldBytes, Then.FINISH);
       }
-      if (!written.equals(path)) {
+      if (!whole.path().equals(path)) {
         // The slow first attempt loses its file, or finds the name taken: it cannot harm this one.
-        hdfs.rename(written, path, Options.Rename.OVERWRITE);
+        hdfs.rename(whole.path(), path, Options.Rename.OVERWRITE);
       }
     } catch (IOException e) {
       throw hdfs.failure("finish", path, e);
@@ -62,8 +67,42 @@ final class HdfsWriter implements NewFile {
 
   @Override
   public void close() {
-    if (large != null) {
-      large.abandon();
+    if (sent != null) {
+      sent.thenAccept(SyncedFile::abandon);
+    }
+  }
+
+  /** Most files are small, so the first piece's buffer grows as needed. */
+  private void hold(byte[] bytes, int offset, int length) {
+    if (length > held.length - heldBytes) {
+      held = Arrays.copyOf(held, Math.min(FIRST_PIECE_BYTES, 2 * heldBytes + length));
+    }
+    System.arraycopy(bytes, offset, held, heldBytes, length);
+    heldBytes += length;
+  }
+
+  private void sendPiece() {
+    try {
+      sent =
+          sent == null
+              ? CompletableFuture.completedFuture(
+                  hedged.writeInTurn(path, held, heldBytes, Then.WRITE_ON))
+              : hedged.extendInBackground(path, awaitSent(), held, heldBytes);
+    } catch (IOException e) {
+      throw hdfs.failure("write", path, e);
+    }
+    // An attempt that lost may still be reading the old buffer.
+    held = new byte[LATER_PIECE_BYTES];
+    heldBytes = 0;
+  }
+
+  private SyncedFile awaitSent() throws IOException {
+    try {
+      return sent.get();
+    } catch (ExecutionException e) {
+      throw Hdfs.causeOf(e);
+    } catch (InterruptedException e) {
+      throw Hdfs.interrupted();
     }
   }
 }

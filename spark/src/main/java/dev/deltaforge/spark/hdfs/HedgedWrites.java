@@ -1,44 +1,50 @@
 package dev.deltaforge.spark.hdfs;
 
+import dev.deltaforge.spark.hdfs.WriteRace.CatchUp;
+import dev.deltaforge.spark.hdfs.WriteRace.Piece;
 import dev.deltaforge.store.io.Folders;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.hadoop.fs.FileAlreadyExistsException;
+import java.util.function.BooleanSupplier;
 
 /**
- * Writes small files and the start of large ones, and races a slow write against a twin under
+ * Writes small files and the pieces of large ones, and races a slow write against a twin under
  * another name. HDFS adds five seconds for each DataNode to a pipeline's deadline, and no setting
  * takes them away; a twin gets a new pipeline, and soon one without the DataNode that the NameNode
  * no longer hears from. A pipeline across a missing link stalls in the same way, though each of its
  * DataNodes is well.
  *
+ * <p>The twin of a later piece first copies the earlier ones from the stalled file, so a writer
+ * never holds more than two pieces.
+ *
  * <p>When HDFS is merely busy, twins would only make it busier. So few writes run at a time, and
  * slow means slow against the recent ones.
  */
 final class HedgedWrites {
-  private static final int MOST_ATTEMPTS = 5;
   private static final int WRITES_AT_ONCE = 32;
-  private static final int SLOW_FACTOR = 5;
+  private static final int COPIES_AT_ONCE = 8;
+  private static final int COPIED_BYTES_A_MILLI = 64 << 10;
 
   private final Hdfs hdfs;
   private final Executor threads;
   private final Pipelines pipelines;
   private final Semaphore turns = new Semaphore(WRITES_AT_ONCE, true);
   private final AtomicLong usualMillis = new AtomicLong();
+  private final AtomicLong usualLaterMillis = new AtomicLong();
+  private final Semaphore copies = new Semaphore(COPIES_AT_ONCE, true);
+  private final HedgedReads reads;
+  private final long leastPatienceMillis;
 
-  HedgedWrites(Hdfs hdfs, Executor threads, Pipelines pipelines) {
+  HedgedWrites(Hdfs hdfs, Executor threads, Pipelines pipelines, HedgedReads reads) {
+    leastPatienceMillis = hdfs.duration("hedge-write-after").toMillis();
+    this.reads = reads;
     this.pipelines = pipelines;
     this.hdfs = hdfs;
     this.threads = threads;
@@ -87,92 +93,47 @@ final class HedgedWrites {
     return file;
   }
 
+  /**
+   * Adds a piece to an open file, which the caller must not use again. Returns the file that holds
+   * all its bytes and the piece: the same one, or a twin in the folder of {@code path}.
+   */
+  SyncedFile extend(String path, SyncedFile open, byte[] bytes, int length, Then then)
+      throws IOException {
+    Prefix prefix = open.written();
+    // Such a piece may wait for a whole block to be synced, and its twin has the prefix to copy.
+    long patience = 2 * leastPatienceMillis + prefix.length() / COPIED_BYTES_A_MILLI;
+    return new WriteRace(hdfs, threads, path, new Piece(bytes, length, then), usualLaterMillis)
+        .run(() -> open, (twin, wanted) -> copy(prefix, twin, wanted), patience);
+  }
+
+  /** As {@link #extend}, for a piece that is not the last. Returns at once. */
+  CompletableFuture<SyncedFile> extendInBackground(
+      String path, SyncedFile open, byte[] bytes, int length) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return extend(path, open, bytes, length, Then.WRITE_ON);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        threads);
+  }
+
   /** Only the first attempt asks for the {@code favoured} DataNodes. */
   private SyncedFile race(
       String path, byte[] bytes, int length, Then then, List<InetSocketAddress> favoured)
       throws IOException {
-    CompletionService<Boolean> attempts = new ExecutorCompletionService<>(threads);
-    CompletableFuture<SyncedFile> winner = new CompletableFuture<>();
-    long leastPatience = hdfs.duration("hedge-write-after").toMillis();
-    int started = 0;
-    int failed = 0;
-    try {
-      while (true) {
-        if (started < MOST_ATTEMPTS) {
-          String name = started++ == 0 ? path : stagingName(path);
-          boolean isTwin = !name.equals(path);
-          List<InetSocketAddress> nodes = isTwin ? List.of() : favoured;
-          attempts.submit(() -> attempt(name, isTwin, nodes, bytes, length, then, winner));
-        }
-        long patience = Math.max(leastPatience, SLOW_FACTOR * usualMillis.get());
-        Future<Boolean> ended = attempts.poll(patience, TimeUnit.MILLISECONDS);
-        try {
-          if (ended != null) {
-            ended.get();
-            return winner.join();
-          }
-        } catch (ExecutionException e) {
-          if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {
-            giveUp(winner);
-            throw e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
-          }
-        }
-      }
-    } catch (InterruptedException e) {
-      giveUp(winner);
-      throw Hdfs.interrupted();
-    }
+    return new WriteRace(hdfs, threads, path, new Piece(bytes, length, then), usualMillis)
+        .run(() -> new SyncedFile(hdfs, path, favoured), CatchUp.NOTHING, leastPatienceMillis);
   }
 
-  /** Attempts that end later then abandon their own files. */
-  private void giveUp(CompletableFuture<SyncedFile> winner) {
-    if (!winner.cancel(false)) {
-      threads.execute(winner.join()::abandon);
-    }
-  }
-
-  /** Returns whether it won. Only one does, and only that one's file is left open. */
-  private boolean attempt(
-      String name,
-      boolean isTwin,
-      List<InetSocketAddress> favoured,
-      byte[] bytes,
-      int length,
-      Then then,
-      CompletableFuture<SyncedFile> winner)
-      throws IOException {
-    long start = System.nanoTime();
-    SyncedFile file = new SyncedFile(hdfs, name, favoured);
-    boolean useful = false;
+  private void copy(Prefix prefix, SyncedFile twin, BooleanSupplier wanted) throws IOException {
+    copies.acquireUninterruptibly();
     try {
-      file.write(bytes, 0, length);
-      if (then == Then.FINISH) {
-        file.finish();
-      } else {
-        file.flush();
-      }
-      useful = winner.complete(file);
-      if (useful) {
-        long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
-        usualMillis.updateAndGet(usual -> (7 * usual + millis) / 8);
-      }
-      return useful;
-    } catch (FileNotFoundException vanished) {
-      // It may never have been journalled. If its folder is gone, the next attempt is refused.
-      throw new IOException("the file vanished while it was written", vanished);
+      prefix.copyTo(twin, hdfs, reads, wanted);
     } finally {
-      if (!useful) {
-        file.abandon();
-        if (isTwin) {
-          hdfs.client().delete(hdfs.resolve(name), false);
-        }
-      }
+      copies.release();
     }
-  }
-
-  /** Returns whether the name is taken or its folder is gone, which no other pipeline can mend. */
-  private static boolean isRefusal(Throwable failure) {
-    return failure instanceof FileNotFoundException
-        || failure instanceof FileAlreadyExistsException;
   }
 }

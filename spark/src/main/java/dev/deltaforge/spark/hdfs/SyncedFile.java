@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
 
 /**
@@ -20,6 +21,7 @@ final class SyncedFile {
   private final Hdfs hdfs;
   private final String path;
   private final long failoversBefore = CountedFailovers.count();
+  private final CRC32C checksum = new CRC32C();
   private final FSDataOutputStream out;
 
   /** Asks for the {@code favoured} DataNodes, if there are any. */
@@ -35,7 +37,13 @@ final class SyncedFile {
   }
 
   void write(byte[] bytes, int offset, int length) throws IOException {
+    checksum.update(bytes, offset, length);
     out.write(bytes, offset, length);
+  }
+
+  /** Describes all that has been written. Others can read it after a {@link #flush}. */
+  Prefix written() {
+    return new Prefix(path, out.getPos(), checksum.getValue());
   }
 
   /** Returns once every DataNode of the pipeline has all that was written. */
