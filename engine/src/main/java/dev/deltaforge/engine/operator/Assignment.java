@@ -3,7 +3,6 @@ package dev.deltaforge.engine.operator;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
-import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
 import java.util.List;
@@ -31,7 +30,7 @@ public record Assignment(
     boolean full,
     Map<String, List<Segment>> saved,
     Map<String, List<BlobFile>> blobs,
-    Map<String, Map<Integer, Part>> parts,
+    Map<String, Map<Integer, Slice>> parts,
     Set<String> replaced,
     Map<String, Timeline> timelines,
     Map<String, long[]> spreadKeys,

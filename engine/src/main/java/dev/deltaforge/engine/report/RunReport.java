@@ -87,6 +87,10 @@ public record RunReport(
           seconds(times[times.length - 1]),
           steps);
     }
+
+    public StageReport named(String other) {
+      return new StageReport(other, wallS, cpuS, tasks, medianTaskS, slowestTaskS, steps);
+    }
   }
 
   /** Converts to seconds, rounded to a tenth of a millisecond. */

@@ -23,10 +23,21 @@ public final class Outcome {
   private final TaskCounts tasks;
   private final Prelude prelude;
 
-  /** The cost of a stage that came before the plan's own, as a rollback's does. */
+  /**
+   * The cost of stages that came before those that made the state: a rollback's, or those of a
+   * start that was given up for one on more lanes.
+   */
   public record Prelude(
-      RunReport.StageReport stage, TaskCounts tasks, long bytesRead, long bytesWritten) {
-    private static final Prelude NONE = new Prelude(null, TaskCounts.NONE, 0, 0);
+      List<RunReport.StageReport> stages, TaskCounts tasks, long bytesRead, long bytesWritten) {
+    private static final Prelude NONE = new Prelude(List.of(), TaskCounts.NONE, 0, 0);
+
+    private Prelude followedBy(Prelude later) {
+      return new Prelude(
+          Stream.concat(stages.stream(), later.stages.stream()).toList(),
+          tasks.plus(later.tasks),
+          bytesRead + later.bytesRead,
+          bytesWritten + later.bytesWritten);
+    }
   }
 
   /** {@code kept} is the part of {@code state} that the run inherited. */
@@ -60,9 +71,9 @@ public final class Outcome {
     return new Outcome(State.EMPTY, merged, choice, tally, tasks, prelude);
   }
 
-  /** Returns the same outcome, whose report also counts an earlier stage. */
+  /** Returns the same outcome, whose report also counts earlier stages. */
   public Outcome after(Prelude earlier) {
-    return new Outcome(kept, state, choice, tally, tasks, earlier);
+    return new Outcome(kept, state, choice, tally, tasks, earlier.followedBy(prelude));
   }
 
   public List<Table> tables(Graph graph) {
@@ -79,7 +90,7 @@ public final class Outcome {
 
   public RunReport report(long version, long inputVersion, Duration wall, Machines machines) {
     List<RunReport.StageReport> stages =
-        Stream.concat(Stream.ofNullable(prelude.stage()), tally.stages().stream()).toList();
+        Stream.concat(prelude.stages().stream(), tally.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
     return new RunReport(
         version,

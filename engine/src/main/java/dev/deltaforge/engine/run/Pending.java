@@ -3,6 +3,7 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.operator.Timeline;
+import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -83,21 +84,20 @@ public record Pending(
    * Returns the parts that each lane is to read: by input, and then by their place in its order.
    * Superseded parts are left out, unless a record is or may be in quarantine.
    */
-  Map<Integer, Map<String, Map<Integer, Part>>> byLane(Runner runner, Lanes lanes, State base) {
-    Map<Integer, Map<String, Map<Integer, Part>>> byLane = new HashMap<>();
+  Map<Integer, Map<String, Map<Integer, Slice>>> byLane(Runner runner, Lanes lanes, State base) {
+    Map<Integer, Map<String, Map<Integer, Slice>>> byLane = new HashMap<>();
+    Readings readings = new Readings(runner, lanes, lines() > 2 * Sets.recordsIn(base));
     timelines.forEach(
         (input, timeline) -> {
           boolean needsAll =
               !timeline.marks().isEmpty() || base.digest(Sets.quarantined(input)).rows() > 0;
           int first = needsAll ? 0 : timeline.supersededParts();
           List<Part> inOrder = needsAll ? allParts(input) : parts.get(input);
-          int[] readers = runner.readers(inOrder.stream().map(Part::spot).toList(), lanes.count());
-          for (int part = 0; part < inOrder.size(); part++) {
-            byLane
-                .computeIfAbsent(readers[part], lane -> new HashMap<>())
-                .computeIfAbsent(input, name -> new TreeMap<>())
-                .put(first + part, inOrder.get(part));
-          }
+          readings
+              .deal(inOrder, first)
+              .forEach(
+                  (lane, own) ->
+                      byLane.computeIfAbsent(lane, none -> new HashMap<>()).put(input, own));
         });
     return byLane;
   }

@@ -57,6 +57,7 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker
             wish.isFull());
     Choice choice = wish;
     Optional<Width> wider;
+    Outcome.Prelude givenUp;
     try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), tracker)) {
       wider = width.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
       if (wider.isEmpty()) {
@@ -71,8 +72,9 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker
       if (wider.isEmpty()) {
         return stages.apply(choice, costs);
       }
+      givenUp = stages.givenUp();
     }
-    return compute(base, pending, choice, destination, wider.get());
+    return compute(base, pending, choice, destination, wider.get()).after(givenUp);
   }
 
   /** Estimates what the maps will read, if the changed lines are as long as the average line. */

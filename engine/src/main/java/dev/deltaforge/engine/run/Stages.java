@@ -4,6 +4,7 @@ import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.report.RunReport.StageReport;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Stage;
@@ -59,6 +60,13 @@ final class Stages implements AutoCloseable {
       taught = Forecast.recordIn(taught, tasks.pending(), tally.changes().work.mappedBytes());
     }
     return new Outcome(start, taught, choice, tally, workflow.counts());
+  }
+
+  /** Returns what the stages so far have cost, for a run that starts again without them. */
+  Outcome.Prelude givenUp() {
+    List<StageReport> stages =
+        tally.stages().stream().map(it -> it.named(it.name() + " (before a restart)")).toList();
+    return new Outcome.Prelude(stages, workflow.counts(), tally.bytesRead(), 0);
   }
 
   @Override

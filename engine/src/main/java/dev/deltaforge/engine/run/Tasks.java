@@ -2,6 +2,7 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.operator.Assignment;
+import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
@@ -28,7 +29,7 @@ record Tasks(
     Thresholds thresholds,
     Lanes lanes,
     Pending pending,
-    Map<Integer, Map<String, Map<Integer, Part>>> partsByLane,
+    Map<Integer, Map<String, Map<Integer, Slice>>> partsByLane,
     Destination destination,
     State base,
     long salt,
@@ -36,9 +37,9 @@ record Tasks(
   private static final int MOST_FILES_READ_IN_PLACE = 256;
 
   List<StageTask> of(int stage, BitSet lanesWithBlocks, boolean handsOver) {
-    Map<Integer, Map<String, Map<Integer, Part>>> parts =
+    Map<Integer, Map<String, Map<Integer, Slice>>> parts =
         stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane : Map.of();
-    Map<String, Map<Integer, Part>> partsOfAll =
+    Map<String, Map<Integer, Slice>> partsOfAll =
         stage == Plan.SIEVE || stage == Plan.MAP ? partsReadInPlace() : Map.of();
     BitSet busy = (BitSet) lanesWithBlocks.clone();
     if (stage == Plan.SCAN) {
@@ -88,21 +89,22 @@ record Tasks(
    * Returns the parts whose records are so large that the maps read them where they lie. Any task
    * may open all of their files, so there is a limit to those.
    */
-  private Map<String, Map<Integer, Part>> partsReadInPlace() {
-    Map<String, Map<Integer, Part>> chosen = new HashMap<>();
+  private Map<String, Map<Integer, Slice>> partsReadInPlace() {
+    Map<String, Map<Integer, Slice>> chosen = new HashMap<>();
     Set<String> files = new HashSet<>();
-    for (Map<String, Map<Integer, Part>> ofLane : new TreeMap<>(partsByLane).values()) {
+    for (Map<String, Map<Integer, Slice>> ofLane : new TreeMap<>(partsByLane).values()) {
       for (String input : new TreeSet<>(ofLane.keySet())) {
         ofLane
             .get(input)
             .forEach(
-                (ordinal, part) -> {
+                (ordinal, slice) -> {
+                  Part part = slice.part();
                   String file = part.bodies().file();
                   if (part.hasPlainBodies()
                       && part.rawBytes() >= thresholds.blobs().inPlaceBytes() * part.lines()
                       && (files.contains(file) || files.size() < MOST_FILES_READ_IN_PLACE)) {
                     files.add(file);
-                    chosen.computeIfAbsent(input, name -> new HashMap<>()).put(ordinal, part);
+                    chosen.computeIfAbsent(input, name -> new HashMap<>()).put(ordinal, slice);
                   }
                 });
       }

@@ -51,7 +51,7 @@ public interface Runner extends AutoCloseable {
   /** Starts a sequence of stages, whose tasks run {@code job}'s code. */
   Workflow open(JobCode job, int lanes);
 
-  /** Returns the names of the other processes that are ready to run its tasks, for display. */
+  /** Returns the names of the other processes that are ready to run its tasks, if any. */
   default List<String> workers() {
     return List.of();
   }

@@ -20,6 +20,8 @@ import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads from whichever replica of a block answers. Each time that a read has waited for a while,
@@ -31,6 +33,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  * ignore interrupts, so that a cancelled task keeps its core.
  */
 final class HedgedReads {
+  private static final Logger LOG = LoggerFactory.getLogger(HedgedReads.class);
   private static final Duration SUSPICION = Duration.ofSeconds(30);
 
   /** No replica could be read. */
@@ -114,18 +117,24 @@ final class HedgedReads {
   private Queue<DatanodeInfo> suspectsLast(DatanodeInfo[] holders) {
     Queue<DatanodeInfo> order = new ArrayDeque<>();
     List<DatanodeInfo> suspects = new ArrayList<>();
-    long now = System.nanoTime();
     for (DatanodeInfo holder : holders) {
-      Long overtaken = overtakenNanos.get(holder.getXferAddr());
-      (overtaken != null && now - overtaken < SUSPICION.toNanos() ? suspects : order).add(holder);
+      (isSuspect(holder) ? suspects : order).add(holder);
     }
     order.addAll(suspects);
     return order;
   }
 
+  private boolean isSuspect(DatanodeInfo holder) {
+    Long overtaken = overtakenNanos.get(holder.getXferAddr());
+    return overtaken != null && System.nanoTime() - overtaken < SUSPICION.toNanos();
+  }
+
   private void noteWinner(DatanodeInfo winner, List<DatanodeInfo> asked) {
     overtakenNanos.remove(winner.getXferAddr());
     for (DatanodeInfo overtaken : asked.subList(0, asked.indexOf(winner))) {
+      if (!isSuspect(overtaken)) {
+        LOG.info("DataNode {} failed or is slow. Reading from {} instead.", overtaken.getXferAddr(), winner.getXferAddr());
+      }
       overtakenNanos.put(overtaken.getXferAddr(), System.nanoTime());
     }
   }

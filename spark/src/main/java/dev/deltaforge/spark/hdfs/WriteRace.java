@@ -14,6 +14,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes one piece of a file. Whenever all attempts so far are slow, or one fails, it starts a twin
@@ -21,6 +23,7 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
  * One thread runs a race, once.
  */
 final class WriteRace {
+  private static final Logger LOG = LoggerFactory.getLogger(WriteRace.class);
   private static final int MOST_ATTEMPTS = 5;
   private static final int SLOW_FACTOR = 5;
 
@@ -56,6 +59,7 @@ final class WriteRace {
       throws IOException {
     CompletionService<Boolean> attempts = new ExecutorCompletionService<>(threads);
     attempts.submit(() -> attempt(first, CatchUp.NOTHING));
+    long start = System.nanoTime();
     int failed = 0;
     try {
       for (int started = 1; ; ) {
@@ -64,7 +68,12 @@ final class WriteRace {
         try {
           if (ended != null) {
             ended.get();
-            return winner.join();
+            SyncedFile file = winner.join();
+            if (started > 1) {
+              long millis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start);
+              LOG.info("A write to {} took {} attempts and {} ms.", path, started, millis);
+            }
+            return file;
           }
         } catch (ExecutionException e) {
           if (++failed == MOST_ATTEMPTS || isRefusal(e.getCause())) {

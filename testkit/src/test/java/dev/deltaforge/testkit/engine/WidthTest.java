@@ -6,6 +6,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
@@ -73,6 +74,20 @@ class WidthTest {
   }
 
   @Test
+  void theReportOfARunThatMovesCountsWhatItDidBefore() {
+    RunReport report = recrawl(PAGES / 2);
+
+    assertThat(report.stages().stream().map(RunReport.StageReport::name))
+        .startsWith(
+            "scan pages (before a restart)",
+            "sieve pages (before a restart)",
+            "scan pages",
+            "sieve pages");
+    assertThat(report.tasks().total())
+        .isEqualTo(report.stages().stream().mapToInt(RunReport.StageReport::tasks).sum());
+  }
+
+  @Test
   void aBigRecrawlHasNoLaneForAWorkerThatIsAway(@TempDir Path folder) {
     Store store = Drivers.newStore(folder, 16);
     LongToIntFunction lanes = bytes -> bytes > SMALL_RUN ? ALL - 1 : ALL;
@@ -107,13 +122,15 @@ class WidthTest {
         new Page(page.id(), page.first(), page.links(), HexFormat.of().formatHex(noise)));
   }
 
-  private void recrawl(int changed) {
+  private RunReport recrawl(int changed) {
     List<Change> lines =
         new ArrayList<>(Pages.range(0, changed, page -> Change.upsert(page.relinked())));
     lines.addAll(Pages.range(changed, PAGES, Change::upsert));
     driver.submit("pages", lines);
-    assertThat(driver.run(Mode.INCREMENTAL).changedRecords()).isEqualTo(changed);
+    RunReport report = driver.run(Mode.INCREMENTAL);
+    assertThat(report.changedRecords()).isEqualTo(changed);
     driver.checkAgainstRerun();
+    return report;
   }
 
   private <R extends Serializable> R countFetches(int stage, Task<R> task, TaskContext context) {

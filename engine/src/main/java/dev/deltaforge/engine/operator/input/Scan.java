@@ -8,7 +8,8 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.store.error.DamagedFileException;
-import dev.deltaforge.store.model.Part;
+import dev.deltaforge.engine.operator.Slice;
+import dev.deltaforge.store.sorted.SegmentCursor;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import java.nio.ByteBuffer;
@@ -58,9 +59,9 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
         .parts()
         .getOrDefault(input, Map.of())
         .forEach(
-            (ordinal, part) -> {
+            (ordinal, slice) -> {
               try {
-                scan(ordinal, part, step);
+                scan(ordinal, slice, step);
               } catch (DamagedFileException e) {
                 // A snapshot is the way to get past a damaged batch. Superseded lines decide only
                 // whether a record that the snapshot brings again stays aside.
@@ -78,12 +79,17 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
     step.send(sieve, out, 1);
   }
 
-  private void scan(int ordinal, Part part, Step step) {
+  private void scan(int ordinal, Slice slice, Step step) {
     int keyStart = Parts.HEADER;
     RowReader in = new RowReader();
     RowWriter out = new RowWriter();
     int here = step.assignment().lanes().first(step.assignment().lane());
-    for (Cursor line = step.reader().cursor(part.index()); line.next(); ) {
+    SegmentCursor line = step.reader().cursor(slice.part().index());
+    for (long number = slice.first(); number < slice.end(); number++) {
+      if (!(number == slice.first() && number > 0 ? seek(line, number) : line.next())) {
+        throw new DamagedFileException(
+            slice.part().index().file(), "a part lacks its line " + number);
+      }
       key.skip(in.reset(line.row(), keyStart));
       Step.begin(out).writeBytes(line.row(), keyStart, in.position());
       step.route(out, out.length());
@@ -93,5 +99,11 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
       out.writeBytes(line.row(), in.position(), line.length());
       step.send(sieve, out, 1);
     }
+  }
+
+  private static boolean seek(SegmentCursor lines, long number) {
+    RowWriter header = new RowWriter();
+    Parts.start(header, (int) number);
+    return lines.seek(header.bytes(), Parts.HEADER) >= Parts.HEADER;
   }
 }
