@@ -156,7 +156,8 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
           results.stream().flatMap(it -> it.written().stream()).toList();
       long wrote = written.stream().mapToLong(RestoreTask.Written::bytes).sum();
       return new Restored(
-          written, Optional.of(new Outcome.Prelude(List.of(stage), workflow.counts(), read, wrote)));
+          written,
+          Optional.of(new Outcome.Prelude(List.of(stage), workflow.counts(), read, wrote)));
     }
   }
 

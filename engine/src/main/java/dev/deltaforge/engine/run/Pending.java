@@ -2,8 +2,8 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Lanes;
-import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.engine.operator.Slice;
+import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -17,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**

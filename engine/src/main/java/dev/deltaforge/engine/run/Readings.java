@@ -64,7 +64,9 @@ record Readings(Runner runner, Lanes lanes, boolean mostLinesAreNew) {
         : List.of(Slice.whole(part));
   }
 
-  /** An uncompressed file that is kept as it came passes too, but its parts are too small to cut. */
+  /**
+   * An uncompressed file that is kept as it came passes too, but its parts are too small to cut.
+   */
   private static boolean isArchive(Part part) {
     return part.original() != null;
   }

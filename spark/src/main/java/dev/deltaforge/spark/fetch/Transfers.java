@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.spark.storage.ShuffleBlockBatchId;
 import org.slf4j.Logger;
@@ -98,14 +99,40 @@ final class Transfers {
   /** Has a helper keep a replica of an output of this executor, and returns it if one did. */
   Optional<Peer> replicate(int shuffle, long attempt, long[] partitionBytes)
       throws InterruptedException {
+    long bytes = LongStream.of(partitionBytes).sum();
+    if (bytes > SLOW_BYTES_A_SECOND) {
+      probeHelpers(shuffle, attempt, partitionBytes, bytes);
+    }
     var all = new ShuffleBlockBatchId(shuffle, attempt, 0, partitionBytes.length);
     Errand errand = new Errand(self.get(), all, LongStream.of(partitionBytes).boxed().toList());
+    return askHelpers(errand, bytes).map(end -> end.way().peer());
+  }
+
+  /**
+   * Has a helper fetch the smallest block of an output, so that one with both links whole is asked
+   * first for the replica. A needless hedge of the probe costs little, so it need not wait long.
+   */
+  private void probeHelpers(int shuffle, long attempt, long[] partitionBytes, long bytes)
+      throws InterruptedException {
+    int smallest =
+        IntStream.range(0, partitionBytes.length)
+            .filter(partition -> partitionBytes[partition] > 0)
+            .boxed()
+            .min(Comparator.comparingLong(partition -> partitionBytes[partition]))
+            .orElseThrow();
+    if (partitionBytes[smallest] <= Math.min(SLOW_BYTES_A_SECOND, bytes / 8)) {
+      var block = new ShuffleBlockBatchId(shuffle, attempt, smallest, smallest + 1);
+      askHelpers(new Errand(self.get(), block, List.of()), partitionBytes[smallest])
+          .ifPresent(end -> end.download().discard());
+    }
+  }
+
+  private Optional<End> askHelpers(Errand errand, long bytes) throws InterruptedException {
     List<Way> ways = new ArrayList<>();
     peers.helpers().forEach(helper -> ways.add(new ThroughHelper(transport, helper, errand, null)));
-    Race race = newRace(LongStream.of(partitionBytes).sum());
-    Optional<Way> winner = race.run(ways, () -> true).map(End::way);
-    winner.ifPresent(way -> suspectOvertaken(ways, way, overtaken -> false));
-    return winner.map(Way::peer);
+    Optional<End> winner = newRace(bytes).run(ways, () -> true);
+    winner.ifPresent(end -> suspectOvertaken(ways, end.way(), overtaken -> false));
+    return winner;
   }
 
   /** Returns the direct ways and then the detours, but those through suspects last. */

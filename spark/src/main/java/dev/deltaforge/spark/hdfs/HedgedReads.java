@@ -133,7 +133,10 @@ final class HedgedReads {
     overtakenNanos.remove(winner.getXferAddr());
     for (DatanodeInfo overtaken : asked.subList(0, asked.indexOf(winner))) {
       if (!isSuspect(overtaken)) {
-        LOG.info("DataNode {} failed or is slow. Reading from {} instead.", overtaken.getXferAddr(), winner.getXferAddr());
+        LOG.info(
+            "DataNode {} failed or is slow. Reading from {} instead.",
+            overtaken.getXferAddr(),
+            winner.getXferAddr());
       }
       overtakenNanos.put(overtaken.getXferAddr(), System.nanoTime());
     }

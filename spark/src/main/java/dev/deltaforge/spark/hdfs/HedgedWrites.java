@@ -31,6 +31,9 @@ final class HedgedWrites {
   private static final int WRITES_AT_ONCE = 32;
   private static final int COPIES_AT_ONCE = 8;
   private static final int COPIED_BYTES_A_MILLI = 64 << 10;
+  private static final Duration DETOUR = Duration.ofSeconds(30);
+
+  private record Detour(List<InetSocketAddress> nodes, long foundNanos) {}
 
   private final Hdfs hdfs;
   private final Executor threads;
@@ -41,6 +44,7 @@ final class HedgedWrites {
   private final Semaphore copies = new Semaphore(COPIES_AT_ONCE, true);
   private final HedgedReads reads;
   private final long leastPatienceMillis;
+  private volatile Detour detour;
 
   HedgedWrites(Hdfs hdfs, Executor threads, Pipelines pipelines, HedgedReads reads) {
     leastPatienceMillis = hdfs.duration("hedge-write-after").toMillis();
@@ -79,7 +83,7 @@ final class HedgedWrites {
   /** Returns the file that holds the bytes: {@code path}, or a twin in its folder. */
   SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
     if (then == Then.WRITE_ON) {
-      return race(path, bytes, length, then, List.of());
+      return beginLarge(path, bytes, length);
     }
     Pipeline pipeline = pipelines.take(path, length);
     long start = System.nanoTime();
@@ -118,6 +122,20 @@ final class HedgedWrites {
           }
         },
         threads);
+  }
+
+  /**
+   * Large files take new pipelines, so that disks fill evenly. But a writer whose first attempt has
+   * just lost may be missing many links, so for a while it keeps to the pipeline that won.
+   */
+  private SyncedFile beginLarge(String path, byte[] bytes, int length) throws IOException {
+    Detour last = detour;
+    boolean isRecent = last != null && System.nanoTime() - last.foundNanos() < DETOUR.toNanos();
+    SyncedFile file = race(path, bytes, length, Then.WRITE_ON, isRecent ? last.nodes() : List.of());
+    if (!file.path().equals(path)) {
+      detour = new Detour(file.pipeline(), System.nanoTime());
+    }
+    return file;
   }
 
   /** Only the first attempt asks for the {@code favoured} DataNodes. */

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 
 /**
  * One write of one file, through one pipeline. Each DataNode syncs each block as it ends, which
@@ -61,6 +63,13 @@ final class SyncedFile {
     } catch (IOException e) {
       return List.of();
     }
+  }
+
+  /** Returns the DataNodes that an open file is being written to, in order, or none. */
+  List<InetSocketAddress> pipeline() {
+    DatanodeInfo[] nodes =
+        out.getWrappedStream() instanceof DFSOutputStream plain ? plain.getPipeline() : null;
+    return nodes == null ? List.of() : Stream.of(nodes).map(Pipeline::addressOf).toList();
   }
 
   String path() {

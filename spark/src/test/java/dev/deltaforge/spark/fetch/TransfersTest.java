@@ -21,6 +21,7 @@ import org.apache.spark.network.buffer.NioManagedBuffer;
 import org.apache.spark.network.client.StreamCallbackWithID;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.ShuffleBlockBatchId;
+import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,38 @@ class TransfersTest {
         .isPresent();
 
     assertThat(peers.helpers()).endsWith(HELPERS.get(0));
+  }
+
+  @Test
+  void aLargeReplicaIsAskedOnlyOfAHelperThatHasJustFetchedFromThisExecutor() throws Exception {
+    faults.put(new Link(READER, HELPERS.get(0)), Fault.SILENT);
+    faults.put(new Link(HELPERS.get(1), READER), Fault.SILENT);
+    Queue<Peer> askedToKeep = new ConcurrentLinkedQueue<>();
+    Transport wire =
+        new Wire(READER) {
+          @Override
+          public void upload(Peer to, BlockId block, byte[] bytes) throws IOException {
+            if (Utils.<Errand>deserialize(bytes).isReplica()) {
+              askedToKeep.add(to);
+            } else {
+              super.upload(to, block, bytes);
+            }
+          }
+
+          @Override
+          public Download fetch(Peer from, BlockId block, File into) throws IOException {
+            byte[] done = {(byte) Status.DONE.ordinal()};
+            return askedToKeep.contains(from)
+                ? new Download(new NioManagedBuffer(ByteBuffer.wrap(done)), null)
+                : super.fetch(from, block, into);
+          }
+        };
+    long[] partitionBytes = {0, 100 << 20, BLOCK.length};
+
+    assertThat(new Transfers(() -> READER, wire, peers, threads).replicate(0, 0, partitionBytes))
+        .contains(HELPERS.get(2));
+
+    assertThat(askedToKeep).containsExactly(HELPERS.get(2));
   }
 
   private byte[] fetch(Peer... holders) throws IOException, InterruptedException {

@@ -24,9 +24,14 @@ import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeFaultInjector;
 import org.apache.hadoop.hdfs.server.datanode.DataNodeTestUtils;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer.OrderAnnotation;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,16 +41,28 @@ import org.junit.jupiter.api.io.TempDir;
  * link. The client's own deadlines are so long here that only a hedge can end a call.
  */
 @Timeout(value = 120, threadMode = ThreadMode.SEPARATE_THREAD)
+@TestMethodOrder(OrderAnnotation.class)
 class SilentDataNodesIT {
   private static final int MIB = 1 << 20;
+  private static MiniHdfs hdfs;
 
   private final CompletableFuture<Void> thaw = new CompletableFuture<>();
-  private MiniHdfs hdfs;
   private Storage storage;
 
-  @BeforeEach
-  void start(@TempDir Path folder) throws IOException {
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
     hdfs = new MiniHdfs(folder, 5);
+  }
+
+  @AfterAll
+  static void stop() {
+    hdfs.close();
+  }
+
+  @BeforeEach
+  void connect() {
+    hdfs.client.set("deltaforge.hdfs.hedge-read-after", "250ms");
+    hdfs.client.set("deltaforge.hdfs.hedge-write-after", "1500ms");
     hdfs.client.set("dfs.client.socket-timeout", "600000");
     hdfs.client.set("dfs.datanode.socket.write.timeout", "600000");
     hdfs.client.set("deltaforge.hdfs.lost-after", "10m");
@@ -58,15 +75,19 @@ class SilentDataNodesIT {
   }
 
   @AfterEach
-  void stop() {
+  void mend() {
     thaw.complete(null);
     DataNodeFaultInjector.set(new DataNodeFaultInjector());
+    silenceHeartbeats(false);
+    storage.delete(List.of("input", "state"));
     storage.close();
-    hdfs.close();
   }
 
-  /** If each newly opened file forgot them, the two would be asked some 60 times. */
+  /**
+   * If each newly opened file forgot them, the two would be asked some 60 times. They stay down.
+   */
   @Test
+  @Order(Integer.MAX_VALUE)
   void readGetsPastTwoSilentReplicasAndOtherReadersThenAskThemLast() throws IOException {
     byte[] bytes = write("input/file", 10);
     var holders = blocksOf("input/file").get(0).getLocations();
@@ -158,13 +179,17 @@ class SilentDataNodesIT {
     var holder = hdfs.cluster.getDataNode(block.getLocations()[0].getIpcPort());
     var nameNode = hdfs.cluster.getNamesystem(0).getBlockManager();
     // Or the NameNode might replace the replica, and forget it, between two looks.
-    hdfs.cluster
-        .getDataNodes()
-        .forEach(node -> DataNodeTestUtils.setHeartbeatsDisabledForTests(node, true));
+    silenceHeartbeats(true);
     hdfs.cluster.corruptReplica(holder, block.getBlock());
 
     while (nameNode.getCorruptReplicas(block.getBlock().getLocalBlock()) == null) {
       assertThat(read("input/file", bytes.length)).isEqualTo(bytes);
+    }
+  }
+
+  private static void silenceHeartbeats(boolean silent) {
+    for (var node : hdfs.cluster.getDataNodes()) {
+      DataNodeTestUtils.setHeartbeatsDisabledForTests(node, silent);
     }
   }
 
