@@ -70,7 +70,7 @@ and the first run waits up to 10 s for those. At first it waited so long for eac
 
 - The aim is 1.5 times a healthy run with 5% of the machines damaged. With 17% we measured 1.4, and with 25% about 2.4, on runs so short that a few fixed waits decide them.
 - A slow machine made a run three times as long. Its task is speculated only after three times the median, and here each worker has one task in a stage.
-- Only the first 4 MiB of an HDFS file are hedged. A later block whose pipeline crosses a missing link waits for HDFS's own deadline.
+- Only the first 4 MiB of an HDFS file were hedged. [Since changed](full-runs.md), as is the rule for speculation in large runs.
 - A worker that nobody can reach finishes its task without a replica. The readers find that out later, and the task is then run again.
 - A replica that is lost is not made again.
 - `full-runs` does not damage a worker's links to the driver or the NameNodes. The campaigns cut a worker off from all others at once.

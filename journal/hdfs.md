@@ -33,7 +33,7 @@ Hadoop's dead-node detector was not tried: hedged reads and the NameNode's list 
 That was wrong for a file that is open already. When a worker was destroyed among 16, a stand-in lost a second at every read of such a file, for five
 seconds a file: a raced read succeeds, so the stream never learns, and asks the dead replica first again. Now a read that was raced makes the next one open the file
 anew. In `HdfsFaultsIT`, 600 reads asked a silent replica 140 times before; now they must stay under 60, and 15 is the mean to expect. Telling every task which hosts the driver has
-lost was not built, as the NameNode knows it about two seconds later.
+lost was not built, as the NameNode knows it about two seconds later. ([Since changed](full-runs.md#reads): we now hedge reads ourselves.)
 
 ## Damage or outage
 
