@@ -5,7 +5,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 
 /**
  * One write of one file, through one pipeline. Each DataNode syncs each block as it ends, which
@@ -20,6 +23,7 @@ final class SyncedFile {
   private final Hdfs hdfs;
   private final String path;
   private final long failoversBefore = CountedFailovers.count();
+  private final CRC32C checksum = new CRC32C();
   private final FSDataOutputStream out;
 
   /** Asks for the {@code favoured} DataNodes, if there are any. */
@@ -35,7 +39,13 @@ final class SyncedFile {
   }
 
   void write(byte[] bytes, int offset, int length) throws IOException {
+    checksum.update(bytes, offset, length);
     out.write(bytes, offset, length);
+  }
+
+  /** Describes all that has been written. Others can read it after a {@link #flush}. */
+  Prefix written() {
+    return new Prefix(path, out.getPos(), checksum.getValue());
   }
 
   /** Returns once every DataNode of the pipeline has all that was written. */
@@ -53,6 +63,13 @@ final class SyncedFile {
     } catch (IOException e) {
       return List.of();
     }
+  }
+
+  /** Returns the DataNodes that an open file is being written to, in order, or none. */
+  List<InetSocketAddress> pipeline() {
+    DatanodeInfo[] nodes =
+        out.getWrappedStream() instanceof DFSOutputStream plain ? plain.getPipeline() : null;
+    return nodes == null ? List.of() : Stream.of(nodes).map(Pipeline::addressOf).toList();
   }
 
   String path() {
