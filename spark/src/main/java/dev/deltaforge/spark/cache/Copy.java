@@ -56,10 +56,14 @@ final class Copy {
   void put(long page, byte[] bytes, int offset, int length) throws IOException {
     write(ByteBuffer.wrap(bytes, offset, length), slot(page) + HEADER_BYTES);
     int checksum = checksum(page, bytes, offset, length);
-    write(ByteBuffer.allocate(HEADER_BYTES).putInt(length).putInt(checksum).flip(), slot(page));
     synchronized (this) {
-      long held = heldBytes(channel) + HEADER_BYTES + length;
-      write(ByteBuffer.allocate(HEADER_BYTES).putLong(held).flip(), 0);
+      // The warmer skips a copy that seems whole, so neither holes nor repeated pages may count.
+      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+      int before = fill(channel, header, slot(page)) ? header.getInt(0) : 0;
+      int added = before > 0 && before <= PAGE_BYTES ? length - before : HEADER_BYTES + length;
+      write(header.clear().putInt(length).putInt(checksum).flip(), slot(page));
+      long held = Math.max(0, countedBytes(channel)) + added;
+      write(header.clear().putLong(held).flip(), 0);
     }
     soundLengths.merge(page, length, Math::max);
   }
@@ -102,9 +106,13 @@ final class Copy {
   }
 
   private static long heldBytes(FileChannel channel) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    long held = fill(channel, header, 0) ? header.getLong(0) : 0;
+    long held = countedBytes(channel);
     return held <= 0 ? channel.size() : Math.min(held, channel.size());
+  }
+
+  private static long countedBytes(FileChannel channel) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    return fill(channel, header, 0) ? header.getLong(0) : 0;
   }
 
   private static boolean fill(FileChannel channel, ByteBuffer bytes, long position)
