@@ -30,6 +30,13 @@ record EngineFiles(FileSystem files, ClassLoader loader) implements FileSystem {
     }
   }
 
+  @Override
+  public void prefetch(String path, int length) {
+    try (var unused = ContextLoader.set(loader)) {
+      files.prefetch(path, length);
+    }
+  }
+
   private record Writer(NewFile file, ClassLoader loader) implements NewFile {
     @Override
     public void write(byte[] bytes, int offset, int length) {

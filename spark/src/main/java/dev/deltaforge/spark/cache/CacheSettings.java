@@ -16,6 +16,8 @@ import org.apache.spark.SparkConf;
  */
 public record CacheSettings(
     Optional<Path> chosenFolder, long capacityBytes, long lookupCacheBytes) {
+  private static final long PREFETCH_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   /** Reads them from the process's environment, or else from the application's settings. */
   public static CacheSettings of(SparkConf conf) {
     Optional<String> folder =
@@ -38,7 +40,7 @@ public record CacheSettings(
       return storage;
     }
     CacheFolder folder = new CacheFolder(folder(), capacityBytes);
-    return new CachedFiles(storage, storeId, folder, CacheSettings::isWrittenByRuns);
+    return new CachedFiles(new PrefetchedFiles(storage, PREFETCH_BYTES), storeId, folder, CacheSettings::isWrittenByRuns);
   }
 
   private static boolean isWrittenByRuns(String path) {

@@ -44,6 +44,13 @@ public final class CachedFiles implements FileSystem {
         : store.open(path);
   }
 
+  @Override
+  public void prefetch(String path, int length) {
+    if (!worthKeeping.test(path)) {
+      store.prefetch(path, length);
+    }
+  }
+
   /** Returns whether about the first so many bytes of a file are in the cache. */
   public boolean holds(String path, long length) {
     return folder.heldBytes(name(path)) >= length;

@@ -11,4 +11,10 @@ public interface FileSystem {
 
   /** Opens a finished file. */
   OpenFile open(String path);
+
+  /**
+   * Hints that the first {@code length} bytes of a finished file will soon be read. It neither
+   * waits nor fails, and may do nothing.
+   */
+  default void prefetch(String path, int length) {}
 }

@@ -52,6 +52,7 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
   @Override
   public void run(Cursor nothing, Step step) {
     Timeline timeline = step.assignment().timeline(input);
+    SmallUploads.prefetch(input, step);
     if (step.assignment().lane() == 0) {
       timeline.marks().keySet().forEach(marked -> sendBare(HexFormat.of().parseHex(marked), step));
     }

@@ -1,0 +1,153 @@
+package dev.deltaforge.spark.cache;
+
+import dev.deltaforge.store.io.FileSystem;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.spark.util.ThreadUtils;
+
+/**
+ * Reads hinted files into memory, many at a time. They stay there for later stages, until they are
+ * too old or newer ones need the room. If a prefetch fails or is late, its readers go to the store
+ * as they would have without it, so every error that they see is their own. Thread-safe.
+ */
+final class PrefetchedFiles implements FileSystem {
+  private static final int FILES_AT_ONCE = 32;
+  private static final int IDLE_THREAD_SECONDS = 60;
+
+  /** It counts from the hint, so any number of stuck prefetches delay a task by this at most. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Duration LIFE = Duration.ofSeconds(15);
+
+  private record Prefetch(Future<byte[]> bytes, int length, long hintNanos) {
+    long nanosLeftOf(Duration span) {
+      return hintNanos + span.toNanos() - System.nanoTime();
+    }
+  }
+
+  private final FileSystem store;
+  private final long budgetBytes;
+  private final ExecutorService threads =
+      ThreadUtils.newDaemonCachedThreadPool("prefetch", FILES_AT_ONCE, IDLE_THREAD_SECONDS);
+  private final Map<String, Prefetch> oldestFirst = new LinkedHashMap<>();
+  private long heldBytes;
+
+  PrefetchedFiles(FileSystem store, long budgetBytes) {
+    this.store = store;
+    this.budgetBytes = budgetBytes;
+  }
+
+  @Override
+  public NewFile create(String path) {
+    return store.create(path);
+  }
+
+  @Override
+  public OpenFile open(String path) {
+    Prefetch prefetch = find(path);
+    return prefetch == null ? store.open(path) : new Reader(path, prefetch);
+  }
+
+  @Override
+  public synchronized void prefetch(String path, int length) {
+    if (length <= budgetBytes && find(path) == null) {
+      trimTo(budgetBytes - length);
+      Future<byte[]> bytes = threads.submit(() -> load(path, length));
+      oldestFirst.put(path, new Prefetch(bytes, length, System.nanoTime()));
+      heldBytes += length;
+    }
+  }
+
+  private byte[] load(String path, int length) {
+    try (OpenFile file = store.open(path)) {
+      byte[] bytes = new byte[length];
+      file.read(0, bytes, 0, length);
+      return bytes;
+    }
+  }
+
+  private synchronized Prefetch find(String path) {
+    trimTo(budgetBytes);
+    return oldestFirst.get(path);
+  }
+
+  /** Drops the files that are too old, and then the oldest until the rest fit. */
+  private void trimTo(long bytes) {
+    while (!oldestFirst.isEmpty()) {
+      var oldest = oldestFirst.entrySet().iterator().next();
+      if (heldBytes <= bytes && oldest.getValue().nanosLeftOf(LIFE) > 0) {
+        return;
+      }
+      drop(oldest.getKey());
+    }
+  }
+
+  private synchronized void drop(String path) {
+    Prefetch dropped = oldestFirst.remove(path);
+    if (dropped != null) {
+      dropped.bytes().cancel(false);
+      heldBytes -= dropped.length();
+    }
+  }
+
+  /** Opens the real file only for bytes that the prefetch does not deliver. */
+  private final class Reader implements OpenFile {
+    private final String path;
+    private Prefetch prefetch;
+    private OpenFile original;
+
+    Reader(String path, Prefetch prefetch) {
+      this.path = path;
+      this.prefetch = prefetch;
+    }
+
+    @Override
+    public synchronized void read(long position, byte[] into, int offset, int length) {
+      byte[] bytes = prefetch != null && position + length <= prefetch.length() ? await() : null;
+      if (bytes != null) {
+        System.arraycopy(bytes, (int) position, into, offset, length);
+        return;
+      }
+      if (original == null) {
+        original = store.open(path);
+      }
+      original.read(position, into, offset, length);
+    }
+
+    @Override
+    public synchronized boolean distrust() {
+      drop(path);
+      boolean wasPrefetched = prefetch != null;
+      prefetch = null;
+      return (original != null && original.distrust()) || wasPrefetched;
+    }
+
+    @Override
+    public synchronized void close() {
+      if (original != null) {
+        original.close();
+      }
+    }
+
+    /** Returns the prefetched bytes, or null. */
+    private byte[] await() {
+      try {
+        return prefetch.bytes().get(prefetch.nanosLeftOf(PATIENCE), TimeUnit.NANOSECONDS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return null;
+      } catch (ExecutionException | TimeoutException | CancellationException failedOrLate) {
+        return null;
+      }
+    }
+  }
+}
