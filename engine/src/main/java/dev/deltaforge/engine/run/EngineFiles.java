@@ -46,6 +46,13 @@ record EngineFiles(FileSystem files, ClassLoader loader) implements FileSystem {
     }
 
     @Override
+    public void endWriting() {
+      try (var unused = ContextLoader.set(loader)) {
+        file.endWriting();
+      }
+    }
+
+    @Override
     public void finish() {
       try (var unused = ContextLoader.set(loader)) {
         file.finish();

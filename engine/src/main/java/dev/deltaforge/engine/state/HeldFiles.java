@@ -72,6 +72,13 @@ public final class HeldFiles implements FileSystem {
     }
 
     @Override
+    public void endWriting() {
+      if (stored != null) {
+        stored.endWriting();
+      }
+    }
+
+    @Override
     public void finish() {
       if (stored == null) {
         finished.put(path, held.toArray());

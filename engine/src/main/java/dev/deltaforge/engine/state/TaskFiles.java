@@ -47,8 +47,11 @@ public final class TaskFiles implements AutoCloseable {
         fileOf(set), Sets.isPrecious(set) ? Layout.BULKY : Layout.PROBED, segmentBytes);
   }
 
-  /** Makes all finished segments durable. */
+  /** Makes all finished segments durable. On HDFS the files are sent side by side. */
   public void finish() {
+    if (byPlace.size() > 1) {
+      byPlace.values().forEach(SegmentFile::endWriting);
+    }
     byPlace.values().forEach(SegmentFile::finish);
   }
 

@@ -39,6 +39,11 @@ final class WrittenThrough implements NewFile {
   }
 
   @Override
+  public void endWriting() {
+    original.endWriting();
+  }
+
+  @Override
   public void finish() {
     original.finish();
     finished = true;

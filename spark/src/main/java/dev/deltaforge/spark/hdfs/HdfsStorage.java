@@ -53,7 +53,7 @@ final class HdfsStorage implements Storage {
 
   @Override
   public NewFile create(String path) {
-    return new HdfsWriter(hdfs, hedged, path);
+    return new HdfsWriter(hdfs, hedged, threads, path);
   }
 
   @Override

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import org.apache.hadoop.fs.Options;
 
 /**
@@ -18,6 +20,7 @@ final class HdfsWriter implements NewFile {
 
   private final Hdfs hdfs;
   private final HedgedWrites hedged;
+  private final ExecutorService threads;
   private final String path;
   private byte[] held = {};
   private int heldBytes;
@@ -25,7 +28,11 @@ final class HdfsWriter implements NewFile {
   /** The open file with all earlier pieces. It is null before the first, and after the last. */
   private CompletableFuture<SyncedFile> sent;
 
-  HdfsWriter(Hdfs hdfs, HedgedWrites hedged, String path) {
+  /** The write of a one-piece file, if it goes on in the background. */
+  private Future<?> finishing;
+
+  HdfsWriter(Hdfs hdfs, HedgedWrites hedged, ExecutorService threads, String path) {
+    this.threads = threads;
     this.hdfs = hdfs;
     this.hedged = hedged;
     this.path = path;
@@ -45,8 +52,32 @@ final class HdfsWriter implements NewFile {
     }
   }
 
+  /** A file of many pieces has mostly been sent by now, and is left to {@link #finish}. */
+  @Override
+  public void endWriting() {
+    if (sent == null && finishing == null) {
+      finishing = threads.submit(this::sendRest);
+    }
+  }
+
   @Override
   public void finish() {
+    if (finishing == null) {
+      sendRest();
+      return;
+    }
+    try {
+      finishing.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : hdfs.failure("finish", path, Hdfs.causeOf(e));
+    } catch (InterruptedException e) {
+      throw hdfs.failure("finish", path, Hdfs.interrupted());
+    }
+  }
+
+  private void sendRest() {
     try {
       SyncedFile whole;
       if (sent == null) {
@@ -67,6 +98,9 @@ final class HdfsWriter implements NewFile {
 
   @Override
   public void close() {
+    if (finishing != null) {
+      finishing.cancel(true);
+    }
     if (sent != null) {
       sent.thenAccept(SyncedFile::abandon);
     }

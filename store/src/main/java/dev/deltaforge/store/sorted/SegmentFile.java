@@ -59,6 +59,14 @@ public final class SegmentFile implements AutoCloseable {
     return size;
   }
 
+  /** Says that nothing more will be appended. See {@link NewFile#endWriting}. */
+  public synchronized void endWriting() {
+    if (file != null) {
+      flush();
+      file.endWriting();
+    }
+  }
+
   /** Makes the finished segments durable. */
   public synchronized void finish() {
     if (file != null) {
