@@ -5,6 +5,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import org.apache.spark.SparkConf;
 
@@ -17,6 +18,7 @@ import org.apache.spark.SparkConf;
 public record CacheSettings(
     Optional<Path> chosenFolder, long capacityBytes, long lookupCacheBytes) {
   private static final long PREFETCH_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final Duration PREFETCH_PATIENCE = Duration.ofSeconds(2);
 
   /** Reads them from the process's environment, or else from the application's settings. */
   public static CacheSettings of(SparkConf conf) {
@@ -40,7 +42,8 @@ public record CacheSettings(
       return storage;
     }
     CacheFolder folder = new CacheFolder(folder(), capacityBytes);
-    return new CachedFiles(new PrefetchedFiles(storage, PREFETCH_BYTES), storeId, folder, CacheSettings::isWrittenByRuns);
+    FileSystem files = new PrefetchedFiles(storage, PREFETCH_BYTES, PREFETCH_PATIENCE);
+    return new CachedFiles(files, storeId, folder, CacheSettings::isWrittenByRuns);
   }
 
   private static boolean isWrittenByRuns(String path) {

@@ -23,10 +23,8 @@ final class PrefetchedFiles implements FileSystem {
   private static final int FILES_AT_ONCE = 32;
   private static final int IDLE_THREAD_SECONDS = 60;
 
-  /** It counts from the hint, so any number of stuck prefetches delay a task by this at most. */
-  private static final Duration PATIENCE = Duration.ofSeconds(2);
-
-  private static final Duration LIFE = Duration.ofSeconds(15);
+  /** A file is kept for so many times the patience, which outlasts the stages that read it. */
+  private static final int LIFE_IN_PATIENCES = 8;
 
   private record Prefetch(Future<byte[]> bytes, int length, long hintNanos) {
     long nanosLeftOf(Duration span) {
@@ -36,12 +34,20 @@ final class PrefetchedFiles implements FileSystem {
 
   private final FileSystem store;
   private final long budgetBytes;
+  private final Duration patience;
   private final ExecutorService threads =
       ThreadUtils.newDaemonCachedThreadPool("prefetch", FILES_AT_ONCE, IDLE_THREAD_SECONDS);
   private final Map<String, Prefetch> oldestFirst = new LinkedHashMap<>();
   private long heldBytes;
 
-  PrefetchedFiles(FileSystem store, long budgetBytes) {
+  /**
+   * Wraps {@code store}.
+   *
+   * @param patience how long readers wait for a prefetch. It counts from the hint, so any number of
+   *     stuck prefetches delay a task by this much at most
+   */
+  PrefetchedFiles(FileSystem store, long budgetBytes, Duration patience) {
+    this.patience = patience;
     this.store = store;
     this.budgetBytes = budgetBytes;
   }
@@ -84,7 +90,8 @@ final class PrefetchedFiles implements FileSystem {
   private void trimTo(long bytes) {
     while (!oldestFirst.isEmpty()) {
       var oldest = oldestFirst.entrySet().iterator().next();
-      if (heldBytes <= bytes && oldest.getValue().nanosLeftOf(LIFE) > 0) {
+      if (heldBytes <= bytes
+          && oldest.getValue().nanosLeftOf(patience.multipliedBy(LIFE_IN_PATIENCES)) > 0) {
         return;
       }
       drop(oldest.getKey());
@@ -141,7 +148,7 @@ final class PrefetchedFiles implements FileSystem {
     /** Returns the prefetched bytes, or null. */
     private byte[] await() {
       try {
-        return prefetch.bytes().get(prefetch.nanosLeftOf(PATIENCE), TimeUnit.NANOSECONDS);
+        return prefetch.bytes().get(prefetch.nanosLeftOf(patience), TimeUnit.NANOSECONDS);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         return null;

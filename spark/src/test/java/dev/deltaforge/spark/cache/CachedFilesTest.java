@@ -62,6 +62,25 @@ class CachedFilesTest {
     assertThat(remote.bytesRead).hasValue(2 * Copy.PAGE_BYTES + 12_345);
   }
 
+  /** A lookup begins at a file's end, and may come before the warmer. */
+  @Test
+  void aFileIsHeldOnlyOnceAllItsPagesAre() {
+    write(remote, "a", CONTENT);
+    CachedFiles files = process();
+
+    read(files, "a", CONTENT.length - 1, 1);
+    assertThat(files.holds("a", CONTENT.length)).isFalse();
+
+    // Each of these reads misses its first page, and fetches all the later ones again.
+    for (int page = 15; page > 0; page--) {
+      read(files, "a", page * Copy.PAGE_BYTES, CONTENT.length - page * Copy.PAGE_BYTES);
+    }
+    assertThat(files.holds("a", CONTENT.length)).isFalse();
+
+    read(files, "a", 0, 1);
+    assertThat(files.holds("a", CONTENT.length)).isTrue();
+  }
+
   @Test
   void readsPastTheEndAndOfMissingFilesAreDamage() {
     write(process(), "a", CONTENT);
@@ -176,7 +195,7 @@ class CachedFilesTest {
   }
 
   /** Returns the files as a newly started process sees them. */
-  private FileSystem process() {
+  private CachedFiles process() {
     return new CachedFiles(
         remote, "store", new CacheFolder(cache, 100 * MIB), path -> !path.equals("batch"));
   }

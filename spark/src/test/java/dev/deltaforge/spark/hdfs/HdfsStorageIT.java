@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.store.Fixtures;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.SharedFiles;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.Spot;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.StorageContract;
@@ -53,6 +55,17 @@ class HdfsStorageIT extends StorageContract {
 
       assertThat(holders.get(0)).isEmpty();
       assertThat(holders.get(1)).contains("127.0.0.1");
+    }
+  }
+
+  @Test
+  void aWriteThatFailsInTheBackgroundFailsItsFinish() {
+    try (Storage storage = connect();
+        NewFile file = storage.create("missing/file")) {
+      file.write(new byte[10], 0, 10);
+      file.endWriting();
+
+      Fixtures.assertFails(ErrorCode.UNAVAILABLE, file::finish);
     }
   }
 

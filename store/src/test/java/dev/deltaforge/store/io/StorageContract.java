@@ -75,6 +75,25 @@ public abstract class StorageContract {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {70_000, 5_000_000})
+  void filesThatAreSentSideBySideAreWholeOnceFinished(int size) {
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    try (NewFile one = storage.create("a/one");
+        NewFile other = storage.create("a/other")) {
+      one.write(bytes, 0, size);
+      other.write(BYTES, 0, BYTES.length);
+      one.endWriting();
+      other.endWriting();
+      one.finish();
+      other.finish();
+    }
+
+    assertThat(read("a/one", 0, size)).isEqualTo(bytes);
+    assertThat(read("a/other", 0, BYTES.length)).isEqualTo(BYTES);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 70_000, 9_000_000})
   void readsAnyRangeOfWhatWasWritten(int size) {
     byte[] bytes = new byte[size];

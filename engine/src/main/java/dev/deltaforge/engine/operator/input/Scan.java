@@ -52,25 +52,23 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
   @Override
   public void run(Cursor nothing, Step step) {
     Timeline timeline = step.assignment().timeline(input);
-    SmallUploads.prefetch(input, step);
+    Map<Integer, Slice> slices = step.assignment().parts().getOrDefault(input, Map.of());
+    SmallUploads.prefetch(slices.values(), step.reader().files(), step.memoryBytes() / 8);
     if (step.assignment().lane() == 0) {
       timeline.marks().keySet().forEach(marked -> sendBare(HexFormat.of().parseHex(marked), step));
     }
-    step.assignment()
-        .parts()
-        .getOrDefault(input, Map.of())
-        .forEach(
-            (ordinal, slice) -> {
-              try {
-                scan(ordinal, slice, step);
-              } catch (DamagedFileException e) {
-                // A snapshot is the way to get past a damaged batch. Superseded lines decide only
-                // whether a record that the snapshot brings again stays aside.
-                if (ordinal >= timeline.supersededParts()) {
-                  throw e;
-                }
-              }
-            });
+    slices.forEach(
+        (ordinal, slice) -> {
+          try {
+            scan(ordinal, slice, step);
+          } catch (DamagedFileException e) {
+            // A snapshot is the way to get past a damaged batch. Superseded lines decide only
+            // whether a record that the snapshot brings again stays aside.
+            if (ordinal >= timeline.supersededParts()) {
+              throw e;
+            }
+          }
+        });
   }
 
   private void sendBare(byte[] marked, Step step) {

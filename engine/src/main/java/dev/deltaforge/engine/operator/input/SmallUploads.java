@@ -1,9 +1,10 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.engine.operator.Slice;
-import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,10 +19,10 @@ final class SmallUploads {
 
   private SmallUploads() {}
 
-  /** Asks for the files in the order of their parts, up to an eighth of the task's memory. */
-  static void prefetch(String input, Step step) {
+  /** Asks for the files in the order of their parts, up to so many bytes in all. */
+  static void prefetch(Collection<Slice> slices, FileSystem files, long budgetBytes) {
     Map<String, Long> ends = new LinkedHashMap<>();
-    for (Slice slice : step.assignment().parts().getOrDefault(input, Map.of()).values()) {
+    for (Slice slice : slices) {
       Part part = slice.part();
       for (Segment segment : List.of(part.index(), part.bodies())) {
         ends.merge(segment.file(), segment.rootOffset() + segment.rootSize(), Math::max);
@@ -31,12 +32,12 @@ final class SmallUploads {
         ends.merge(original.file(), original.start() + original.size(), Math::max);
       }
     }
-    long room = step.memoryBytes() / 8;
+    long room = budgetBytes;
     for (var file : ends.entrySet()) {
       long length = file.getValue();
       if (length <= Math.min(room, MOST_BYTES)) {
         room -= length;
-        step.reader().files().prefetch(file.getKey(), (int) length);
+        files.prefetch(file.getKey(), (int) length);
       }
     }
   }
