@@ -58,7 +58,8 @@ A gzip file that is kept as it came must be unpacked from its start, so it was o
 Storing the records again at ingest would give small parts, but would write every page once more, and make every recrawl dearer.
 So a build on a cluster now cuts an archive into up to four slices, if there are lanes for them. A later slice skips what the earlier ones read, and is shorter to make up for that.
 With 990 files on 994 workers we expect no gain on a healthy cluster, since each worker gets two halves in place of one whole. The gain is for fewer files than workers, and for
-a stalled task, whose speculative attempt starts sooner and has half as much to do. SLICES
+a stalled task, whose speculative attempt starts sooner and has half as much to do.
+One archive of 200,000 pages, on Spark with 4 cores, was fetched in 1.7 s in place of 4.4, for 4.7 core-seconds in place of 3.9. That was one run each, and the whole runs (21.5 and 20.0 s) differed by less than the noise of that host.
 
 ## Slow machines, and the third wave
 
@@ -75,6 +76,11 @@ The slow machine is 20 times slower than the others.
 
 So a run that has several waves, or leaves the homes, now speculates at twice the median. Other runs keep three times, since there a twin has a cold cache.
 A full run with a single wave is still slowed: with one of the 8 machines above behind links of 8 Mbit/s, it took 36 s before and 39 s after the changes to HDFS.
+
+On 12 workers with 4 homes, so that the new rule applied, a healthy full run took 13.8 s and `verify` 19.0. With one machine missing links and a death every 20 s they took 20.1 and 24.6.
+But with one slow machine they took 74 and 86 s. Each map's output was just under the 32 MiB from which it gets a replica, so every reader had to draw its share through the slow links.
+With `exchange.replicateAbove=8m` they took 29.7 and 26.5 s, against 18.5 and 19.7 healthy. These are single samples on a busy host. We left the default alone, as we have not measured what
+the lower one costs an incremental run, and a build of 100,000 pages a task is far above both.
 
 The third wave remains. As 2,000 is more than twice 994, some worker must do three partitions, however they are grouped into lanes. Only splitting a partition would help,
 and every operator's saved state is keyed by partition. With 4,000 partitions the simulated stage is 14 to 18% shorter, but the shuffle then has four times as many pieces, which we have not measured.

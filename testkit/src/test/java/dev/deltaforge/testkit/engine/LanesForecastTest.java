@@ -36,7 +36,12 @@ class LanesForecastTest {
 
   private static int lanesAfterChanging(int changedPages, JobDriver driver) {
     resend(driver, changedPages);
-    int lanes = driver.run(Mode.INCREMENTAL).stages().get(1).tasks();
+    int lanes =
+        driver.run(Mode.INCREMENTAL).stages().stream()
+            .filter(stage -> stage.name().equals("sieve pages"))
+            .findFirst()
+            .orElseThrow()
+            .tasks();
     driver.checkAgainstRerun();
     return lanes;
   }
