@@ -15,23 +15,27 @@ import org.apache.spark.SparkContext;
 
 /**
  * Times a stage in which every lane sends a block to every lane, on each of the exchange's ways.
- * Its arguments are an empty folder, the number of workers, and the blocks' sizes.
+ * Its arguments are an empty folder, the number of workers, that of lanes, and the blocks' sizes.
  */
 final class ExchangeBenchmark {
   private static final int STAGES = 10;
-  private static final int ROUNDS = 9;
+  private static final int ROUNDS = 5;
 
   private enum Way {
-    DRIVER("1g", Integer.MAX_VALUE),
-    ONE_HOP("0", Integer.MAX_VALUE),
-    TWO_HOPS("0", 0);
+    DRIVER("1g", Integer.MAX_VALUE, 1),
+    ONE_HOP("0", Integer.MAX_VALUE, 1),
+    TWO_HOPS("0", 0, 1),
+    /** Needs as many workers as lanes, and is otherwise the same as two hops. */
+    TWO_HOPS_BY_WAY_OF_THE_NEXT_STAGE("0", 0, 2);
 
     final String driverBytes;
     final int directPeers;
+    final int stagesAhead;
 
-    Way(String driverBytes, int directPeers) {
+    Way(String driverBytes, int directPeers, int stagesAhead) {
       this.driverBytes = driverBytes;
       this.directPeers = directPeers;
+      this.stagesAhead = stagesAhead;
     }
   }
 
@@ -40,14 +44,15 @@ final class ExchangeBenchmark {
   public static void main(String[] arguments) throws IOException {
     Path folder = Path.of(arguments[0]);
     int workers = Integer.parseInt(arguments[1]);
+    int lanes = Integer.parseInt(arguments[2]);
     try (Standalone cluster = new Standalone(folder, workers);
-        Store store = Store.create(new LocalStorage(folder.resolve("store")), workers);
+        Store store = Store.create(new LocalStorage(folder.resolve("store")), lanes);
         Runner runner = new SparkRunner(cluster.url(), store, cluster.applicationSettings())) {
-      while (runner.lanes(0, workers) < workers) {
+      while (runner.workers().size() < workers) {
         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
       }
-      for (String size : List.of(arguments).subList(2, arguments.length)) {
-        compare(runner, workers, new Load(1, Integer.parseInt(size)));
+      for (String size : List.of(arguments).subList(3, arguments.length)) {
+        compare(runner, lanes, new Load(1, Integer.parseInt(size)));
       }
     }
   }
@@ -61,10 +66,12 @@ final class ExchangeBenchmark {
             .conf()
             .set("spark.deltaforge.exchange.driverBytes", way.driverBytes)
             .set("spark.deltaforge.exchange.directPeers", way.directPeers + "");
-        long[] before = clocks();
+        long[] before = null;
         try (Couriers couriers = new Couriers(runner, lanes, load)) {
-          for (int stage = 0; stage < STAGES; stage++) {
-            couriers.run(stage, stage + 1);
+          // The stages before the first delivery are not timed.
+          for (int stage = 0; stage < way.stagesAhead + STAGES; stage++) {
+            before = stage == way.stagesAhead ? clocks() : before;
+            couriers.run(stage, stage + way.stagesAhead);
           }
         }
         long[] after = clocks();
@@ -76,7 +83,7 @@ final class ExchangeBenchmark {
     for (Way way : Way.values()) {
       long[][] own = nanos[way.ordinal()];
       System.out.printf(
-          "%d workers, blocks of %d bytes, %s: %.0f ms a stage; for each task %.1f core-ms in the driver and %.1f in the workers%n",
+          "%d lanes, blocks of %d bytes, %s: %.0f ms a stage; for each task %.1f core-ms in the driver and %.1f in the workers%n",
           lanes,
           load.blockBytes(),
           way,
