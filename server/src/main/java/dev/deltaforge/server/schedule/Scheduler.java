@@ -132,7 +132,7 @@ public final class Scheduler implements Leader {
       pendingBefore = work.seemsPending();
       long start = System.nanoTime();
       JsonNode report = run(asked.isPresent() ? asked.get().getKey() : new Order.Run(Mode.AUTO));
-      timetable.succeeded(Duration.ofNanos(System.nanoTime() - start));
+      timetable.succeeded(Duration.ofNanos(System.nanoTime() - start), pendingBefore);
       announcer.succeeded();
       result.complete(report);
     } catch (Throwable e) {

@@ -75,8 +75,11 @@ final class Timetable {
     return burst.nextLook(usual);
   }
 
-  void succeeded(Duration took) {
-    burst.runTook(took);
+  /** A run that had no batches to publish says nothing about how long the next one will take. */
+  void succeeded(Duration took, long batches) {
+    if (batches > 0) {
+      burst.runTook(took);
+    }
     retry = null;
     pendingWhenHeld = -1;
   }

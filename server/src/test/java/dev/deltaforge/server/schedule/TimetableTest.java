@@ -33,7 +33,7 @@ class TimetableTest {
                       .orElseThrow();
                 })
             .toList();
-    timetable.succeeded(Duration.ZERO);
+    timetable.succeeded(Duration.ZERO, 1);
 
     assertThat(waits).containsExactly(1, 2, 4, 30);
     assertThat(isDue(timetable, 0)).isTrue();
@@ -115,7 +115,7 @@ class TimetableTest {
   @Test
   void aBurstOfBatchesGoesIntoOneRun() {
     Timetable timetable = new Timetable(Schedule.NOW, EPOCH);
-    timetable.succeeded(Duration.ofSeconds(4));
+    timetable.succeeded(Duration.ofSeconds(4), 1);
 
     assertThat(timetable.isDue(EPOCH, () -> 1)).isFalse();
     assertThat(timetable.isDue(EPOCH.plusMillis(400), () -> 20)).isFalse();
@@ -124,9 +124,19 @@ class TimetableTest {
   }
 
   @Test
+  void aRunWithNothingPendingDoesNotSplitTheNextBurst() {
+    Timetable timetable = new Timetable(Schedule.NOW, EPOCH, () -> 100);
+    timetable.succeeded(Duration.ofSeconds(4), 1);
+    timetable.succeeded(Duration.ofMillis(10), 0);
+
+    assertThat(timetable.isDue(EPOCH, () -> 1)).isFalse();
+    assertThat(timetable.isDue(EPOCH.plusMillis(400), () -> 1)).isFalse();
+  }
+
+  @Test
   void batchesThatNeverStopComingAreRunAllTheSame() {
     Timetable timetable = new Timetable(Schedule.NOW, EPOCH);
-    timetable.succeeded(Duration.ofSeconds(4));
+    timetable.succeeded(Duration.ofSeconds(4), 1);
 
     assertThat(
             IntStream.range(1, 1000)
