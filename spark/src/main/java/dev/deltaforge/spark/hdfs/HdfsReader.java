@@ -32,6 +32,12 @@ final class HdfsReader implements OpenFile {
   private final String path;
   private volatile LocatedFile in;
 
+  /**
+   * Whether the last read was so slow that it was hedged. The next one then locates the file again,
+   * or a file that stays open would keep returning to a DataNode that the NameNode knows is dead.
+   */
+  private volatile boolean stalled;
+
   HdfsReader(Hdfs hdfs, HedgedReads hedged, String path) {
     this.hdfs = hdfs;
     this.hedged = hedged;
@@ -52,7 +58,15 @@ final class HdfsReader implements OpenFile {
   public void read(long position, byte[] into, int offset, int length) {
     try {
       try {
+        if (stalled) {
+          stalled = false;
+          reopen();
+        }
+        long start = System.nanoTime();
         readFrom(in, position, into, offset, length);
+        if (System.nanoTime() - start >= hedged.patience().toNanos()) {
+          stalled = true;
+        }
       } catch (IOException first) {
         if (Thread.currentThread().isInterrupted()) {
           throw first;

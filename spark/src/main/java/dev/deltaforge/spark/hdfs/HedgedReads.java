@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.hdfs.BlockMissingException;
@@ -74,6 +75,11 @@ final class HedgedReads {
     patience = hdfs.duration("hedge-read-after");
   }
 
+  /** Returns how long a read waits before it asks one more replica. */
+  Duration patience() {
+    return patience;
+  }
+
   /** Returns so many bytes, from a position within the block. */
   byte[] read(String path, LocatedBlock block, long position, int length) throws IOException {
     Queue<DatanodeInfo> waiting = suspectsLast(block.getLocations());
@@ -109,6 +115,8 @@ final class HedgedReads {
       }
     } catch (InterruptedException e) {
       throw Hdfs.interrupted();
+    } catch (RejectedExecutionException e) {
+      throw new IOException("the storage is closed", e);
     }
     throw new Unreadable(path, block, failures);
   }

@@ -2,6 +2,9 @@ package dev.deltaforge.spark.hdfs;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 
@@ -15,8 +18,8 @@ final class LocatedFile {
   /** How many bytes' blocks the NameNode names in one answer. */
   private final long span;
 
-  /** All blocks of a file within one span. Of a longer one, the span that was last asked for. */
-  private volatile List<LocatedBlock> blocks;
+  /** By their first bytes. Those of a file that is longer than one span are added as needed. */
+  private final NavigableMap<Long, LocatedBlock> blocks = new ConcurrentSkipListMap<>();
 
   LocatedFile(Hdfs hdfs, HedgedReads hedged, String path) throws IOException {
     this.hdfs = hdfs;
@@ -24,7 +27,9 @@ final class LocatedFile {
     this.path = path;
     in = hdfs.open(path);
     span = hdfs.client().getClient().getConf().getPrefetchSize();
-    blocks = length() > 0 && length() <= span ? in.getAllBlocks() : List.of();
+    if (length() > 0 && length() <= span) {
+      remember(in.getAllBlocks());
+    }
   }
 
   long length() {
@@ -51,22 +56,20 @@ final class LocatedFile {
   }
 
   private LocatedBlock blockAt(long position) throws IOException {
-    LocatedBlock known = among(blocks, position);
-    if (known != null || position >= length()) {
-      return known;
+    if (knownBlockAt(position) == null && position < length()) {
+      remember(hdfs.blocks(path, position, span));
     }
-    List<LocatedBlock> next = hdfs.blocks(path, position, span);
-    blocks = next;
-    return among(next, position);
+    return knownBlockAt(position);
   }
 
-  private static LocatedBlock among(List<LocatedBlock> blocks, long position) {
-    for (LocatedBlock block : blocks) {
-      long within = position - block.getStartOffset();
-      if (within >= 0 && within < block.getBlockSize()) {
-        return block;
-      }
-    }
-    return null;
+  private LocatedBlock knownBlockAt(long position) {
+    Map.Entry<Long, LocatedBlock> before = blocks.floorEntry(position);
+    return before != null && position - before.getKey() < before.getValue().getBlockSize()
+        ? before.getValue()
+        : null;
+  }
+
+  private void remember(List<LocatedBlock> located) {
+    located.forEach(block -> blocks.put(block.getStartOffset(), block));
   }
 }

@@ -8,7 +8,6 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
 import org.apache.hadoop.hdfs.MiniDFSNNTopology;
-import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.metrics2.AbstractMetric;
 import org.apache.hadoop.metrics2.MetricsRecord;
 import org.apache.hadoop.metrics2.impl.MetricsCollectorImpl;
@@ -60,17 +59,24 @@ final class MiniHdfs implements AutoCloseable {
 
   /** Returns how often the DataNodes have synced a replica. */
   long syncs() {
-    long syncs = 0;
-    for (DataNode node : cluster.getDataNodes()) {
-      MetricsCollectorImpl collector = new MetricsCollectorImpl();
-      DefaultMetricsSystem.instance()
-          .getSource(node.getMetrics().name())
-          .getMetrics(collector, true);
-      for (AbstractMetric metric : ((MetricsRecord) collector.getRecords().get(0)).metrics()) {
-        syncs += metric.name().equals("FsyncCount") ? metric.value().longValue() : 0;
-      }
+    return cluster.getDataNodes().stream()
+        .mapToLong(node -> counter(node.getMetrics().name(), "FsyncCount"))
+        .sum();
+  }
+
+  /** Returns how often the first NameNode was asked where a file's blocks are. */
+  long locateCalls() {
+    return counter("NameNodeActivity", "GetBlockLocations");
+  }
+
+  private static long counter(String source, String name) {
+    MetricsCollectorImpl collector = new MetricsCollectorImpl();
+    DefaultMetricsSystem.instance().getSource(source).getMetrics(collector, true);
+    long count = 0;
+    for (AbstractMetric metric : ((MetricsRecord) collector.getRecords().get(0)).metrics()) {
+      count += metric.name().equals(name) ? metric.value().longValue() : 0;
     }
-    return syncs;
+    return count;
   }
 
   @Override

@@ -68,6 +68,7 @@ class SilentDataNodesIT {
     hdfs.client.set("deltaforge.hdfs.lost-after", "10m");
     hdfs.client.set("deltaforge.hdfs.replicas-within", "1m");
     hdfs.client.setInt("dfs.blocksize", 3 * MIB);
+    hdfs.client.unset("dfs.client.read.prefetch.size");
     storage = hdfs.connect("store");
     storage.makeRoot();
     storage.makeFolder("input");
@@ -158,6 +159,25 @@ class SilentDataNodesIT {
     assertThat(read("input/file", bytes.length)).isEqualTo(bytes);
   }
 
+  /** With no patience, pieces have twins, and any attempt may win. */
+  @Test
+  void losersOfCloseRacesNeitherHarmTheFileNorStayBehind() throws Exception {
+    for (int size : List.of(0, 1, 4 * MIB, 4 * MIB + 1, 6 * MIB, 9 * MIB, 13 * MIB + 511)) {
+      reconnectWith("deltaforge.hdfs.hedge-write-after", "1ms");
+      storage.makeFolder("input/" + size);
+      String path = "input/" + size + "/file";
+
+      byte[] bytes = write(path, size);
+
+      assertThat(blocksOf(path)).allMatch(block -> block.getLocations().length >= 3);
+      while (storage.list("input/" + size).size() > 1) {
+        Thread.sleep(20);
+      }
+      assertThat(storage.size(path)).hasValue(size);
+      assertThat(read(path, size)).isEqualTo(bytes);
+    }
+  }
+
   /** The file is also longer than the ten blocks that the NameNode names when it is opened. */
   @Test
   void allBlocksOfALargeFileTakeThePipelineOfItsFirst() throws IOException {
@@ -169,6 +189,57 @@ class SilentDataNodesIT {
     assertThat(blocksOf("input/file").stream().map(it -> Set.of(it.getLocations())).distinct())
         .hasSize(1);
     assertThat(read("input/file", bytes.length)).isEqualTo(bytes);
+  }
+
+  @Test
+  void readsThatJumpAboutALongFileLocateEachBlockOnlyOnce() {
+    reconnectWith("deltaforge.hdfs.hedge-write-after", "5m");
+    reconnectWith("deltaforge.hdfs.hedge-read-after", "5m");
+    reconnectWith("dfs.client.read.prefetch.size", "" + 3 * MIB);
+    byte[] bytes = write("input/file", 7 * MIB);
+
+    try (OpenFile file = storage.open("input/file")) {
+      long before = hdfs.locateCalls();
+      for (int i = 0; i < 20; i++) {
+        int position = i % 2 == 0 ? i : bytes.length - i;
+        assertThat(byteAt(file, position)).isEqualTo(bytes[position]);
+      }
+      assertThat(hdfs.locateCalls() - before).isBetween(1L, 2L);
+    }
+  }
+
+  @Test
+  void fileThatStaysOpenIsLocatedAgainAfterAReadThatWasHedged() {
+    reconnectWith("deltaforge.hdfs.hedge-write-after", "5m");
+    write("input/file", 10);
+    AtomicBoolean freezeNext = new AtomicBoolean(true);
+    DataNodeFaultInjector.set(
+        new DataNodeFaultInjector() {
+          @Override
+          public void throwTooManyOpenFiles() {
+            if (freezeNext.getAndSet(false)) {
+              thaw.join();
+            }
+          }
+        });
+
+    try (OpenFile file = storage.open("input/file")) {
+      long before = hdfs.locateCalls();
+      byteAt(file, 0);
+      byteAt(file, 1);
+      assertThat(hdfs.locateCalls() - before).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void readAfterTheStorageWasClosedIsAnOutageAndNotDamage() {
+    write("state/file", 10);
+    OpenFile file = storage.open("state/file");
+    reconnectWith("deltaforge.hdfs.lost-after", "0s");
+
+    assertThatThrownBy(() -> byteAt(file, 0))
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   @Test
@@ -185,6 +256,12 @@ class SilentDataNodesIT {
     while (nameNode.getCorruptReplicas(block.getBlock().getLocalBlock()) == null) {
       assertThat(read("input/file", bytes.length)).isEqualTo(bytes);
     }
+  }
+
+  private static byte byteAt(OpenFile file, long position) {
+    byte[] one = new byte[1];
+    file.read(position, one, 0, 1);
+    return one[0];
   }
 
   private static void silenceHeartbeats(boolean silent) {
