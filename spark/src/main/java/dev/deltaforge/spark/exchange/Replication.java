@@ -13,6 +13,16 @@ import java.time.Duration;
  *     is slow to send its replica loses its task to a speculative attempt.
  */
 public record Replication(Duration after, long aboveBytes) implements Serializable {
+  private static final int LARGE_RUN_DIVISOR = 4;
+
+  /**
+   * Returns the rule for a run that has several waves or leaves the homes. There a slow worker
+   * takes task after task, and no warm cache is lost when a speculative attempt takes one away.
+   */
+  Replication forLargeRun() {
+    return new Replication(after, aboveBytes / LARGE_RUN_DIVISOR);
+  }
+
   /** Returns the rule for a stage that starts when its run has taken so long. */
   Replication forStageAt(Duration runTime) {
     return new Replication(after.minus(runTime), aboveBytes);

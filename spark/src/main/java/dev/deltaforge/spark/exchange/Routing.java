@@ -17,6 +17,11 @@ public record Routing(long driverBytes, int directPeers, Replication replication
     return Math.min(DRIVER_BYTES_OF_A_TASK, driverBytes / tasks);
   }
 
+  /** Returns these rules for a large run, in which smaller outputs get replicas too. */
+  public Routing forLargeRun() {
+    return new Routing(driverBytes, directPeers, replication.forLargeRun());
+  }
+
   boolean takesTwoHops(Mail mail, int lanes) {
     return mail.pieces() > (long) directPeers * lanes
         && mail.bytes() < mail.pieces() * BIG_PIECE_BYTES;

@@ -62,7 +62,9 @@ final class SparkWorkflow implements Workflow {
     this.lanes = lanes;
     this.reads = reads;
     spark = application.spark();
-    routing = Settings.routing(spark.conf());
+    boolean isLarge = application.roster().roams(lanes);
+    Routing usual = Settings.routing(spark.conf());
+    routing = isLarge ? usual.forLargeRun() : usual;
     int lanesPerHome = application.roster().lanesPerHome(lanes);
     exchange =
         new Exchange(
@@ -74,7 +76,7 @@ final class SparkWorkflow implements Workflow {
             application.roster().shuffles());
     spark.addSparkListener(launches);
     application.roster().stakes().began(this);
-    if (application.roster().roams(lanes)) {
+    if (isLarge) {
       application.roaming().began(this);
       application.roster().rests().largeRunBegan(this);
     }

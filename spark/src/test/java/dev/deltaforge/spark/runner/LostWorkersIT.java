@@ -84,6 +84,27 @@ class LostWorkersIT {
     }
   }
 
+  /** Each task sends about 12 MB. Six lanes make two waves. */
+  @ParameterizedTest(name = "{0} lanes")
+  @CsvSource({"6, true", "3, false"})
+  void outputOfMiddlingSizeIsReplicatedOnlyInALargeRun(int lanes, boolean isReplicated)
+      throws Exception {
+    connect("exchange.replicateAfter=1h");
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      workflow.run(stage(0, List.of(), AwaitHelpers::new));
+    }
+    try (Couriers couriers = new Couriers(runner, lanes, new Load(300 / lanes, 50_000))) {
+      var victim = couriers.run(0, 1).get(0);
+      Standalone.signal("KILL", victim.process());
+      var roster = WorkerPlugin.roster(SparkContext.getOrCreate());
+      await(() -> !roster.ring().departed(List.of(victim.executor())).isEmpty());
+
+      couriers.run(1);
+
+      assertThat(couriers.counts().retried() == 0).isEqualTo(isReplicated);
+    }
+  }
+
   @Test
   void tasksThatHaveTheirInputRunOnWhileALostOneIsMadeAgain() throws Exception {
     connect("exchange.replicateAfter=1h");
