@@ -18,6 +18,12 @@ Instead `HedgedReads` asks one replica at a time through `BlockReaderFactory`, a
 which DataNodes were overtaken. If two rounds reach no replica while the NameNode still hears from them, the task fails and is retried elsewhere.
 The price is that we use one more of HDFS's internal classes, and report corrupt replicas ourselves.
 
+A reader keeps the locations of all the blocks that it has asked for, so that lookups in a long file do not go to the NameNode again and again.
+After a hedged read it asks for them anew. Otherwise a file that stays open would try a dead DataNode every 30 s.
+
+On a healthy HDFS in one process, we could not tell the old code from the new. In the last two of four rounds, a read of 4 KiB took 0.49 and 0.58 ms before, and 0.48 and 0.43 after.
+A write of 10 KB took 36 and 38 ms before, and 56 and 31 after. A write of 64 MiB took 328 and 488 ms before, and 338 and 493 after. The host was busy.
+
 ## Writes
 
 Only the first 4 MiB of a file were hedged. Each later block of 32 MiB drew a new pipeline, and one across a missing link cost 12 to 17 s. We weighed these designs, and built the last two:
@@ -79,8 +85,17 @@ A full run with a single wave is still slowed: with one of the 8 machines above 
 
 On 12 workers with 4 homes, so that the new rule applied, a healthy full run took 13.8 s and `verify` 19.0. With one machine missing links and a death every 20 s they took 20.1 and 24.6.
 But with one slow machine they took 74 and 86 s. Each map's output was just under the 32 MiB from which it gets a replica, so every reader had to draw its share through the slow links.
-With `exchange.replicateAbove=8m` they took 29.7 and 26.5 s, against 18.5 and 19.7 healthy. These are single samples on a busy host. We left the default alone, as we have not measured what
-the lower one costs an incremental run, and a build of 100,000 pages a task is far above both.
+With `exchange.replicateAbove=8m` they took 29.7 and 26.5 s, against 18.5 and 19.7 healthy. These are single samples on a busy host.
+
+A lower limit for all runs would also copy the output of incremental runs on the homes, where a speculative attempt gains little, as its cache is cold.
+So only a run that has several waves or leaves the homes takes a quarter of the limit. An independent review compared the two, with 200,000 pages on 12 workers that shared 8 cores. Each cell is one sample, in seconds:
+
+| a large run replicates above | healthy: full run | `verify` | one slow machine: full run | `verify` |
+| --- | --- | --- | --- | --- |
+| 32 MiB | 7.7 | 10.0 | 74.3 | 23.2 |
+| **8 MiB** | 8.4 | 9.2 | 18.5 | 20.4 |
+
+Outputs just under the new limit can still cause about a quarter of the old delay. A full run with a single wave on the homes keeps the limit of 32 MiB.
 
 The third wave remains. As 2,000 is more than twice 994, some worker must do three partitions, however they are grouped into lanes. Only splitting a partition would help,
 and every operator's saved state is keyed by partition. With 4,000 partitions the simulated stage is 14 to 18% shorter, but the shuffle then has four times as many pieces, which we have not measured.
