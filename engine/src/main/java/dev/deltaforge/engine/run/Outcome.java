@@ -23,7 +23,10 @@ public final class Outcome {
   private final TaskCounts tasks;
   private final Prelude prelude;
 
-  /** The cost of stages that came before the plan's own, as those of a rollback or a rebuild do. */
+  /**
+   * The cost of stages that came before those that made the state: a rollback's, a rebuild's, or
+   * those of a start that was given up for one on more lanes.
+   */
   public record Prelude(
       List<RunReport.StageReport> stages, TaskCounts tasks, long bytesRead, long bytesWritten) {
     private static final Prelude NONE = new Prelude(List.of(), TaskCounts.NONE, 0, 0);
@@ -68,7 +71,7 @@ public final class Outcome {
     return new Outcome(State.EMPTY, merged, choice, tally, tasks, prelude);
   }
 
-  /** Returns the same outcome, whose report also counts an earlier stage. */
+  /** Returns the same outcome, whose report also counts earlier stages. */
   public Outcome after(Prelude earlier) {
     return new Outcome(kept, state, choice, tally, tasks, earlier.then(prelude));
   }

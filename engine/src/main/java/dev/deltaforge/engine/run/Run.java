@@ -69,6 +69,7 @@ public record Run(
             wish.isFull());
     Choice choice = wish;
     Optional<Width> wider;
+    Outcome.Prelude givenUp;
     try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), tracker)) {
       wider = width.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
       if (wider.isEmpty()) {
@@ -84,8 +85,9 @@ public record Run(
         Outcome outcome = stages.apply(choice, costs);
         return choice.isFull() ? new Rebuild(this, destination).recordSteps(outcome) : outcome;
       }
+      givenUp = stages.givenUp();
     }
-    return compute(base, pending, choice, destination, wider.get());
+    return compute(base, pending, choice, destination, wider.get()).after(givenUp);
   }
 
   /** Estimates what the maps will read, if the changed lines are as long as the average line. */

@@ -86,8 +86,11 @@ final class Timetable {
         : LONGEST_SLEEP;
   }
 
-  void succeeded(Duration took) {
-    burst.runTook(took);
+  /** A run that had no batches to publish says nothing about how long the next one will take. */
+  void succeeded(Duration took, long batches) {
+    if (batches > 0) {
+      burst.runTook(took);
+    }
     retry = null;
     pendingWhenHeld = -1;
   }

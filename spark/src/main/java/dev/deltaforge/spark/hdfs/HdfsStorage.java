@@ -37,11 +37,13 @@ final class HdfsStorage implements Storage {
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
   private final Callers callers = new Callers(threads);
   private final Pipelines pipelines = new Pipelines();
+  private final HedgedReads reads;
   private final HedgedWrites hedged;
 
   HdfsStorage(String location, Configuration settings) {
     hdfs = Hdfs.connect(location, settings);
-    hedged = new HedgedWrites(hdfs, threads, pipelines);
+    reads = new HedgedReads(hdfs, threads);
+    hedged = new HedgedWrites(hdfs, threads, pipelines, reads);
   }
 
   @Override
@@ -51,12 +53,12 @@ final class HdfsStorage implements Storage {
 
   @Override
   public NewFile create(String path) {
-    return new HdfsWriter(hdfs, hedged, path);
+    return new HdfsWriter(hdfs, hedged, threads, path);
   }
 
   @Override
   public OpenFile open(String path) {
-    return new HdfsReader(hdfs, path);
+    return new HdfsReader(hdfs, reads, path);
   }
 
   @Override
@@ -189,8 +191,8 @@ final class HdfsStorage implements Storage {
   }
 
   @Override
-  public <R> List<R> each(List<String> names, Function<String, R> work) {
-    return callers.each(names, work);
+  public <T, R> List<R> each(List<T> items, Function<T, R> work) {
+    return callers.each(items, work);
   }
 
   @Override

@@ -5,12 +5,13 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.store.error.DamagedFileException;
-import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.SegmentCursor;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -51,24 +52,23 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
   @Override
   public void run(Cursor nothing, Step step) {
     Timeline timeline = step.assignment().timeline(input);
+    Map<Integer, Slice> slices = step.assignment().parts().getOrDefault(input, Map.of());
+    SmallUploads.prefetch(slices.values(), step.reader().files(), step.memoryBytes() / 8);
     if (step.assignment().lane() == 0) {
       timeline.marks().keySet().forEach(marked -> sendBare(HexFormat.of().parseHex(marked), step));
     }
-    step.assignment()
-        .parts()
-        .getOrDefault(input, Map.of())
-        .forEach(
-            (ordinal, part) -> {
-              try {
-                scan(ordinal, part, step);
-              } catch (DamagedFileException e) {
-                // A snapshot is the way to get past a damaged batch. Superseded lines decide only
-                // whether a record that the snapshot brings again stays aside.
-                if (ordinal >= timeline.supersededParts()) {
-                  throw e;
-                }
-              }
-            });
+    slices.forEach(
+        (ordinal, slice) -> {
+          try {
+            scan(ordinal, slice, step);
+          } catch (DamagedFileException e) {
+            // A snapshot is the way to get past a damaged batch. Superseded lines decide only
+            // whether a record that the snapshot brings again stays aside.
+            if (ordinal >= timeline.supersededParts()) {
+              throw e;
+            }
+          }
+        });
   }
 
   private void sendBare(byte[] marked, Step step) {
@@ -78,12 +78,17 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
     step.send(sieve, out, 1);
   }
 
-  private void scan(int ordinal, Part part, Step step) {
+  private void scan(int ordinal, Slice slice, Step step) {
     int keyStart = Parts.HEADER;
     RowReader in = new RowReader();
     RowWriter out = new RowWriter();
     int here = step.assignment().lanes().first(step.assignment().lane());
-    for (Cursor line = step.reader().cursor(part.index()); line.next(); ) {
+    SegmentCursor line = step.reader().cursor(slice.part().index());
+    for (long number = slice.first(); number < slice.end(); number++) {
+      if (!(number == slice.first() && number > 0 ? seek(line, number) : line.next())) {
+        throw new DamagedFileException(
+            slice.part().index().file(), "a part lacks its line " + number);
+      }
       key.skip(in.reset(line.row(), keyStart));
       Step.begin(out).writeBytes(line.row(), keyStart, in.position());
       step.route(out, out.length());
@@ -93,5 +98,11 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
       out.writeBytes(line.row(), in.position(), line.length());
       step.send(sieve, out, 1);
     }
+  }
+
+  private static boolean seek(SegmentCursor lines, long number) {
+    RowWriter header = new RowWriter();
+    Parts.start(header, (int) number);
+    return lines.seek(header.bytes(), Parts.HEADER) >= Parts.HEADER;
   }
 }
