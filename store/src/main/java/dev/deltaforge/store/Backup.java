@@ -205,6 +205,21 @@ record Backup(Store store, Ledger ledger, Storage target) {
             .formatted(target.location()));
   }
 
+  /**
+   * The upkeep log is copied before the versions. So the copy may have a version that a branch
+   * published, without the lease that keeps clean-up away from its files.
+   */
+  private boolean copyKnowsTheBranchesOf(Version head) {
+    Map<String, Upkeep.Lease> copied = Ledger.upkeepOfCopy(target, ASIDE).branches();
+    Map<String, Upkeep.Lease> aimed = ledger.upkeep().get().branches();
+    aimed.values().removeIf(lease -> lease.branchAim() == 0 || lease.branchAim() > head.number());
+    return aimed.keySet().stream()
+        .allMatch(
+            name ->
+                copied.containsKey(name)
+                    && copied.get(name).branchAim().equals(aimed.get(name).branchAim()));
+  }
+
   /** Copies the logs and the batches, and returns the copy's head if that can be relied on. */
   private Optional<Version> copyLogsOnce(Mirror mirror, BooleanSupplier nothingWasDeleted) {
     boolean whole = Ledger.copy(mirror, ASIDE);
@@ -214,7 +229,8 @@ record Backup(Store store, Ledger ledger, Storage target) {
       // An entry can be seen, and so copied, before it is durable.
       if (head.number() <= store.head().number()
           && head.equals(store.version(head.number()))
-          && Ledger.copyHoldsItsRollbacks(target, ASIDE)) {
+          && Ledger.copyHoldsItsRollbacks(target, ASIDE)
+          && copyKnowsTheBranchesOf(head)) {
         // Only now, since the longer a failed try takes, the more the next one has to catch up.
         mirror.update(Folders.UPLOADS, Folders.UPLOADS);
         return Optional.of(head).filter(copied -> nothingWasDeleted.getAsBoolean());

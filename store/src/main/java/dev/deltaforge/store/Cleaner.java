@@ -1,5 +1,7 @@
 package dev.deltaforge.store;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.deltaforge.store.clean.DraftSweep;
 import dev.deltaforge.store.clean.IdSweep;
 import dev.deltaforge.store.clean.Reserve;
@@ -45,14 +47,17 @@ final class Cleaner {
     long keptBefore = Math.max(1, before.oldestKept());
     Version head = ledger.versions().head();
     long wanted = oldestWanted(retention, before.oldestKept(), head.number());
+    Set<String> branchesBefore = new HashSet<>();
     Upkeep fenced =
         ledger
             .upkeep()
             .update(
-                upkeep ->
-                    upkeep
+                upkeep -> {
+                  branchesBefore.addAll(upkeep.branches().keySet());
+                  return upkeep
                         .expiringBefore(wanted, now, head.inputVersion())
-                        .sparingCheckpoints(head.number(), this::hasDelta));
+                        .sparingCheckpoints(head.number(), this::hasDelta);
+                });
     if (!fenced.haltsCleanUp()) {
       // Another cleaner may have known a later head. Its record counts as done only if the drafts
       // up to that one are swept too.
@@ -61,7 +66,8 @@ final class Cleaner {
               head.number(), Math.max(fenced.oldestKept(), fenced.checkpointsOrAll().allFrom()));
       sweep(
           fenced.done(),
-          new Progress(fenced.oldestKept(), newest, head.inputVersion(), fenced.checkpoints()));
+          new Progress(fenced.oldestKept(), newest, head.inputVersion(), fenced.checkpoints()),
+ new DraftSweep.Branches(branchesBefore, fenced.branches().keySet()));
     }
     long expired = Math.max(0, fenced.oldestKept() - keptBefore);
     return new CleanUp(fenced.oldestKept(), expired, deleted);
@@ -107,8 +113,8 @@ final class Cleaner {
     }
   }
 
-  private void sweep(Progress done, Progress goal) {
-    DraftSweep drafts = new DraftSweep(storage, ledger.versions(), done, goal);
+  private void sweep(Progress done, Progress goal, DraftSweep.Branches branches) {
+    DraftSweep drafts = new DraftSweep(storage, ledger.versions(), done, goal, branches);
     delete(drafts.garbage());
     drafts.syncFolders();
     delete(new UploadSweep(storage, ledger.batches(), done, goal).garbage(now.minus(PATIENCE)));

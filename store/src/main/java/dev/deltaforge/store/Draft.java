@@ -25,13 +25,21 @@ public final class Draft implements AutoCloseable {
   private final Version base;
   private final String inputFolder;
   private final String stateFolder;
+
+  /** The branch that this draft continues, or null. */
+  private final Branch branch;
+
   private boolean offered;
 
   Draft(Storage storage, VersionLog versions, Version base) {
+    this(new Workspace(storage), versions, base, Folders.uniqueName(base.number() + 1), null);
+  }
+
+  Draft(Workspace workspace, VersionLog versions, Version base, String name, Branch branch) {
     this.versions = versions;
-    this.workspace = new Workspace(storage);
+    this.workspace = workspace;
     this.base = base;
-    String name = Folders.uniqueName(base.number() + 1);
+    this.branch = branch;
     this.inputFolder = Folders.INPUT + "/" + name;
     this.stateFolder = Folders.STATE + "/" + name;
   }
@@ -57,7 +65,9 @@ public final class Draft implements AutoCloseable {
    * draft's folders and its batches, so ask this before blaming a missing file on damage.
    */
   public void checkNotOvertaken() {
-    if (versions.has(base.number() + 1)) {
+    if (branch != null) {
+      branch.checkHeld();
+    } else if (versions.has(base.number() + 1)) {
       throw lostRace();
     }
   }
@@ -83,6 +93,9 @@ public final class Draft implements AutoCloseable {
     own.removeIf(segment -> !Folders.parentOf(segment.file()).equals(stateFolder));
     State recorded = TableDelta.recordedIn(state, version.number(), before, own::contains);
     offered = true;
+    if (branch != null) {
+      branch.aimAt(version.number());
+    }
     workspace.mayBeNamed(true);
     Log.Outcome outcome = versions.append(version, recorded);
     workspace.mayBeNamed(outcome != Log.Outcome.LOST);
@@ -94,7 +107,9 @@ public final class Draft implements AutoCloseable {
   /** Deletes its files, unless it was published, or may have been. */
   @Override
   public synchronized void close() {
-    workspace.tidy();
+    if (branch == null) {
+      workspace.tidy();
+    }
   }
 
   /**
@@ -112,7 +127,7 @@ public final class Draft implements AutoCloseable {
                   version.number(), version.inputVersion(), base.number(), base.inputVersion()));
     }
     State before = versions.state(base.number()).orElseThrow(this::lostRace);
-    Set<String> inherited = before.files();
+    Set<String> inherited = (branch == null ? before : branch.baseState()).files();
     for (String file : state.files()) {
       String folder = Folders.parentOf(file);
       if (!inherited.contains(file) && !folder.equals(inputFolder) && !folder.equals(stateFolder)) {

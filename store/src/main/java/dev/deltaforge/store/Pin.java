@@ -71,7 +71,8 @@ public final class Pin implements AutoCloseable {
             version,
             clock.instant().plus(lease),
             reach == Reach.STORE,
-            reach == Reach.ALL_VERSIONS);
+            reach == Reach.ALL_VERSIONS,
+ null);
     upkeep.update(before -> before.withPin(name, renewed)).checkKept(version);
   }
 

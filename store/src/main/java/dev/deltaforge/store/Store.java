@@ -77,6 +77,11 @@ public final class Store implements AutoCloseable {
     return Optional.ofNullable(ledger.deployment().get().job()).map(Base64.getDecoder()::decode);
   }
 
+  /** As {@link #deployment}, but cheap enough to poll, and so during a failover it may lag. */
+  public Optional<byte[]> peekDeployment() {
+    return Optional.ofNullable(ledger.deployment().peek().job()).map(Base64.getDecoder()::decode);
+  }
+
   /** Replaces the description of the current job. */
   public void deploy(byte[] job) {
     Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
@@ -190,6 +195,16 @@ public final class Store implements AutoCloseable {
   /** Starts an attempt at the version after {@code base}. */
   public Draft draft(Version base) {
     return new Draft(storage, ledger.versions(), base);
+  }
+
+  /** Starts a state that grows from the newest version, while later ones are published. */
+  public Branch branch() {
+    return new Branch(storage, ledger, clock);
+  }
+
+  /** Returns whether some process seems to be at work on a {@link #branch}. */
+  public boolean hasLivingBranch() {
+    return Branch.anySeemsAlive(ledger.upkeep().get(), clock.instant());
   }
 
   /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */

@@ -39,6 +39,10 @@ final class Workspace {
     mayBeNamed = named;
   }
 
+  synchronized boolean mayBeNamed() {
+    return mayBeNamed;
+  }
+
   /** Deletes the folders, if surely nothing names them. A failure only leaves them to clean-up. */
   synchronized void tidy() {
     if (!mayBeNamed) {

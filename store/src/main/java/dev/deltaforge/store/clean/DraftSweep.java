@@ -23,17 +23,29 @@ import java.util.Set;
  * n, or the oldest kept version if n has expired. For derived files it is the first checkpoint from
  * there on, and the files of n's delta stay too while the version before n is kept. Drafts of
  * versions yet to come are never touched.
+ *
+ * <p>A branch's folders are not touched while its lease is on record. By the time that ends, the
+ * fence has passed any version that the branch published, so the same rule holds for them.
  */
 public final class DraftSweep {
   private final Storage storage;
   private final VersionLog versions;
   private final Progress done;
   private final Progress goal;
+  private final Branches branches;
   private final NamedFiles namedNow = new NamedFiles();
   private final NamedFiles namedBefore = new NamedFiles();
   private final List<String> searched = new ArrayList<>();
 
-  public DraftSweep(Storage storage, VersionLog versions, Progress done, Progress goal) {
+  /** The names of the branches that had a lease before and after the fence was committed. */
+  public record Branches(Set<String> before, Set<String> after) {
+    private static boolean owns(Set<String> names, String folder) {
+      return names.contains(Folders.randomPartOf(folder));
+    }
+  }
+
+  public DraftSweep(Storage storage, VersionLog versions, Progress done, Progress goal, Branches branches) {
+    this.branches = branches;
     this.storage = storage;
     this.versions = versions;
     this.done = done;
@@ -46,6 +58,7 @@ public final class DraftSweep {
     for (String top : List.of(Folders.INPUT, Folders.STATE)) {
       Sweeps.numberedIn(storage, top).stream()
           .filter(folder -> Folders.numberIn(folder) <= goal.version())
+          .filter(folder -> !Branches.owns(branches.after(), folder))
           .sorted(Comparator.comparingLong(Folders::numberIn))
           .forEachOrdered(folder -> garbage.addAll(garbageIn(folder)));
     }
@@ -64,7 +77,7 @@ public final class DraftSweep {
     long version = Folders.numberIn(folder);
     long keeper = keeperOf(folder, goal);
     long lastKeeper = keeperOf(folder, done);
-    boolean isNew = version > done.version();
+    boolean isNew = version > done.version() || Branches.owns(branches.before(), folder);
     boolean followsKept = version > goal.oldestKept();
     if (followsKept && !isNew && keeper == lastKeeper) {
       return List.of();

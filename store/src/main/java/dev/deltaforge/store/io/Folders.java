@@ -54,6 +54,11 @@ public final class Folders {
     return name.matches() ? Long.parseLong(name.group(1)) : -1;
   }
 
+  /** Returns the random part of the unique name that ends {@code path}. */
+  public static String randomPartOf(String path) {
+    return path.substring(path.lastIndexOf('-') + 1);
+  }
+
   /** Returns {@code path}, or throws if it could lead out of the store. */
   public static String checkInside(String path) {
     if (path.startsWith("/") || ("/" + path + "/").contains("/../")) {

@@ -46,12 +46,25 @@ public record Upkeep(
    *
    * @param halts whether nothing at all may be deleted
    * @param freezes whether the files that every kept version is read from must stay
+   * @param branchAim null, unless this is the lease of a branch. Then it is the last version that
+   *     the branch has tried to publish, or 0. Once it has tried, the lease outlasts its time until
+   *     the fence can pass that version in one step.
    */
   public record Lease(
       long version,
       Instant until,
       boolean halts,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long branchAim) {
+    public static Lease ofBranch(long base, Instant until, long aim) {
+      return new Lease(base, until, false, false, aim);
+    }
+
+    /** Returns the version that the fence must be able to reach before this lease can end. */
+    private long lastsUntilVersion() {
+      return branchAim == null ? 0 : branchAim;
+    }
+  }
 
   /**
    * What need not be done again.
@@ -103,12 +116,33 @@ public record Upkeep(
    */
   public Upkeep expiringBefore(long wanted, Instant now, long publishedInput) {
     Map<String, Lease> live = new HashMap<>(pins);
-    live.values().removeIf(lease -> lease.until.isBefore(now));
-    long allowed = live.values().stream().mapToLong(Lease::version).reduce(wanted, Math::min);
     Map<String, Hold> needed = new HashMap<>(holds);
     needed.values().removeIf(hold -> hold.lastPlace <= publishedInput);
-    allowed = needed.values().stream().mapToLong(Hold::version).reduce(allowed, Math::min);
-    return new Upkeep(Math.max(oldestKept, allowed), live, done, ids, needed, checkpoints);
+    long allowed = needed.values().stream().mapToLong(Hold::version).reduce(wanted, Math::min);
+    long fence = Math.max(oldestKept, fenceAllowedByLeases(allowed, now));
+    live.values().removeIf(lease -> hasEnded(lease, now, fence));
+    return new Upkeep(fence, live, done, ids, needed, checkpoints);
+  }
+
+  /** A lease that holds the fence back may keep that of an earlier branch from ending. */
+  private long fenceAllowedByLeases(long wanted, Instant now) {
+    long allowed =
+        pins.values().stream()
+            .filter(lease -> !hasEnded(lease, now, Math.max(oldestKept, wanted)))
+            .mapToLong(Lease::version)
+            .reduce(wanted, Math::min);
+    return allowed == wanted ? wanted : fenceAllowedByLeases(allowed, now);
+  }
+
+  private static boolean hasEnded(Lease lease, Instant now, long fence) {
+    return lease.until.isBefore(now) && lease.lastsUntilVersion() <= fence;
+  }
+
+  /** Returns the leases of branches, by their names. */
+  public Map<String, Lease> branches() {
+    Map<String, Lease> branches = new HashMap<>(pins);
+    branches.values().removeIf(lease -> lease.branchAim == null);
+    return branches;
   }
 
   /** Returns whether a clean-up that finds this record must delete nothing. */

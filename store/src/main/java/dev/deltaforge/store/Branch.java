@@ -1,0 +1,174 @@
+package dev.deltaforge.store;
+
+import org.slf4j.LoggerFactory;
+import dev.deltaforge.store.model.State;
+import java.util.function.UnaryOperator;
+import dev.deltaforge.store.ledger.Ledger;
+import java.time.Clock;
+import java.time.Duration;
+import dev.deltaforge.store.error.ErrorCode;
+import java.time.Instant;
+import java.util.concurrent.Executors;
+import dev.deltaforge.store.error.DeltaForgeException;
+import org.slf4j.Logger;
+import dev.deltaforge.store.model.Version;
+import java.util.concurrent.TimeUnit;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.ledger.Upkeep;
+import java.util.concurrent.ScheduledExecutorService;
+import dev.deltaforge.store.io.Storage;
+/**
+ * A state that grows beside the published versions, and may become one of them in a single commit.
+ *
+ * <p>For example, a branch starts from version 5, while versions 6 to 9 are published as usual. It
+ * then publishes version 10, which names the branch's own files and files of version 5, even those
+ * that version 6 let go. To make that safe, the branch has a lease in the upkeep log. Clean-up keeps
+ * version 5 with all its files, keeps all later versions, and spares the branch's folders. Before
+ * the commit, the branch writes "10" into its lease, which then lasts until versions 5 to 9 can
+ * expire together.
+ *
+ * <p>The lease renews itself. The clock decides only when a branch is given up: a branch that has
+ * lost its lease can never publish. Thread-safe.
+ */
+public final class Branch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Branch.class);
+  private static final Duration LEASE = Duration.ofMinutes(10);
+  private static final Duration RENEWAL = Duration.ofSeconds(5);
+
+  /** A branch that has missed so many renewals has probably died. */
+  private static final int MISSED_RENEWALS = 3;
+
+  private final Ledger ledger;
+  private final Clock clock;
+  private final Workspace workspace;
+  private final String name = Folders.randomPartOf(Folders.uniqueName(0));
+  private final Version base;
+  private final String folder;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Branch::daemon);
+  private volatile boolean closed;
+
+  /** Starts from the newest version. */
+  Branch(Storage storage, Ledger ledger, Clock clock) {
+    this.ledger = ledger;
+    this.clock = clock;
+    workspace = new Workspace(storage);
+    base = leaseHead();
+    // A cleaner that has not seen the lease knows no later version than this, so it stays away.
+    folder = (ledger.versions().head().number() + 1) + "-" + name;
+    long period = RENEWAL.toMillis();
+    var unused = timer.scheduleWithFixedDelay(this::renew, period, period, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns whether some branch has renewed its lease lately. It is only a hint. */
+  static boolean anySeemsAlive(Upkeep upkeep, Instant now) {
+    Instant lately = now.plus(LEASE).minus(RENEWAL.multipliedBy(MISSED_RENEWALS));
+    return upkeep.branches().values().stream().anyMatch(lease -> lease.until().isAfter(lately));
+  }
+
+  /** Returns the version that it started from. */
+  public Version base() {
+    return base;
+  }
+
+  /**
+   * Starts an attempt to publish the branch after {@code head}. All of a branch's drafts share its
+   * folders, and may name its files and those of its {@link #base}. They delete nothing. Only {@code
+   * LOST_RACE} may be followed by another commit.
+   */
+  public Draft draft(Version head) {
+    return new Draft(workspace, ledger.versions(), head, folder, this);
+  }
+
+  /** Throws {@code EXPIRED} if the lease is lost, which explains any file that is missing. */
+  public void checkHeld() {
+    require(ledger.upkeep().get());
+  }
+
+  /** Deletes its files and ends its lease, unless it was published, or may have been. */
+  @Override
+  public void close() {
+    closed = true;
+    timer.shutdown();
+    workspace.tidy();
+    try {
+      if (workspace.mayBeNamed()) {
+        change(lease -> Upkeep.Lease.ofBranch(base.number(), Instant.EPOCH, lease.branchAim()));
+      } else {
+        ledger.upkeep().update(upkeep -> upkeep.withoutPin(name));
+      }
+    } catch (DeltaForgeException e) {
+      LOG.warn("Version {} is kept until a lease ends: {}", base.number(), e.getMessage());
+    }
+  }
+
+  State baseState() {
+    return ledger.versions().state(base.number()).orElseThrow(Branch::lost);
+  }
+
+  /** Must come before each commit. */
+  void aimAt(long version) {
+    if (workspace.mayBeNamed()) {
+      throw new IllegalStateException("A branch that may have been published is at its end.");
+    }
+    require(change(lease -> Upkeep.Lease.ofBranch(base.number(), lease.until(), version)));
+  }
+
+  /** Tries again if clean-up has freed the derived files of the version that seemed the newest. */
+  private Version leaseHead() {
+    while (true) {
+      Version head = ledger.versions().head();
+      long number = head.number();
+      Upkeep.Lease lease = Upkeep.Lease.ofBranch(number, clock.instant().plus(LEASE), 0);
+      Upkeep after =
+          ledger
+              .upkeep()
+              .update(
+                  upkeep ->
+                      upkeep.checkpointsOrAll().baseOf(number) == number
+                          ? upkeep.withPin(name, lease)
+                          : upkeep);
+      if (after.pins().containsKey(name)) {
+        return head;
+      }
+    }
+  }
+
+  private void renew() {
+    Instant until = clock.instant().plus(LEASE);
+    try {
+      change(lease -> closed ? lease : Upkeep.Lease.ofBranch(base.number(), until, lease.branchAim()));
+    } catch (DeltaForgeException e) {
+      LOG.warn("Could not renew the lease on version {}: {}", base.number(), e.getMessage());
+    }
+  }
+
+  /** Never brings back a lease that clean-up has ended. */
+  private Upkeep change(UnaryOperator<Upkeep.Lease> change) {
+    return ledger
+        .upkeep()
+        .update(
+            upkeep -> {
+              Upkeep.Lease lease = upkeep.pins().get(name);
+              return lease == null ? upkeep : upkeep.withPin(name, change.apply(lease));
+            });
+  }
+
+  private void require(Upkeep upkeep) {
+    if (!upkeep.pins().containsKey(name)) {
+      throw lost();
+    }
+  }
+
+  private static DeltaForgeException lost() {
+    return new DeltaForgeException(
+        ErrorCode.EXPIRED,
+        "The rebuild's lease ran out, and clean-up took its files. Nothing is lost: it starts again.");
+  }
+
+  private static Thread daemon(Runnable work) {
+    Thread thread = new Thread(work, "deltaforge-branch-lease");
+    thread.setDaemon(true);
+    return thread;
+  }
+}
