@@ -18,6 +18,7 @@ import dev.deltaforge.cli.command.quarantine.QuarantinedCommand;
 import dev.deltaforge.cli.command.quarantine.ReleaseCommand;
 import dev.deltaforge.cli.command.read.BatchesCommand;
 import dev.deltaforge.cli.command.read.ChangesCommand;
+import dev.deltaforge.cli.command.read.DeploymentsCommand;
 import dev.deltaforge.cli.command.read.ExplainCommand;
 import dev.deltaforge.cli.command.read.ExportCommand;
 import dev.deltaforge.cli.command.read.GetCommand;
@@ -64,6 +65,7 @@ public final class Main {
           QuarantinedCommand.class,
           ReleaseCommand.class,
           DeployCommand.class,
+          DeploymentsCommand.class,
           PinCommand.class,
           CleanCommand.class,
           BackupCommand.class,

@@ -215,6 +215,17 @@ public final class Client {
     return servers.ask(new Request("POST", "/v1/cancellations"), Cancelled.class).cancelled();
   }
 
+  /** Describes the store's deployments, newest first, under {@code deployments}. */
+  public JsonNode deployments() {
+    return servers.ask(new Request("GET", "/v1/deployments"), JsonNode.class);
+  }
+
+  /** Ends the deployment that is being built, and returns whether there was one. */
+  public boolean cancelDeployment() {
+    Request request = new Request("POST", "/v1/deployments/cancellations");
+    return servers.ask(request, JsonNode.class).path("cancelled").asBoolean();
+  }
+
   /** Keeps a version from clean-up for {@code lease}. To keep it longer, pin it again. */
   public void pin(long version, Duration lease) {
     servers.ask(

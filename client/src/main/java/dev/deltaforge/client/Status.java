@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
  *
  * @param accepted the batches after {@code inputVersion}, up to this one, are pending
  * @param lastFailure why the last run failed; null if it did not
+ * @param deployment the newest deployment while it is building, or if it failed; otherwise null
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Status(long version, long inputVersion, long accepted, JsonNode lastFailure) {}
+public record Status(
+    long version, long inputVersion, long accepted, JsonNode lastFailure, JsonNode deployment) {}

@@ -111,6 +111,13 @@ public final class Engine {
     return store.atHead(head -> new Explainer(store, job, head).explain(pendingAfter(head)));
   }
 
+  /** Lets a {@link Switchover} take the turn of a run, so that no run here can overtake it. */
+  synchronized RunReport inTurn(Supplier<RunReport> publish) {
+    RunReport report = publish.get();
+    mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
+    return report;
+  }
+
   /** Tries to publish the version after {@code head}. */
   private RunReport advance(
       Version head, List<Batch> batches, Run run, Choice choice, long startNanos) {

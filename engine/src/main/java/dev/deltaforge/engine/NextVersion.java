@@ -41,10 +41,15 @@ final class NextVersion implements AutoCloseable {
   private boolean claimed;
 
   NextVersion(Store store, Version base) {
+    this(store, store.draft(base), store.state(base.number()));
+  }
+
+  /** Starts from {@code state}, which for a branch's draft need not be that of its base. */
+  NextVersion(Store store, Draft draft, State state) {
     this.store = store;
-    this.base = base;
-    this.state = store.state(base.number());
-    this.draft = store.draft(base);
+    this.base = draft.base();
+    this.state = state;
+    this.draft = draft;
   }
 
   boolean follows(Version head) {

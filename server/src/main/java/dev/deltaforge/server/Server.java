@@ -1,6 +1,7 @@
 package dev.deltaforge.server;
 
 import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.server.election.Council;
@@ -8,6 +9,7 @@ import dev.deltaforge.server.http.Listener;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.routes.BatchRoutes;
+import dev.deltaforge.server.routes.DeploymentRoutes;
 import dev.deltaforge.server.routes.Gates;
 import dev.deltaforge.server.routes.Head;
 import dev.deltaforge.server.routes.OrderRoutes;
@@ -35,7 +37,7 @@ public final class Server implements AutoCloseable {
    * What a server works with. All but the runners stay the caller's to close.
    *
    * @param files through which readers get the store's segments, such as a cache
-   * @param job is asked before each run, so that a new deployment is followed
+   * @param job declares the inputs; it also makes the runs, unless the store has deployments
    * @param runners is asked once for each term as leader
    */
   public record Backend(
@@ -77,6 +79,7 @@ public final class Server implements AutoCloseable {
                 new StatusRoutes(head, council, settings.schedule(), metrics).routes(gates),
                 tables.routes(gates),
                 new RecoveryRoutes(store, backend.job(), tables, council::arrived).routes(gates),
+                new DeploymentRoutes(new Deployments(store)).routes(gates),
                 PageRoutes.routes(gates))
             .flatMap(List::stream)
             .toList();

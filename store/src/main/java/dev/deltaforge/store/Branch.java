@@ -1,31 +1,36 @@
 package dev.deltaforge.store;
 
-import org.slf4j.LoggerFactory;
-import dev.deltaforge.store.model.State;
-import java.util.function.UnaryOperator;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Upkeep;
+import dev.deltaforge.store.log.Register;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
 import java.time.Clock;
 import java.time.Duration;
-import dev.deltaforge.store.error.ErrorCode;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.Executors;
-import dev.deltaforge.store.error.DeltaForgeException;
-import org.slf4j.Logger;
-import dev.deltaforge.store.model.Version;
-import java.util.concurrent.TimeUnit;
-import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.store.ledger.Upkeep;
 import java.util.concurrent.ScheduledExecutorService;
-import dev.deltaforge.store.io.Storage;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A state that grows beside the published versions, and may become one of them in a single commit.
  *
  * <p>For example, a branch starts from version 5, while versions 6 to 9 are published as usual. It
  * then publishes version 10, which names the branch's own files and files of version 5, even those
- * that version 6 let go. To make that safe, the branch has a lease in the upkeep log. Clean-up keeps
- * version 5 with all its files, keeps all later versions, and spares the branch's folders. Before
- * the commit, the branch writes "10" into its lease, which then lasts until versions 5 to 9 can
- * expire together.
+ * that version 6 let go. To make that safe, the branch has a lease in the upkeep log. Clean-up
+ * keeps version 5 with all its files, keeps all later versions, and spares the branch's folders.
+ * Before the commit, the branch writes "10" into its lease, which then lasts until versions 5 to 9
+ * can expire together.
  *
  * <p>The lease renews itself. The clock decides only when a branch is given up: a branch that has
  * lost its lease can never publish. Thread-safe.
@@ -33,10 +38,12 @@ import dev.deltaforge.store.io.Storage;
 public final class Branch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Branch.class);
   private static final Duration LEASE = Duration.ofMinutes(10);
-  private static final Duration RENEWAL = Duration.ofSeconds(5);
+  private static final Duration RENEWAL = Duration.ofSeconds(2);
 
   /** A branch that has missed so many renewals has probably died. */
-  private static final int MISSED_RENEWALS = 3;
+  private static final int MISSED_RENEWALS = 4;
+
+  private static final int LOOKS_PER_RENEWAL = 10;
 
   private final Ledger ledger;
   private final Clock clock;
@@ -60,10 +67,25 @@ public final class Branch implements AutoCloseable {
     var unused = timer.scheduleWithFixedDelay(this::renew, period, period, TimeUnit.MILLISECONDS);
   }
 
-  /** Returns whether some branch has renewed its lease lately. It is only a hint. */
-  static boolean anySeemsAlive(Upkeep upkeep, Instant now) {
-    Instant lately = now.plus(LEASE).minus(RENEWAL.multipliedBy(MISSED_RENEWALS));
-    return upkeep.branches().values().stream().anyMatch(lease -> lease.until().isAfter(lately));
+  /** Waits for a branch to renew its lease, unless none has lately. The answer is only a hint. */
+  static boolean anySeemsAlive(Register<Upkeep> upkeep, Clock clock) {
+    Set<Instant> first = freshLeases(upkeep.get(), clock);
+    for (int look = 0; look < MISSED_RENEWALS * LOOKS_PER_RENEWAL; look++) {
+      Set<Instant> now = freshLeases(upkeep.peek(), clock);
+      if (now.isEmpty() || !first.containsAll(now)) {
+        return !now.isEmpty();
+      }
+      LockSupport.parkNanos(RENEWAL.toNanos() / LOOKS_PER_RENEWAL);
+    }
+    return false;
+  }
+
+  private static Set<Instant> freshLeases(Upkeep upkeep, Clock clock) {
+    Instant lately = clock.instant().plus(LEASE).minus(RENEWAL.multipliedBy(MISSED_RENEWALS));
+    return upkeep.branches().values().stream()
+        .map(Upkeep.Lease::until)
+        .filter(lately::isBefore)
+        .collect(Collectors.toSet());
   }
 
   /** Returns the version that it started from. */
@@ -73,8 +95,8 @@ public final class Branch implements AutoCloseable {
 
   /**
    * Starts an attempt to publish the branch after {@code head}. All of a branch's drafts share its
-   * folders, and may name its files and those of its {@link #base}. They delete nothing. Only {@code
-   * LOST_RACE} may be followed by another commit.
+   * folders, and may name its files and those of its {@link #base}. They delete nothing. Only
+   * {@code LOST_RACE} may be followed by another commit.
    */
   public Draft draft(Version head) {
     return new Draft(workspace, ledger.versions(), head, folder, this);
@@ -137,7 +159,8 @@ public final class Branch implements AutoCloseable {
   private void renew() {
     Instant until = clock.instant().plus(LEASE);
     try {
-      change(lease -> closed ? lease : Upkeep.Lease.ofBranch(base.number(), until, lease.branchAim()));
+      change(
+          lease -> closed ? lease : Upkeep.Lease.ofBranch(base.number(), until, lease.branchAim()));
     } catch (DeltaForgeException e) {
       LOG.warn("Could not renew the lease on version {}: {}", base.number(), e.getMessage());
     }

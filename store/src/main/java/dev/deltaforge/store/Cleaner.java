@@ -1,7 +1,5 @@
 package dev.deltaforge.store;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.deltaforge.store.clean.DraftSweep;
 import dev.deltaforge.store.clean.IdSweep;
 import dev.deltaforge.store.clean.Reserve;
@@ -15,7 +13,9 @@ import dev.deltaforge.store.ledger.Upkeep.Progress;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * One clean-up, in four steps: commit which versions have expired and which are checkpoints, delete
@@ -55,8 +55,8 @@ final class Cleaner {
                 upkeep -> {
                   branchesBefore.addAll(upkeep.branches().keySet());
                   return upkeep
-                        .expiringBefore(wanted, now, head.inputVersion())
-                        .sparingCheckpoints(head.number(), this::hasDelta);
+                      .expiringBefore(wanted, now, head.inputVersion())
+                      .sparingCheckpoints(head.number(), this::hasDelta);
                 });
     if (!fenced.haltsCleanUp()) {
       // Another cleaner may have known a later head. Its record counts as done only if the drafts
@@ -67,7 +67,7 @@ final class Cleaner {
       sweep(
           fenced.done(),
           new Progress(fenced.oldestKept(), newest, head.inputVersion(), fenced.checkpoints()),
- new DraftSweep.Branches(branchesBefore, fenced.branches().keySet()));
+          new DraftSweep.Branches(branchesBefore, fenced.branches().keySet()));
     }
     long expired = Math.max(0, fenced.oldestKept() - keptBefore);
     return new CleanUp(fenced.oldestKept(), expired, deleted);

@@ -72,7 +72,7 @@ public final class Pin implements AutoCloseable {
             clock.instant().plus(lease),
             reach == Reach.STORE,
             reach == Reach.ALL_VERSIONS,
- null);
+            null);
     upkeep.update(before -> before.withPin(name, renewed)).checkKept(version);
   }
 

@@ -202,9 +202,9 @@ public final class Store implements AutoCloseable {
     return new Branch(storage, ledger, clock);
   }
 
-  /** Returns whether some process seems to be at work on a {@link #branch}. */
+  /** Returns whether some process seems to be at work on a {@link #branch}. May take seconds. */
   public boolean hasLivingBranch() {
-    return Branch.anySeemsAlive(ledger.upkeep().get(), clock.instant());
+    return Branch.anySeemsAlive(ledger.upkeep(), clock);
   }
 
   /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */

@@ -1,31 +1,31 @@
 package dev.deltaforge.store;
 
-import org.junit.jupiter.api.Test;
-import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.hostile.Crash;
-import java.util.Map;
-import java.util.Set;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.deltaforge.store.error.ErrorCode;
-import java.time.Instant;
-import dev.deltaforge.store.error.DeltaForgeException;
-import java.util.List;
-import dev.deltaforge.store.hostile.Disk;
-import java.util.ArrayList;
-import dev.deltaforge.store.model.Version;
-import dev.deltaforge.store.sorted.Segment;
-import java.util.HashSet;
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.deltaforge.store.hostile.HostileStorage;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.deltaforge.store.Fixtures.COUNT;
 import static dev.deltaforge.store.Fixtures.WORDS;
 import static dev.deltaforge.store.Fixtures.advance;
 import static dev.deltaforge.store.Fixtures.assertNoGarbage;
 import static dev.deltaforge.store.Fixtures.openLater;
 import static dev.deltaforge.store.Fixtures.wordsOf;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.hostile.Crash;
+import dev.deltaforge.store.hostile.Disk;
 import dev.deltaforge.store.hostile.Faults;
+import dev.deltaforge.store.hostile.HostileStorage;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Segment;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** As {@link EveryStepTest}, for a branch, and for a cleaner or a backup that works beside one. */
 class BranchEveryStepTest {

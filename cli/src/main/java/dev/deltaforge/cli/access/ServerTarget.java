@@ -169,6 +169,16 @@ record ServerTarget(Client client) implements Target {
   }
 
   @Override
+  public JsonNode deployments() {
+    return client.deployments();
+  }
+
+  @Override
+  public boolean cancelDeployment() {
+    return client.cancelDeployment();
+  }
+
+  @Override
   public Explanation explain() {
     return WIRE.read(client.explain(), Explanation.class);
   }

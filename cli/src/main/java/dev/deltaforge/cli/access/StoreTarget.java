@@ -7,6 +7,7 @@ import dev.deltaforge.client.Page;
 import dev.deltaforge.client.Query;
 import dev.deltaforge.client.Status;
 import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.Rebuilds;
 import dev.deltaforge.engine.export.Export;
 import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.export.Format;
@@ -14,6 +15,8 @@ import dev.deltaforge.engine.ingest.BatchFiles;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
+import dev.deltaforge.engine.job.Deployments;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.quarantine.QuarantineList;
@@ -105,7 +108,11 @@ final class StoreTarget implements Target {
   public RunReport run(Mode mode, Progress progress) {
     Jobs.followUpgrade(store);
     try {
-      return cancellable("run", engine -> engine.run(() -> Jobs.current(store), mode, progress));
+      return cancellable(
+          "run",
+          runner ->
+              new Rebuilds(store, new Engine(store, runner), runner, runner)
+                  .runOnce(mode, progress));
     } catch (DeltaForgeException failure) {
       if (failure.code() != ErrorCode.CANCELLED) {
         LastFailure.record(store, failure);
@@ -130,7 +137,8 @@ final class StoreTarget implements Target {
     Version head = store.head();
     long accepted = store.accepted();
     JsonNode failure = LastFailure.find(store, head.number()).orElse(null);
-    return new Status(head.number(), head.inputVersion(), accepted, failure);
+    JsonNode deployment = new Deployments(store).underWay().map(WIRE::tree).orElse(null);
+    return new Status(head.number(), head.inputVersion(), accepted, failure, deployment);
   }
 
   @Override
@@ -191,12 +199,25 @@ final class StoreTarget implements Target {
 
   @Override
   public Verification verify(long version, Progress progress) {
-    return cancellable("verify", engine -> engine.verify(Jobs.current(store), version, progress));
+    JobCode job =
+        new Deployments(store).makerOf(store.version(version)).orElseGet(() -> Jobs.current(store));
+    return cancellable(
+        "verify", runner -> new Engine(store, runner).verify(job, version, progress));
   }
 
   @Override
   public List<String> cancel() {
     return CancelRequests.cancelAll(store.storage());
+  }
+
+  @Override
+  public JsonNode deployments() {
+    return WIRE.tree(Map.of("deployments", new Deployments(store).list()));
+  }
+
+  @Override
+  public boolean cancelDeployment() {
+    return new Deployments(store).cancel();
   }
 
   @Override
@@ -226,13 +247,13 @@ final class StoreTarget implements Target {
     }
   }
 
-  private <T> T cancellable(String name, Function<Engine, T> work) {
+  private <T> T cancellable(String name, Function<Runner, T> work) {
     Cancellations cancellations = new Cancellations(store.storage());
     return cancellations.during(
         name,
         () -> {
           try (Runner runner = cancellations.cancellable(runner())) {
-            return work.apply(new Engine(store, runner));
+            return work.apply(runner);
           }
         });
   }

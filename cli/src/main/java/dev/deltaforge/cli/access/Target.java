@@ -111,6 +111,12 @@ public interface Target extends AutoCloseable {
   /** Stops the runs and verifications under way. Returns "run" or "verify" for each. */
   List<String> cancel();
 
+  /** Describes the deployments, newest first, under {@code deployments}. */
+  JsonNode deployments();
+
+  /** Ends the deployment that is being built, and returns whether there was one. */
+  boolean cancelDeployment();
+
   Explanation explain();
 
   void pin(long version, Duration lease);

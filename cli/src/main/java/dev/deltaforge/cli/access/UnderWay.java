@@ -10,10 +10,11 @@ import java.util.Optional;
  * What the servers' leader is working on.
  *
  * @param running null if no run is under way
+ * @param building null if no new job is being built
  */
 @JsonInclude(JsonInclude.Include.NON_EMPTY)
-public record UnderWay(RunStatus running, List<RunStatus> verifying) {
-  static final UnderWay NOTHING = new UnderWay(null, List.of());
+public record UnderWay(RunStatus running, RunStatus building, List<RunStatus> verifying) {
+  static final UnderWay NOTHING = new UnderWay(null, null, List.of());
 
   /** A server of version 0.1 lists no verifications. */
   public UnderWay {

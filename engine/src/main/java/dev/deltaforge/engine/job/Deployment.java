@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
  * @param jars the copies of the jars at its origin
  * @param inputs the format of each input that this job or an earlier one declared
  * @param codes this job's code and that of the latest ones before it, newest first
+ * @param rollout whether it is live yet, and the deployments before it
  */
 @JsonIgnoreProperties("stamps") // Version 0.1 recorded the sizes and times of the jars.
 record Deployment(
@@ -34,27 +36,58 @@ record Deployment(
     String className,
     List<String> jars,
     Map<String, String> inputs,
-    List<String> codes) {
+    List<String> codes,
+    Rollout rollout) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern OUR_JAR =
       Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
   private static final int REMEMBERED_CODES = 100;
 
+  Deployment {
+    rollout = Objects.requireNonNullElse(rollout, Rollout.FIRST);
+  }
+
   static Optional<Deployment> of(Store store) {
     return store.deployment().map(Deployment::parse);
   }
 
+  /** As {@link #of}, but cheap enough to poll, and so it may lag. */
+  static Optional<Deployment> peek(Store store) {
+    return store.peekDeployment().map(Deployment::parse);
+  }
+
   /** Makes {@code job} the store's job, unless it could not read the records that are kept. */
   static Deployment make(Store store, Candidate job) {
-    Deployment next = after(of(store), store, job);
-    store.deploy(next.json());
-    return next;
+    while (true) {
+      Optional<Deployment> last = of(store);
+      Deployment next = after(last, store, job);
+      if (last.isEmpty()) {
+        store.deploy(next.json());
+        return next;
+      } else if (last.get().replaceWith(store, next)) {
+        return next;
+      }
+    }
   }
 
   /** As {@link #make}, but returns false and yields if another job was deployed meanwhile. */
   boolean replaceWith(Store store, Candidate job) {
-    byte[] next = after(Optional.of(this), store, job).json();
-    return store.deployIf(current -> parse(current).equals(this), next);
+    return replaceWith(store, after(Optional.of(this), store, job));
+  }
+
+  /** Commits {@code next} if this is still the store's record, and returns whether it did. */
+  boolean replaceWith(Store store, Deployment next) {
+    return store.deployIf(current -> parse(current).equals(this), next.json());
+  }
+
+  Deployment with(Rollout other) {
+    return new Deployment(origin, deployedAtMillis, className, jars, inputs, codes, other);
+  }
+
+  /** Returns this deployment and the earlier ones, newest first, each without earlier ones. */
+  List<Deployment> andEarlier() {
+    return Stream.concat(Stream.of(with(rollout.following(List.of()))), rollout.earlier().stream())
+        .toList();
   }
 
   /** Returns whether the jars at the origin have other bytes now. Sizes and times prove nothing. */
@@ -119,7 +152,8 @@ record Deployment(
         Stream.concat(Stream.of(job.code()), last.stream().flatMap(old -> old.codes.stream()))
             .distinct()
             .limit(REMEMBERED_CODES)
-            .toList());
+            .toList(),
+        Rollout.after(last, store.head()));
   }
 
   private static Optional<Version> releaseOf(Collection<StoredJar> jars) {

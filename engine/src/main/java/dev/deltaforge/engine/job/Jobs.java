@@ -28,18 +28,23 @@ public final class Jobs {
   }
 
   /**
-   * Makes a job the one that the store runs.
+   * Makes a job the one that the store runs, once {@linkplain Deployments it has been built}.
    *
    * @param pipeline a class, or a name in a jar's {@code META-INF/deltaforge/jobs.properties}
    * @param jars the job's and its libraries'; none for a built-in job
    */
   public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
-    return load(store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars))));
+    JobCode job = load(store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars))));
+    new Deployments(store).settle();
+    return job;
   }
 
-  /** Returns the job that was last deployed. It only reads the store. */
+  /**
+   * Returns the job whose inputs the store accepts: the one that was last deployed or, if that has
+   * failed, the live one. It only reads the store.
+   */
   public static JobCode current(Store store) {
-    return load(store, deployed(store));
+    return load(store, Deployments.accepting(deployed(store)));
   }
 
   /**
@@ -91,7 +96,7 @@ public final class Jobs {
   /**
    * Each deployment is defined anew, even of the same jars, since its settings may have changed.
    */
-  private static JobCode load(Store store, Deployment deployed) {
+  static JobCode load(Store store, Deployment deployed) {
     return cached(
         deployed.deployedAtMillis() + " " + deployed.className() + " " + deployed.jars(),
         () -> {

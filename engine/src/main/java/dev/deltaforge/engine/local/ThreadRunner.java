@@ -27,6 +27,7 @@ public final class ThreadRunner implements Runner {
 
   private final int threads;
   private final ExecutorService pool;
+  private final ThreadPoolExecutor backgroundPool;
   private final Resources resources;
   private volatile Duration recordBudget = Supervision.DEFAULT_RECORD_BUDGET;
 
@@ -36,7 +37,11 @@ public final class ThreadRunner implements Runner {
       LookupCache lookupCache,
       long taskMemory,
       AtomicLong blockMemory,
-      Path scratch) {}
+      Path scratch) {
+    Resources withHalfTheTaskMemory() {
+      return new Resources(files, lookupCache, taskMemory / 2, blockMemory, scratch);
+    }
+  }
 
   /** Uses up to so many threads: fewer if the heap is small. */
   public ThreadRunner(FileSystem files, int threads) {
@@ -65,15 +70,8 @@ public final class ThreadRunner implements Runner {
             taskMemory,
             new AtomicLong(threads * taskMemory / 3),
             Path.of(System.getProperty("java.io.tmpdir")));
-    this.pool =
-        new ThreadPoolExecutor(
-            threads,
-            threads,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            ThreadRunner::daemon,
-            (tooLate, closed) -> tooLate.run());
+    this.pool = newPool(threads);
+    this.backgroundPool = newPool(threads);
   }
 
   /** Sets how much CPU time the maps may spend on one input record, and returns this runner. */
@@ -93,13 +91,38 @@ public final class ThreadRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int lanes) {
-    return new LocalWorkflow(pool, resources, job, recordBudget);
+    boolean shares = backgroundPool.getActiveCount() > 0;
+    return new LocalWorkflow(
+        pool, shares ? resources.withHalfTheTaskMemory() : resources, job, recordBudget);
+  }
+
+  /**
+   * {@inheritDoc}
+   *
+   * <p>Its tasks have threads of their own, so a run never queues behind them: the operating system
+   * shares the cores. While they work, every task gets half the usual memory.
+   */
+  @Override
+  public Runner background() {
+    return new Background();
   }
 
   /** Tasks that have not begun, or come later, are still run: they fail at once, and say why. */
   @Override
   public void close() {
     pool.shutdownNow().forEach(Runnable::run);
+    backgroundPool.shutdownNow().forEach(Runnable::run);
+  }
+
+  private static ThreadPoolExecutor newPool(int threads) {
+    return new ThreadPoolExecutor(
+        threads,
+        threads,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        ThreadRunner::daemon,
+        (tooLate, closed) -> tooLate.run());
   }
 
   private static Thread daemon(Runnable work) {
@@ -114,5 +137,21 @@ public final class ThreadRunner implements Runner {
 
   private static int affordable(int threads) {
     return (int) Math.max(1, Math.min(threads, taskShareOfHeap() / LEAST_TASK_MEMORY));
+  }
+
+  private final class Background implements Runner {
+    @Override
+    public int lanes(long inputBytes, int partitions) {
+      return ThreadRunner.this.lanes(inputBytes, partitions);
+    }
+
+    @Override
+    public Workflow open(JobCode job, int lanes) {
+      return new LocalWorkflow(
+          backgroundPool, resources.withHalfTheTaskMemory(), job, recordBudget);
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -79,7 +79,8 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
     }
     long version = rewind.toVersion().getAsLong();
     // The head as it was published shares more segments with its past than a compacted one does.
-    State from = store.state(head.number());
+    State published = store.state(head.number());
+    State from = keepsTheSame(published, state) ? published : state;
     State to = store.state(version);
     List<SetDifference> differences = differences(from, state, to);
     Restored restored = write(differences, version, destination);
@@ -101,6 +102,13 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
     }
     batches.addAll(rewind.later());
     return new Start(edit.finish(), batches, expected, restored.cost());
+  }
+
+  /** They differ only for a new job that was built on batches which the head does not reflect. */
+  private static boolean keepsTheSame(State one, State other) {
+    return Stream.concat(one.sets().keySet().stream(), other.sets().keySet().stream())
+        .filter(Sets::isPrecious)
+        .allMatch(set -> one.contentDigest(set).equals(other.contentDigest(set)));
   }
 
   /** Returns whether the set holds the input's records, or others that are kept beside them. */

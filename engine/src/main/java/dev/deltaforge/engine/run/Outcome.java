@@ -65,6 +65,11 @@ public final class Outcome {
     return new Outcome(kept, state, choice, tally, tasks, earlier);
   }
 
+  /** Returns this outcome's account with the state of a later run, which continued it. */
+  public Outcome endingAs(Outcome later) {
+    return new Outcome(later.kept, later.state, choice, tally, tasks, prelude);
+  }
+
   public List<Table> tables(Graph graph) {
     return graph.tables().stream()
         .map(

@@ -9,6 +9,7 @@ import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -24,12 +25,17 @@ public final class Cancellations {
   /** How long a cancellation waits to see its effect. */
   static final long PATIENCE_SECONDS = 30;
 
-  private final Storage storage;
+  private final Optional<Storage> storage;
   private final Map<Thread, Operation> underWay = new ConcurrentHashMap<>();
 
   /** Its operations also obey the {@link CancelRequests} in this store. */
   public Cancellations(Storage storage) {
-    this.storage = storage;
+    this.storage = Optional.of(storage);
+  }
+
+  /** Its operations obey only {@link #cancelAll}. */
+  public Cancellations() {
+    this.storage = Optional.empty();
   }
 
   /** Returns a view of {@code runner} whose workflows can be cancelled. */
@@ -41,7 +47,8 @@ public final class Cancellations {
   public <T> T during(String name, Supplier<T> work) {
     Operation operation = new Operation(name);
     underWay.put(Thread.currentThread(), operation);
-    CancelRequests.Listener requests = CancelRequests.listen(storage, name, operation::cancel);
+    Optional<CancelRequests.Listener> requests =
+        storage.map(it -> CancelRequests.listen(it, name, operation::cancel));
     boolean stopped = false;
     try {
       return work.get();
@@ -50,7 +57,9 @@ public final class Cancellations {
       throw stopped ? cancelled(name, e) : e;
     } finally {
       underWay.remove(Thread.currentThread());
-      requests.ended(stopped);
+      if (requests.isPresent()) {
+        requests.get().ended(stopped);
+      }
       operation.stopped.complete(stopped);
     }
   }
@@ -137,6 +146,11 @@ public final class Cancellations {
     @Override
     public Runner uncached() {
       return new CancellableRunner(runner.uncached());
+    }
+
+    @Override
+    public Runner background() {
+      return new CancellableRunner(runner.background());
     }
 
     @Override

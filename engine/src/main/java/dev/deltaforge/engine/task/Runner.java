@@ -40,6 +40,14 @@ public interface Runner extends AutoCloseable {
     return this;
   }
 
+  /**
+   * Returns a view of this runner for long work, such as a rebuild, which leaves room for the runs
+   * that come meanwhile. It needs no closing.
+   */
+  default Runner background() {
+    return this;
+  }
+
   /** Hints that the next run will probe this state. Returns at once. */
   default void expect(State state) {}
 

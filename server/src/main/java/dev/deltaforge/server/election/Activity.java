@@ -11,13 +11,18 @@ import java.util.Objects;
 /**
  * What the leader tells everyone. Each part is null where there is none.
  *
+ * @param building the build of a new job, which goes on beside the runs
  * @param verifying the verifications under way, oldest first; never null
  * @param lastFailure kept across leaders, until a run succeeds
  * @param lastFreshnessS the longest that a batch waited for this leader's last version
  */
 public record Activity(
-    RunStatus running, List<RunStatus> verifying, Failure lastFailure, Double lastFreshnessS) {
-  public static final Activity NONE = new Activity(null, List.of(), null, null);
+    RunStatus running,
+    RunStatus building,
+    List<RunStatus> verifying,
+    Failure lastFailure,
+    Double lastFreshnessS) {
+  public static final Activity NONE = new Activity(null, null, List.of(), null, null);
 
   /** A leader of version 0.1 announces no verifications. */
   public Activity {
@@ -25,7 +30,7 @@ public record Activity(
   }
 
   Activity withoutWork() {
-    return new Activity(null, List.of(), lastFailure, lastFreshnessS);
+    return new Activity(null, null, List.of(), lastFailure, lastFreshnessS);
   }
 
   /** Why a run failed, and how many have failed in a row, and which input records are to blame. */

@@ -1,5 +1,7 @@
 package dev.deltaforge.server.routes;
 
+import dev.deltaforge.engine.job.Deployments;
+import dev.deltaforge.engine.report.DeploymentReport;
 import dev.deltaforge.server.schedule.Bell;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
@@ -14,8 +16,9 @@ public final class Head implements AutoCloseable {
    * The latest version, and the batches after it.
    *
    * @param pendingSince when the first of them arrived; null if there is none
+   * @param deployment the newest deployment; null if it is live
    */
-  record Ends(Version version, long accepted, Instant pendingSince) {}
+  record Ends(Version version, long accepted, Instant pendingSince, DeploymentReport deployment) {}
 
   private final Store store;
   private final Bell news;
@@ -67,7 +70,8 @@ public final class Head implements AutoCloseable {
           long accepted = store.accepted();
           long next = head.inputVersion() + 1;
           Instant since = accepted < next ? null : store.batches(next - 1, next).get(0).received();
-          return new Ends(head, accepted, since);
+          return new Ends(
+              head, accepted, since, new Deployments(store).peekUnderWay(head).orElse(null));
         });
   }
 }

@@ -5,6 +5,7 @@ import static io.javalin.http.HandlerType.GET;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.engine.report.DeploymentReport;
 import dev.deltaforge.engine.report.RunStatus;
 import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Council;
@@ -37,7 +38,11 @@ public final class StatusRoutes {
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Status(
-      long version, long inputVersion, long accepted, Activity.Failure lastFailure) {}
+      long version,
+      long inputVersion,
+      long accepted,
+      Activity.Failure lastFailure,
+      DeploymentReport deployment) {}
 
   private record Overview(
       Instant now,
@@ -46,6 +51,7 @@ public final class StatusRoutes {
       Double lastFreshnessS,
       Instant pendingSince,
       RunStatus running,
+      RunStatus building,
       List<RunStatus> verifying,
       List<Member> servers) {}
 
@@ -70,11 +76,21 @@ public final class StatusRoutes {
         "quarantined.records",
         "Input records that the latest version has set aside",
         ends -> ends.version().report().path("quarantined_records").asLong());
+    gauge(
+        "deployment.building",
+        "Whether a new job waits to go live",
+        is(DeploymentReport.Phase.BUILDING));
+    gauge(
+        "deployment.failed",
+        "Whether the newest deployment failed",
+        is(DeploymentReport.Phase.FAILED));
     metrics.gauge("storage.up", "Whether the head is confirmed", () -> scraped == null ? 0 : 1);
     metrics.gauge("leader", "Whether this server leads", () -> council.leads() ? 1 : 0);
     metrics.gauge("failed.runs.in.a.row", "0 after a success", this::failuresInARow);
     ProgressGauges.register(
         metrics, "run", () -> Optional.ofNullable(council.activity().running()));
+    ProgressGauges.register(
+        metrics, "build", () -> Optional.ofNullable(council.activity().building()));
     ProgressGauges.register(
         metrics, "verify", () -> council.activity().verifying().stream().findFirst());
   }
@@ -104,7 +120,9 @@ public final class StatusRoutes {
     Version version = ends.version();
     Activity.Failure failure = council.activity().lastFailure();
     Answers.json(
-        request, new Status(version.number(), version.inputVersion(), ends.accepted(), failure));
+        request,
+        new Status(
+            version.number(), version.inputVersion(), ends.accepted(), failure, ends.deployment()));
   }
 
   private void activity(Context request) throws IOException, InterruptedException {
@@ -119,6 +137,7 @@ public final class StatusRoutes {
             activity.lastFreshnessS(),
             pendingSince,
             activity.running(),
+            activity.building(),
             activity.verifying(),
             council.members()));
   }
@@ -146,6 +165,10 @@ public final class StatusRoutes {
   private int failuresInARow() {
     Activity.Failure failure = council.activity().lastFailure();
     return failure == null ? 0 : failure.attempts();
+  }
+
+  private static ToDoubleFunction<Head.Ends> is(DeploymentReport.Phase phase) {
+    return ends -> ends.deployment() != null && ends.deployment().state() == phase ? 1 : 0;
   }
 
   private static double pending(Head.Ends ends) {

@@ -19,6 +19,7 @@ final class Announcer {
   private final Work work;
   private final Map<Order, RunStatus> verifying = new IdentityHashMap<>();
   private RunStatus running;
+  private RunStatus building;
   private Failure lastFailure;
   private boolean closed;
 
@@ -37,6 +38,14 @@ final class Announcer {
   synchronized void running(RunStatus status) {
     running = status;
     announce();
+  }
+
+  /** Announces how the build of a new job gets on, or with null that none is under way. */
+  synchronized void building(RunStatus status) {
+    if (status != null || building != null) {
+      building = status;
+      announce();
+    }
   }
 
   /** Equal orders may be under way at once, so they are told apart by identity. */
@@ -77,7 +86,7 @@ final class Announcer {
       Double freshnessS = work.lastFreshness().map(wait -> wait.toMillis() / 1e3).orElse(null);
       List<RunStatus> oldestFirst =
           verifying.values().stream().sorted(Comparator.comparing(RunStatus::started)).toList();
-      council.announce(new Activity(running, oldestFirst, lastFailure, freshnessS));
+      council.announce(new Activity(running, building, oldestFirst, lastFailure, freshnessS));
     }
   }
 }

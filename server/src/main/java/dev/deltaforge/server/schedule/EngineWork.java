@@ -4,9 +4,11 @@ import static dev.deltaforge.store.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.Rebuilds;
 import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Mode;
@@ -25,15 +27,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A leader's work, done by the engine on a runner that is held for the whole term. */
 public final class EngineWork implements Work {
-  private record Connection(Runner runner, Engine engine) {}
+  private record Connection(Runner runner, Engine engine, Engine background, Rebuilds rebuilds) {}
 
   private final Store store;
   private final Supplier<JobCode> job;
+  private final Deployments deployments;
   private final Supplier<Runner> runners;
   private final Retention retention;
   private final PoisonPolicy poison;
@@ -44,7 +48,7 @@ public final class EngineWork implements Work {
   private volatile boolean closed;
 
   /** An input version that is known to be published. */
-  private volatile long published;
+  private final AtomicLong published = new AtomicLong();
 
   public EngineWork(
       Store store,
@@ -56,6 +60,7 @@ public final class EngineWork implements Work {
       Bell publications) {
     this.store = store;
     this.job = job;
+    deployments = new Deployments(store);
     this.runners = runners;
     this.retention = retention;
     this.poison = poison;
@@ -68,18 +73,29 @@ public final class EngineWork implements Work {
   public Optional<Instant> connect() {
     connected();
     Version head = store.head();
-    published = head.inputVersion();
+    published.accumulateAndGet(head.inputVersion(), Math::max);
     return head.number() == 0 ? Optional.empty() : Optional.of(head.published());
   }
 
   @Override
   public long seemsPending() {
-    return Math.max(0, store.peekAccepted() - published);
+    return Math.max(0, store.peekAccepted() - published.get());
   }
 
   @Override
   public JsonNode carryOut(Order order, Progress progress) {
     return WIRE.tree(resultOf(order, progress));
+  }
+
+  @Override
+  public boolean rebuild(Progress progress) {
+    if (!deployments.seemsToBuild()) {
+      return false;
+    }
+    Instant started = Instant.now();
+    Optional<RunReport> report = connected().rebuilds().buildInBackground(progress);
+    report.ifPresent(it -> announce(it, started));
+    return report.isPresent();
   }
 
   @Override
@@ -89,7 +105,7 @@ public final class EngineWork implements Work {
 
   @Override
   public void merge() {
-    connected().engine().prepare(job.get());
+    connected().engine().prepare(publisher());
   }
 
   @Override
@@ -106,9 +122,9 @@ public final class EngineWork implements Work {
 
   private Object resultOf(Order order, Progress progress) {
     if (order instanceof Order.Run run) {
-      return run(engine -> engine.run(job, run.mode(), progress));
+      return run(engine -> engine.run(this::publisher, run.mode(), progress));
     } else if (order instanceof Order.Repair repair) {
-      return run(engine -> engine.repair(job, repair.file(), progress));
+      return run(engine -> engine.repair(this::publisher, repair.file(), progress));
     } else if (order instanceof Order.TakeOver batch) {
       try (Ingest ingest = new Ingest(store, job.get(), 1)) {
         Submission submission =
@@ -120,7 +136,10 @@ public final class EngineWork implements Work {
       return Map.of("workers", runner.workers(), "homes", runner.homes());
     } else if (order instanceof Order.Verify verify) {
       Supplier<Object> check =
-          () -> connected().engine().verify(job.get(), verify.version(), progress);
+          () ->
+              connected()
+                  .background()
+                  .verify(makerOf(verify.version()), verify.version(), progress);
       return cancellations.during("verify", () -> store.kept().holding(verify.version(), check));
     } else if (order instanceof Order.Cancel) {
       return Map.of("cancelled", cancellations.cancelAll());
@@ -141,14 +160,27 @@ public final class EngineWork implements Work {
               export.version(),
               () -> exporter.exportInputs(export.version(), export.inputs(), export.folder()));
     }
-    return connected().engine().explain(job.get());
+    return connected().engine().explain(publisher());
+  }
+
+  private JobCode publisher() {
+    return deployments.publisher().orElseGet(job);
+  }
+
+  private JobCode makerOf(long version) {
+    return deployments.makerOf(store.version(version)).orElseGet(job);
   }
 
   private synchronized Connection connected() {
     if (connection == null && !closed) {
       Runner runner = runners.get();
+      Engine engine = new Engine(store, cancellations.cancellable(runner), poison);
       connection =
-          new Connection(runner, new Engine(store, cancellations.cancellable(runner), poison));
+          new Connection(
+              runner,
+              engine,
+              new Engine(store, cancellations.cancellable(runner.background())),
+              new Rebuilds(store, engine, runner, runner.background()));
       if (closed) {
         runner.close();
       }
@@ -168,11 +200,15 @@ public final class EngineWork implements Work {
       logbook.failed(started);
       throw e;
     }
-    published = report.inputVersion();
+    announce(report, started);
+    return report;
+  }
+
+  private void announce(RunReport report, Instant started) {
+    published.accumulateAndGet(report.inputVersion(), Math::max);
     if (report.mode() != Mode.NONE) {
       publications.ring();
       logbook.published(report, started);
     }
-    return report;
   }
 }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,10 +44,12 @@ public final class Scheduler implements Leader {
   private final Bell news;
   private final Housekeeping housekeeping;
   private final Announcer announcer;
+  private final Rebuilder rebuilder;
   private final Orders runs = new Orders();
   private final Orders errands = new Orders();
   private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("leader"));
   private final CompletableFuture<Void> resignation = new CompletableFuture<>();
+  private final AtomicBoolean hasNewJob = new AtomicBoolean();
   private Timetable timetable;
 
   /** Starts at once. {@code news} rings when a batch may have been accepted. */
@@ -57,6 +60,7 @@ public final class Scheduler implements Leader {
     this.news = news;
     housekeeping = new Housekeeping(work);
     announcer = new Announcer(council, work);
+    rebuilder = new Rebuilder(work, announcer, this::switched);
     threads.execute(this::lead);
   }
 
@@ -88,6 +92,7 @@ public final class Scheduler implements Leader {
     threads.shutdown();
     runs.cancelAll();
     errands.cancelAll();
+    rebuilder.close();
     housekeeping.close();
     work.close();
   }
@@ -119,8 +124,18 @@ public final class Scheduler implements Leader {
     }
   }
 
+  private void switched() {
+    hasNewJob.set(true);
+    housekeeping.mergeSoon();
+    housekeeping.cleanSoon();
+    news.ring();
+  }
+
   /** Returns whether a run was asked for or due. */
   private boolean runNext() {
+    if (hasNewJob.getAndSet(false)) {
+      timetable.jobChanged(Instant.now());
+    }
     var asked = runs.take();
     CompletableFuture<JsonNode> result =
         asked.isPresent() ? asked.get().getValue() : new CompletableFuture<>();

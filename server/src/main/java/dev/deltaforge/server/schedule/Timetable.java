@@ -81,6 +81,14 @@ final class Timetable {
     pendingWhenHeld = -1;
   }
 
+  /** Retries a run that failed at once, since the new job may be the remedy. */
+  void jobChanged(Instant now) {
+    if (retry != null) {
+      retry = now;
+      pendingWhenHeld = -1;
+    }
+  }
+
   /** Starts no run before the next period; or on the schedule "now", before the next batch. */
   void cancelled(Instant now, long pending) {
     retry = null;

@@ -18,6 +18,12 @@ public interface Work extends AutoCloseable {
   /** Carries out an order, and tells {@code progress} how a run or a verification gets on. */
   JsonNode carryOut(Order order, Progress progress);
 
+  /**
+   * Builds a newly deployed job beside the runs, if there is one, and returns whether that
+   * published a version. Cheap if there is none.
+   */
+  boolean rebuild(Progress progress);
+
   /** Returns the longest that a batch waited for the last version published here. */
   Optional<Duration> lastFreshness();
 

@@ -90,6 +90,11 @@ class SchedulerTest {
     }
 
     @Override
+    public boolean rebuild(Progress progress) {
+      return false;
+    }
+
+    @Override
     public void merge() {}
 
     @Override

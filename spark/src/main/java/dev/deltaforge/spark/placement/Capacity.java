@@ -56,6 +56,17 @@ public record Capacity(int coresHere, int coresKnown, int homeCores, long smallR
   }
 
   /**
+   * Returns how many lanes background work may have. A stage has no more tasks than lanes, so the
+   * other cores stay free for runs: all the homes if they are at most half of the cores, and in any
+   * case a quarter. A single core cannot be shared.
+   */
+  public int backgroundLanes(int partitions) {
+    int homes = fewestLanes(homeCores, partitions);
+    int free = Math.max(2 * homes <= coresHere ? homes : 0, (coresHere + 3) / 4);
+    return fewestLanes(coresHere - free, partitions);
+  }
+
+  /**
    * Cuts work into several waves of tasks if it is big enough, so that no core is left without a
    * task and fast cores do more than slow ones.
    */

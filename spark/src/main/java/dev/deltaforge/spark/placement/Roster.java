@@ -37,6 +37,7 @@ public final class Roster extends SparkListener {
   private Set<String> benched = Set.of();
   private Homes homes;
   private Homes largeRuns;
+  private Sidelines sidelines;
 
   public Roster(InstantSource clock, int partitions) {
     this.partitions = partitions;
@@ -230,10 +231,19 @@ public final class Roster extends SparkListener {
   public synchronized List<String> home(int lane, int lanes) {
     Homes places = placesFor(lanes);
     return Stream.concat(
-            places.executors(lane, lanes).stream()
-                .map(id -> "executor_" + attendance.hostOf(id) + "_" + id),
+            places.executors(lane, lanes).stream().map(this::locationOf),
             places.understudy(lane, lanes).stream().map(attendance::hostOf))
         .toList();
+  }
+
+  /** As {@link #home}, for a lane of background work, which stays out of the way of small runs. */
+  public synchronized List<String> sideline(int lane) {
+    return sidelines().executors(lane).stream().map(this::locationOf).toList();
+  }
+
+  /** Returns whether so many lanes of background work take cores from the homes. */
+  public synchronized boolean crowdsHomes(int lanes) {
+    return sidelines().reachHomes(lanes);
   }
 
   /** Returns for each of so many lanes the hosts where its task should run now. */
@@ -245,10 +255,23 @@ public final class Roster extends SparkListener {
         .toList();
   }
 
+  private String locationOf(String executor) {
+    return "executor_" + attendance.hostOf(executor) + "_" + executor;
+  }
+
+  private Sidelines sidelines() {
+    Homes current = homes();
+    if (sidelines == null) {
+      sidelines = new Sidelines(workers, Set.copyOf(current.workerNames()));
+    }
+    return sidelines;
+  }
+
   private Homes homes() {
     refresh();
     if (homes == null) {
       Capacity capacity = capacity();
+      sidelines = null;
       homes = Homes.ofState(partitions, workers, capacity.homeCores());
       largeRuns = capacity.hasWorkersBesideHomes(partitions) ? null : homes;
     }

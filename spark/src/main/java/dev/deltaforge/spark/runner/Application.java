@@ -7,6 +7,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -24,6 +25,7 @@ final class Application implements AutoCloseable {
   private final Roster roster;
   private final Supervisor supervisor;
   private final Roaming roaming;
+  private final Semaphore backgroundTurn = new Semaphore(1, true);
 
   private Application(SparkContext spark) {
     this.spark = spark;
@@ -72,6 +74,11 @@ final class Application implements AutoCloseable {
 
   Roaming roaming() {
     return roaming;
+  }
+
+  /** Background workflows take turns stage by stage, or together they would fill every core. */
+  Semaphore backgroundTurn() {
+    return backgroundTurn;
   }
 
   /** Stops it, since a new application may fare better, and returns what to tell the caller. */

@@ -64,12 +64,17 @@ final class SparkRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int lanes) {
-    return workflow(job, lanes, Reads.CACHED);
+    return workflow(job, lanes, Reads.CACHED, /* isBackground= */ false);
   }
 
   @Override
   public Runner uncached() {
-    return new Uncached();
+    return new View(Reads.ORIGINALS, /* isBackground= */ false);
+  }
+
+  @Override
+  public Runner background() {
+    return new View(Reads.CACHED, /* isBackground= */ true);
   }
 
   @Override
@@ -98,14 +103,14 @@ final class SparkRunner implements Runner {
     application.close();
   }
 
-  private Workflow workflow(JobCode job, int lanes, Reads reads) {
+  private Workflow workflow(JobCode job, int lanes, Reads reads, boolean isBackground) {
     Application current = application();
     // Every executor reads them at the start of its first task.
     List<String> jars = List.copyOf(job.jars());
     if (announcedJars.addAll(jars)) {
       storage.expectReaders(jars, current.roster().present().size());
     }
-    return new SparkWorkflow(current, job, lanes, reads);
+    return new SparkWorkflow(current, job, lanes, reads, isBackground);
   }
 
   private synchronized Application application() {
@@ -125,23 +130,42 @@ final class SparkRunner implements Runner {
   }
 
   /** Shares the application, and leaves it running when it is closed. */
-  private final class Uncached implements Runner {
+  private final class View implements Runner {
+    private final Reads reads;
+    private final boolean isBackground;
+
+    View(Reads reads, boolean isBackground) {
+      this.reads = reads;
+      this.isBackground = isBackground;
+    }
+
+    @Override
+    public Runner uncached() {
+      return new View(Reads.ORIGINALS, isBackground);
+    }
+
     @Override
     public int lanes(long inputBytes, int partitions) {
-      return SparkRunner.this.lanes(inputBytes, partitions);
+      return limited(SparkRunner.this.lanes(inputBytes, partitions), partitions);
     }
 
     @Override
     public int roamingLanes(long inputBytes, int partitions) {
-      return SparkRunner.this.roamingLanes(inputBytes, partitions);
+      return limited(SparkRunner.this.roamingLanes(inputBytes, partitions), partitions);
     }
 
     @Override
     public Workflow open(JobCode job, int lanes) {
-      return workflow(job, lanes, Reads.ORIGINALS);
+      return workflow(job, lanes, reads, isBackground);
     }
 
     @Override
     public void close() {}
+
+    private int limited(int lanes, int partitions) {
+      return isBackground
+          ? Math.min(lanes, application().roster().capacity().backgroundLanes(partitions))
+          : lanes;
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.spark.exchange.Exchange;
 import dev.deltaforge.spark.exchange.Output;
 import dev.deltaforge.spark.exchange.Routing;
+import dev.deltaforge.spark.placement.Roster;
 import dev.deltaforge.spark.worker.Outcome;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.spark.worker.StageWork;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.util.CollectionAccumulator;
@@ -35,11 +37,14 @@ import org.apache.spark.util.CollectionAccumulator;
  * and its blocks are equivalent to those of the attempt that counts, or the audit fails.
  */
 final class SparkWorkflow implements Workflow {
+  private static final long TURN_POLL_MILLIS = 200;
+
   private final Application application;
   private final SparkContext spark;
   private final JobName job;
   private final int lanes;
   private final Reads reads;
+  private final boolean isBackground;
   private final Routing routing;
   private final Exchange exchange;
   private final String group = UUID.randomUUID().toString();
@@ -56,26 +61,32 @@ final class SparkWorkflow implements Workflow {
   private volatile LongSupplier tasksDone = () -> 0;
   private volatile WorkflowStatus statusAtClose;
 
-  SparkWorkflow(Application application, JobCode job, int lanes, Reads reads) {
+  SparkWorkflow(
+      Application application, JobCode job, int lanes, Reads reads, boolean isBackground) {
+    this.isBackground = isBackground;
     this.application = application;
     this.job = JobName.of(job);
     this.lanes = lanes;
     this.reads = reads;
     spark = application.spark();
     routing = Settings.routing(spark.conf());
-    int lanesPerHome = application.roster().lanesPerHome(lanes);
+    Roster roster = application.roster();
+    int lanesPerHome = isBackground ? 1 : roster.lanesPerHome(lanes);
     exchange =
         new Exchange(
             spark,
             lanes,
             lanesPerHome,
             routing,
-            lane -> application.roster().home(lane, lanes),
+            isBackground ? roster::sideline : lane -> roster.home(lane, lanes),
             application.roster().shuffles());
     spark.addSparkListener(launches);
     application.roster().stakes().began(this);
-    if (application.roster().roams(lanes)) {
+    // A run must not wait for a home that background work holds.
+    if (isBackground ? roster.crowdsHomes(lanes) : roster.roams(lanes)) {
       application.roaming().began(this);
+    }
+    if (isBackground || roster.roams(lanes)) {
       application.roster().rests().largeRunBegan(this);
     }
   }
@@ -84,7 +95,35 @@ final class SparkWorkflow implements Workflow {
   public <R extends Serializable> List<R> run(Stage<R> stage) {
     if (stage.tasks().isEmpty()) {
       return List.of();
+    } else if (!isBackground) {
+      return runNow(stage);
     }
+    awaitTurn();
+    try {
+      return runNow(stage);
+    } finally {
+      application.backgroundTurn().release();
+    }
+  }
+
+  private void awaitTurn() {
+    try {
+      while (!application.backgroundTurn().tryAcquire(TURN_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+        checkWanted();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "The work was interrupted.", e);
+    }
+  }
+
+  private void checkWanted() {
+    if (abandoned) {
+      throw new CancellationException("The workflow was abandoned.");
+    }
+  }
+
+  private <R extends Serializable> List<R> runNow(Stage<R> stage) {
     CollectionAccumulator<Outcome<R>> outcomes = new CollectionAccumulator<>();
     Output output;
     SparkJob running;
@@ -104,9 +143,7 @@ final class SparkWorkflow implements Workflow {
     tasks += stage.tasks().size();
     running.await(
         () -> {
-          if (abandoned) {
-            throw new CancellationException("The workflow was abandoned.");
-          }
+          checkWanted();
           finished.forEach(earlier -> throwFailure(earlier, true));
           throwFailure(outcomes, false);
         });

@@ -44,7 +44,8 @@ public final class DraftSweep {
     }
   }
 
-  public DraftSweep(Storage storage, VersionLog versions, Progress done, Progress goal, Branches branches) {
+  public DraftSweep(
+      Storage storage, VersionLog versions, Progress done, Progress goal, Branches branches) {
     this.branches = branches;
     this.storage = storage;
     this.versions = versions;

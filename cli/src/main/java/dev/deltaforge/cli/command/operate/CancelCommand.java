@@ -5,6 +5,7 @@ import dev.deltaforge.cli.command.TargetCommand;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
     name = "cancel",
@@ -14,8 +15,22 @@ import picocli.CommandLine.Command;
       "Servers then start no run until the next is due, or is asked for."
     })
 public final class CancelCommand extends TargetCommand {
+  @Option(
+      names = "--deployment",
+      description = "End the deployment that is being built instead. The old job stays live.")
+  boolean deployment;
+
   @Override
   protected int call(Target target) {
+    if (deployment) {
+      boolean ended = target.cancelDeployment();
+      return report(
+          Map.of("cancelled", ended ? List.of("deployment") : List.of()),
+          () ->
+              ended
+                  ? "Cancelled the deployment. The old job stays live."
+                  : "No deployment is being built.");
+    }
     List<String> cancelled = target.cancel();
     return report(
         Map.of("cancelled", cancelled),

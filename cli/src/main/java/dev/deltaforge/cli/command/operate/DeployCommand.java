@@ -11,7 +11,8 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "deploy",
     header = "Give a store other code to run.",
-    description = "The next run then rebuilds the tables from the kept input.")
+    description =
+        "The old job goes on publishing until the new one is built, by a server or else by the next run.")
 public final class DeployCommand extends Subcommand {
   @Mixin JobOptions job;
 
@@ -29,7 +30,8 @@ public final class DeployCommand extends Subcommand {
                   .formatted(
                       job.pipeline,
                       changed
-                          ? "The next run will be a full one."
+                          ? "A server will now build it, or else the next run. See: deltaforge status "
+                              + job.store
                           : "It is the code that made the newest version."));
     }
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.cli.access.Target;
 import dev.deltaforge.cli.access.UnderWay;
 import dev.deltaforge.cli.command.TargetCommand;
+import dev.deltaforge.cli.text.DeploymentText;
 import dev.deltaforge.cli.text.ProgressText;
 import dev.deltaforge.cli.text.RunText;
 import dev.deltaforge.client.Status;
@@ -23,15 +24,18 @@ public final class StatusCommand extends TargetCommand {
     UnderWay work = target.underWay();
     ObjectNode both = (ObjectNode) WIRE.tree(status);
     both.setAll((ObjectNode) WIRE.tree(work));
-    return report(both, () -> RunText.of(status) + "\n" + text(work));
+    return report(both, () -> RunText.of(status) + "\n" + DeploymentText.of(status) + text(work));
   }
 
   private static String text(UnderWay work) {
-    return Stream.concat(
+    return Stream.of(
             Stream.ofNullable(work.running())
                 .map(run -> ProgressText.of("Making version " + run.version(), run)),
+            Stream.ofNullable(work.building())
+                .map(build -> ProgressText.of("Building the new job", build)),
             work.verifying().stream()
                 .map(check -> ProgressText.of("Verifying version " + check.version(), check)))
+        .flatMap(texts -> texts)
         .collect(Collectors.joining());
   }
 }

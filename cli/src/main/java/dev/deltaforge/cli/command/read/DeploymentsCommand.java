@@ -1,0 +1,18 @@
+package dev.deltaforge.cli.command.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.cli.access.Target;
+import dev.deltaforge.cli.command.TargetCommand;
+import dev.deltaforge.cli.text.DeploymentText;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "deployments",
+    header = "List the latest deployments: building, live, failed, superseded or retired.")
+public final class DeploymentsCommand extends TargetCommand {
+  @Override
+  protected int call(Target target) {
+    JsonNode all = target.deployments();
+    return report(all, () -> DeploymentText.list(all.path("deployments")));
+  }
+}

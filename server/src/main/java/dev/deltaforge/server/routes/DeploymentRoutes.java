@@ -1,0 +1,29 @@
+package dev.deltaforge.server.routes;
+
+import static io.javalin.http.HandlerType.GET;
+import static io.javalin.http.HandlerType.POST;
+
+import dev.deltaforge.engine.job.Deployments;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.server.http.Route;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+
+/** Shows what became of each deployment, and ends one that is being built. No route loads code. */
+public record DeploymentRoutes(Deployments deployments) {
+  public List<Route> routes(Gates gates) {
+    return List.of(
+        new Route(GET, "/v1/deployments", Role.READ, gates.waits(), this::list),
+        new Route(POST, "/v1/deployments/cancellations", Role.ADMIN, gates.waits(), this::cancel));
+  }
+
+  private void list(Context request) throws IOException {
+    Answers.json(request, Map.of("deployments", deployments.list()));
+  }
+
+  private void cancel(Context request) throws IOException {
+    Answers.json(request, Map.of("cancelled", deployments.cancel()));
+  }
+}
