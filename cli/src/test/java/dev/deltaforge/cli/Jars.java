@@ -20,6 +20,20 @@ final class Jars {
     compile("Tally", jar, text -> text.replace("@PREFIX@", prefix));
   }
 
+  /** The same without a prefix, and with the bug for "boom" moved to another word. */
+  static void tallyThatFailsOn(Path jar, String word) throws IOException {
+    compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace("boom", word));
+  }
+
+  /** The same, but its map waits for as long as the file {@code gate} exists. */
+  static void tallyBehind(Path jar, Path gate) throws IOException {
+    String check = "if (word.equals(\"boom\"))";
+    String wait =
+        "while (new java.io.File(\"%s\").exists()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);"
+            .formatted(gate);
+    compile("Tally", jar, text -> text.replace("@PREFIX@", "new-").replace(check, wait + check));
+  }
+
   /** Compiles the job {@code com.example.Hostile}, which misbehaves as each record tells it to. */
   static void hostile(Path jar) throws IOException {
     compile("Hostile", jar, UnaryOperator.identity());

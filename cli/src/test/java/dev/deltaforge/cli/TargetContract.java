@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -296,6 +297,42 @@ abstract class TargetContract {
     run("export", target, "--input", "note", "--out", out).failed(2, "Did you mean 'notes'?");
     run("export", target, "--input", "notes", "--table", "words", "--out", out)
         .failed(2, "--table");
+  }
+
+  /** A server builds by itself, even if it runs only when asked. On a store, a run builds. */
+  @Test
+  void aNewJobGoesLiveAndOneThatFailsLeavesItRunning() throws IOException, InterruptedException {
+    publish(book.batch("a", "red fox"));
+
+    deploy(jar -> Jars.tally(jar, "new-"));
+    assertThat(settledStatus().has("deployment")).isFalse();
+    assertThat(Notebook.counts(run("get", target, "words").lines())).containsKey("new-fox");
+    assertThat(json("verify", target, "--version", 1).get("ok").asBoolean()).isTrue();
+
+    deploy(jar -> Jars.tallyThatFailsOn(jar, "fox"));
+    JsonNode failed = settledStatus().get("deployment");
+    assertThat(failed.at("/failure/records/0/input").asText()).isEqualTo("notes");
+    assertThat(run("status", target).out()).contains("Deployment 3", "failed", "too loud");
+    assertThat(publish(book.batch("b", "hen")).get("mode").asText()).isEqualTo("incremental");
+    assertThat(Notebook.counts(run("get", target, "words").lines())).containsKey("new-hen");
+    assertThat(json("deployments", target).findValuesAsText("state"))
+        .containsExactly("failed", "live", "retired");
+    assertThat(run("deployments", target).out()).contains("retired", "too loud");
+    assertThat(run("cancel", target, "--deployment").out()).contains("No deployment");
+  }
+
+  private void deploy(ThrowingConsumer<Path> build) {
+    build.accept(book.jar);
+    json("deploy", book.store, "--pipeline", "com.example.Tally", "--jar", book.jar);
+  }
+
+  private JsonNode settledStatus() throws InterruptedException {
+    run("run", target);
+    while (json("status", target).at("/deployment/state").asText().equals("building")) {
+      assertThat(isRemote()).isTrue();
+      Thread.sleep(100);
+    }
+    return json("status", target);
   }
 
   private JsonNode publish(Path batch) {

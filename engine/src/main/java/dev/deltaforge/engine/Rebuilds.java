@@ -17,6 +17,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Rewind;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -102,6 +103,13 @@ public final class Rebuilds {
       } else if (e.code() != ErrorCode.CANCELLED) {
         deployments.failed(build.number(), e, !endsTheDeployment(e));
       }
+      throw e;
+    } catch (CancellationException e) {
+      throw e;
+    } catch (RuntimeException | Error e) {
+      var unexpected =
+          new DeltaForgeException(ErrorCode.UNAVAILABLE, "The build failed with " + e, e);
+      deployments.failed(build.number(), unexpected, true);
       throw e;
     }
     try {

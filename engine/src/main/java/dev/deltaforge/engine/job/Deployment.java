@@ -84,6 +84,11 @@ record Deployment(
     return new Deployment(origin, deployedAtMillis, className, jars, inputs, codes, other);
   }
 
+  /** Returns this without the list of codes, which only the newest deployment needs. */
+  Deployment asEarlier() {
+    return new Deployment(origin, deployedAtMillis, className, jars, inputs, List.of(), rollout);
+  }
+
   /** Returns this deployment and the earlier ones, newest first, each without earlier ones. */
   List<Deployment> andEarlier() {
     return Stream.concat(Stream.of(with(rollout.following(List.of()))), rollout.earlier().stream())

@@ -61,6 +61,25 @@ public record Deployments(Store store) {
         .or(() -> publisher);
   }
 
+  /**
+   * Throws {@code UNAVAILABLE} for an input that only a job which is still being built declares.
+   * The live job could not publish past such a batch, nor ever again if the new job failed.
+   */
+  public void requireLiveInput(String input) {
+    Optional<Deployment> building =
+        Deployment.of(store).filter(it -> phaseOf(it) == Phase.BUILDING);
+    if (building.isPresent()
+        && declares(Jobs.load(store, building.get()), input)
+        && !declares(publisher().orElseThrow(), input)) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          """
+          The input '%s' comes with the new job, which is still being built. Nothing was accepted. \
+          Submit the batch again once `status` no longer shows the deployment."""
+              .formatted(input));
+    }
+  }
+
   /** Returns whether {@link #toBuild} may have something. Cheap enough to poll. */
   public boolean seemsToBuild() {
     return Deployment.peek(store).filter(it -> phaseOf(it) == Phase.BUILDING).isPresent();
@@ -201,7 +220,7 @@ public record Deployments(Store store) {
 
   private static List<DeploymentReport> reports(Deployment newest, Version head) {
     Rollout rollout = newest.rollout();
-    boolean switched = rollout.phase() == Phase.BUILDING && head.job().equals(rollout.job());
+    boolean switched = rollout.phase() != Phase.LIVE && head.job().equals(rollout.job());
     return (switched ? withLive(newest, rollout.number(), head.job()) : newest)
         .andEarlier().stream().map(Deployments::report).toList();
   }
@@ -233,6 +252,10 @@ public record Deployments(Store store) {
 
   private static Phase phaseOf(Deployment deployment) {
     return deployment.rollout().phase();
+  }
+
+  private static boolean declares(JobCode job, String input) {
+    return job.graph().inputs().stream().anyMatch(it -> it.name().equals(input));
   }
 
   private static boolean isSame(JobCode one, JobCode other) {

@@ -40,6 +40,7 @@ record Rollout(long number, Phase phase, String job, Failure failure, List<Deplo
         earlier.add(was.phase == Phase.BUILDING ? old.with(was.in(Phase.SUPERSEDED)) : old);
       }
     }
+    earlier.replaceAll(Deployment::asEarlier);
     long number = last.get().rollout().number + 1;
     return new Rollout(number, waits ? Phase.BUILDING : Phase.LIVE, null, null, earlier);
   }

@@ -74,7 +74,8 @@ public record Pending(
           ErrorCode.BAD_USAGE,
           """
           Batches are pending for the input '%s', which the job does not declare. They stay pending. \
-          Deploy a job that declares it, even without using it; after one run it may be dropped."""
+          Deploy a job that declares it, even without using it, and let it go live; after one run \
+          it may be dropped."""
               .formatted(String.join("' and '", strays)));
     }
   }

@@ -22,6 +22,18 @@ public record Runs(Deployment deployment) {
         });
   }
 
+  /** Waits until the leader is building a new job, and returns false if it is already live. */
+  public boolean awaitBuild() {
+    Clock.await(
+        "the build of a new job",
+        () -> ask("/v1/activity").path("building").isObject() || isLive());
+    return !isLive();
+  }
+
+  private boolean isLive() {
+    return ask("/v1/deployments").at("/deployments/0/state").asText().equals("live");
+  }
+
   /** Returns once a version newer than the present one reports a retried task. */
   void awaitRetry() {
     long before = ask("/v1/status").required("version").asLong();

@@ -27,24 +27,31 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Holds every row that was read against the oracle's, for the batches that the answer names. */
+/**
+ * Holds every row that was read against the oracle's, for the batches and the job that its version
+ * names.
+ */
 final class Contents {
   private static final int CACHED_VERSIONS = 256;
 
+  private final Makers makers;
   private final Findings findings;
   private final NavigableMap<Long, List<Runnable>> checksByInput = new TreeMap<>();
   private final NavigableMap<Long, Crawl> crawls = new TreeMap<>();
-  private final LoadingCache<Long, Tables> truths =
+  private final LoadingCache<Rerun, Tables> truths =
       CacheBuilder.newBuilder()
           .maximumSize(CACHED_VERSIONS)
-          .build(CacheLoader.from(input -> crawls.get(input).index()));
+          .build(CacheLoader.from(it -> crawls.get(it.input()).index(it.topTerms())));
 
-  private Contents(Findings findings) {
+  private record Rerun(long input, int topTerms) {}
+
+  private Contents(Makers makers, Findings findings) {
+    this.makers = makers;
     this.findings = findings;
   }
 
   static void check(History history, InputOrder order, Findings findings) {
-    Contents contents = new Contents(findings);
+    Contents contents = new Contents(new Makers(history), findings);
     history
         .all(Read.class)
         .forEach(read -> contents.plan(read.heads().get(0), () -> contents.checkRows(read)));
@@ -151,26 +158,34 @@ final class Contents {
   }
 
   private void checkRows(Read read) {
-    Tables truth = truthOf(read.heads().get(0));
-    Tally right =
-        Tally.of(
-            read.key() == null ? truth.rows(read.table()) : truth.rows(read.table(), read.key()));
+    List<Tally> right =
+        truthsOf(read.heads().get(0)).stream()
+            .map(
+                truth ->
+                    read.key() == null
+                        ? truth.rows(read.table())
+                        : truth.rows(read.table(), read.key()))
+            .map(Tally::of)
+            .toList();
     findings.expect(
-        EXACT, right.equals(read.rows()), "A read's rows are not the oracle's", read, right);
+        EXACT, right.contains(read.rows()), "A read's rows are not the oracle's", read, right);
   }
 
   private void checkChanges(Changed changed) {
-    Tables from = truthOf(changed.from());
-    Tables to = truthOf(changed.to());
-    Tally went = Tally.of(from.rowsNotIn(to, changed.table()));
-    Tally came = Tally.of(to.rowsNotIn(from, changed.table()));
-    boolean held = went.equals(changed.went()) && came.equals(changed.came());
-    findings.expect(CHANGES, held, "The changes are not the oracle's", changed, went, came);
+    List<List<Tally>> right = new ArrayList<>();
+    for (Tables from : truthsOf(changed.from())) {
+      for (Tables to : truthsOf(changed.to())) {
+        Tally went = Tally.of(from.rowsNotIn(to, changed.table()));
+        right.add(List.of(went, Tally.of(to.rowsNotIn(from, changed.table()))));
+      }
+    }
+    boolean held = right.contains(List.of(changed.went(), changed.came()));
+    findings.expect(CHANGES, held, "The changes are not the oracle's", changed, right);
   }
 
   private void checkBackup(Restored backup) {
     for (String table : Tables.NAMES) {
-      Tally right = Tally.of(truthOf(backup.head()).rows(table));
+      Tally right = Tally.of(truthOf(backup.head(), backup.topTerms()).rows(table));
       boolean held = right.equals(backup.tables().get(table));
       findings.expect(
           BACKED_UP, held, "A backup's rows are not the oracle's", backup, table, right);
@@ -182,7 +197,7 @@ final class Contents {
         .tables()
         .forEach(
             (name, table) -> {
-              long right = truthOf(version.head()).rows(name).size();
+              long right = truthOf(version.head(), version.topTerms()).rows(name).size();
               findings.expect(
                   EXACT,
                   table.rows() == right,
@@ -194,7 +209,11 @@ final class Contents {
             });
   }
 
-  private Tables truthOf(Head head) {
-    return truths.getUnchecked(head.inputVersion());
+  private List<Tables> truthsOf(Head head) {
+    return makers.topTermsOf(head).stream().map(topTerms -> truthOf(head, topTerms)).toList();
+  }
+
+  private Tables truthOf(Head head, int topTerms) {
+    return truths.getUnchecked(new Rerun(head.inputVersion(), topTerms));
   }
 }

@@ -82,15 +82,19 @@ public sealed interface Event {
    * What a backup held, once its pending batches were published.
    *
    * @param call the making of the backup
+   * @param topTerms how many top terms the job of its newest version lists
    * @param knowsIds whether it called the first crawl a duplicate
    */
-  record Restored(Call call, Head head, Map<String, Tally> tables, boolean knowsIds)
+  record Restored(Call call, Head head, int topTerms, Map<String, Tally> tables, boolean knowsIds)
       implements Event {}
 
   /** A backup was said to be made, but a command failed on it. */
   record Unrestorable(Call call, String why) implements Event {}
 
-  /** A run that was asked for after {@code jar} was deployed led to a version of {@code job}. */
+  /**
+   * A run that was asked for after {@code jar} was deployed and built led to a version of {@code
+   * job}.
+   */
   record Redeployed(String jar, Head head, String job) implements Event {}
 
   /**
@@ -150,9 +154,19 @@ public sealed interface Event {
   /** The faults are over, and the load has given the system its time to finish. */
   record Ended(long loadStoppedUs) implements Event {}
 
-  /** What a version says of itself. The name of its job is long, so {@code job} is its hash. */
+  /**
+   * What a version says of itself.
+   *
+   * @param job the hash of its job's name, which is long
+   * @param topTerms how many top terms that job lists
+   */
   record Description(
-      Head head, int job, List<String> batchIds, Map<String, Table> tables, Run run) {}
+      Head head,
+      int job,
+      int topTerms,
+      List<String> batchIds,
+      Map<String, Table> tables,
+      Run run) {}
 
   record Table(long rows, String digest) {}
 

@@ -126,6 +126,17 @@ public final class Load implements AutoCloseable {
     errands.hire(2 * ERRAND_PAUSE_MILLIS, () -> turn.execute(operator::deploy));
   }
 
+  /** Deploys a job with other rows, does something at once, and waits until that job is live. */
+  public void deploy(StoreAccess store, Path scratch, Runnable meanwhile) {
+    if (operators.isEmpty()) {
+      operators.add(new Operator(calls, store, scratch, firstCrawl, Runnable::run));
+    }
+    Operator operator = operators.get(0);
+    operator.beginDeployment();
+    meanwhile.run();
+    Clock.await("the new job to go live", operator::deploymentHasEnded);
+  }
+
   /**
    * Adds reads of one row, at a steady rate. While a server is silent, the others get its share.
    */
@@ -171,6 +182,9 @@ public final class Load implements AutoCloseable {
     }
     if (!eventually(patience, () -> operators.forEach(Operator::backUp))) {
       calls.record(new Stuck("No backup could be made, even after the faults."));
+    }
+    if (!Clock.within(patience, () -> operators.stream().allMatch(Operator::deploymentHasEnded))) {
+      calls.record(new Stuck("A new job did not go live, even after the faults."));
     }
     long stoppedUs = Clock.nowUs();
     writing.stop();

@@ -20,7 +20,6 @@ import dev.deltaforge.faults.product.Folders;
 import dev.deltaforge.faults.product.Shell;
 import dev.deltaforge.faults.product.StoreAccess;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,8 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import java.util.jar.JarOutputStream;
-import java.util.zip.ZipEntry;
 
 /** Does from the command line what the runbook allows on a store in use: backups, and new code. */
 final class Operator {
@@ -43,6 +40,9 @@ final class Operator {
   private final Sent firstCrawl;
   private final Executor turn;
   private int deployments;
+
+  /** The last deployment, until it has been checked. */
+  private volatile Variant awaited;
 
   /** {@code turn} makes each copy, on the caller's thread, when the store is fit to be copied. */
   Operator(Calls calls, StoreAccess access, Path scratch, Sent firstCrawl, Executor turn) {
@@ -72,22 +72,35 @@ final class Operator {
     }
   }
 
-  /** Deploys the same job with one more jar, so that it is other code with the same tables. */
+  /** Deploys a job with other rows, and gives it a minute to go live. */
   void deploy() {
-    Path jar = scratch.resolve("deployment-" + ++deployments + ".jar");
-    writeJar(jar);
-    List<Object> words = new ArrayList<>(List.of("deploy", store, "--pipeline=webindex"));
-    Folders.files(cli.home().resolve("lib/jobs")).forEach(own -> words.add("--jar=" + own));
-    words.add("--jar=" + jar);
-    command(words);
-    Clock.within(TIME_TO_RUN, () -> Crew.succeeds(() -> runWith(jar)));
+    beginDeployment();
+    Clock.within(TIME_TO_RUN, this::deploymentHasEnded);
   }
 
-  private void runWith(Path jar) {
-    Head head = calls.run(calls.anyServer(), "auto");
-    var version = calls.get(calls.anyServer(), "/v1/versions/" + head.version()).json();
-    calls.record(
-        new Redeployed(jar.getFileName().toString(), head, version.required("job").asText()));
+  void beginDeployment() {
+    Variant next = new Variant(++deployments);
+    List<Object> words = new ArrayList<>(List.of("deploy", store, "--pipeline=webindex"));
+    next.jars(cli.home(), scratch).forEach(jar -> words.add("--jar=" + jar));
+    // A command that fails may have taken effect all the same.
+    awaited = null;
+    command(words);
+    awaited = next;
+  }
+
+  /** Once a server no longer calls the deployment "building", every run must use its job. */
+  boolean deploymentHasEnded() {
+    return awaited == null || (Crew.succeeds(this::runIfBuilt) && awaited == null);
+  }
+
+  private void runIfBuilt() {
+    var status = calls.get(calls.anyServer(), "/v1/deployments").json();
+    if (!status.at("/deployments/0/state").asText().equals("building")) {
+      Head head = calls.run(calls.anyServer(), "auto");
+      var version = calls.get(calls.anyServer(), "/v1/versions/" + head.version()).json();
+      calls.record(new Redeployed(awaited.jarName(), head, version.required("job").asText()));
+      awaited = null;
+    }
   }
 
   private Restored restore(Call call, Path folder) throws IOException {
@@ -116,7 +129,8 @@ final class Operator {
     Head head = Calls.headOf(cli.json("status", copy));
     Path crawl = Files.writeString(folder.resolve("crawl.jsonl"), firstCrawl.lines(), UTF_8);
     var again = cli.json("submit", copy, crawl, "--id", firstCrawl.id());
-    return new Restored(call, head, tables, again.required("duplicate").asBoolean());
+    int topTerms = Variant.topTermsOf(cli.json("history", copy).at("/versions/0/job").asText());
+    return new Restored(call, head, topTerms, tables, again.required("duplicate").asBoolean());
   }
 
   /** A command that fails counts as a request without an answer. One that hangs is a breach. */
@@ -135,13 +149,5 @@ final class Operator {
       throw new Unanswered(0);
     }
     return call;
-  }
-
-  private static void writeJar(Path jar) {
-    try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
-      out.putNextEntry(new ZipEntry(jar.getFileName().toString()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

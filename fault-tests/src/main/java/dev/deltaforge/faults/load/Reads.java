@@ -145,6 +145,7 @@ record Reads(Calls calls, Began began, Supplier<String> server) {
     return new Description(
         Calls.headOf(version),
         version.path("job").asText().hashCode(),
+        Variant.topTermsOf(version.path("job").asText()),
         version.required("batches").valueStream().map(JsonNode::asText).toList(),
         tables,
         new Run(

@@ -10,6 +10,9 @@ import java.util.Map;
 public final class Crawl {
   public static final Crawl EMPTY = new Crawl(Map.of());
 
+  /** How many top terms {@code webindex} itself lists for a domain. */
+  public static final int TOP_TERMS = 20;
+
   private final Map<String, Stored> pages;
 
   /** The {@code page} is null for {@link Poison}, which the oracle cannot extract either. */
@@ -83,11 +86,17 @@ public final class Crawl {
 
   /** Computes all four tables from scratch. */
   public Tables index() {
+    return index(TOP_TERMS);
+  }
+
+  /** Returns the tables of a variant of the job, which lists so many top terms. */
+  public Tables index(int topTerms) {
     return WebIndex.of(
         pages.values().stream()
             .filter(stored -> !stored.quarantined() && stored.page() != null)
             .map(Stored::page)
-            .toList());
+            .toList(),
+        topTerms);
   }
 
   private static void apply(String line, Map<String, Stored> pages) {

@@ -24,6 +24,7 @@ final class WebIndex {
           .reversed()
           .thenComparing(Map.Entry::getKey, BY_BYTES);
 
+  private final int topTerms;
   private final Tables tables = new Tables();
   private final Map<Normal, List<Link>> linksByTarget = new HashMap<>();
   private final Map<String, Domain> domains = new HashMap<>();
@@ -40,10 +41,12 @@ final class WebIndex {
     }
   }
 
-  private WebIndex() {}
+  private WebIndex(int topTerms) {
+    this.topTerms = topTerms;
+  }
 
-  static Tables of(Collection<Page> crawl) {
-    WebIndex index = new WebIndex();
+  static Tables of(Collection<Page> crawl, int topTerms) {
+    WebIndex index = new WebIndex(topTerms);
     crawl.forEach(index::addPage);
     index.linksByTarget.forEach(index::addTarget);
     index.domains.forEach(index::addDomain);
@@ -113,7 +116,7 @@ final class WebIndex {
             "referring_domains", domain.referrers.size(),
             "top_links", topLinks,
             "top_pages", top(10, domain.pageScores, "url", "score"),
-            "top_terms", top(20, domain.termCounts, "term", "count")));
+            "top_terms", top(topTerms, domain.termCounts, "term", "count")));
   }
 
   private Domain domain(String name) {

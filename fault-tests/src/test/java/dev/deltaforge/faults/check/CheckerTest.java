@@ -32,6 +32,7 @@ import dev.deltaforge.faults.oracle.Tables;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Two batches replace one page in turn. Each test adds what must, or must not, be a breach. */
@@ -136,19 +137,20 @@ class CheckerTest {
   @Test
   void aBackupNeedsEveryEarlierBatchWithItsIdAndItsRows() {
     Map<String, Tally> old = tablesAfter("old");
-    assertThat(brokenBy(new Restored(during(5, 20), FIRST, old, true))).isEmpty();
+    assertThat(brokenBy(new Restored(during(5, 20), FIRST, Crawl.TOP_TERMS, old, true))).isEmpty();
     assertThat(
             List.of(
-                new Restored(during(8, 20), FIRST, old, true),
-                new Restored(during(5, 20), FIRST, old, false),
-                new Restored(during(5, 20), SECOND, old, true)))
+                new Restored(during(8, 20), FIRST, Crawl.TOP_TERMS, old, true),
+                new Restored(during(5, 20), FIRST, Crawl.TOP_TERMS, old, false),
+                new Restored(during(5, 20), SECOND, Crawl.TOP_TERMS, old, true)))
         .allSatisfy(backup -> assertThat(brokenBy(backup)).containsExactly(Promise.BACKED_UP));
   }
 
   @Test
   void aRunWithErrandsDoesNotPassUnlessABackupWasRestored() {
     History restored =
-        SOUND.with(List.of(new Restored(during(5, 20), FIRST, tablesAfter("old"), true)));
+        SOUND.with(
+            List.of(new Restored(during(5, 20), FIRST, Crawl.TOP_TERMS, tablesAfter("old"), true)));
 
     assertThat(Report.of(SOUND).passed()).isTrue();
     assertThat(Report.of(SOUND).alsoDue(Promise.BACKED_UP).passed()).isFalse();
@@ -162,6 +164,25 @@ class CheckerTest {
     assertThat(brokenBy(madeBy(3, 7), madeBy(4, 8), madeBy(5, 8))).isEmpty();
     assertThat(brokenBy(madeBy(3, 7), madeBy(4, 8), madeBy(5, 7)))
         .containsExactly(Promise.DEPLOYED);
+  }
+
+  @Test
+  void rowsOfAnotherJobThanTheVersionNamesAreABreach() {
+    Head third = new Head(3, 2);
+    Crawl crawl =
+        Crawl.EMPTY.after(SOUND.all(Sent.class).map(Sent::lines).collect(Collectors.joining("\n")));
+    Read usual =
+        new Read(
+            during(22, 23),
+            "domains",
+            null,
+            List.of(third),
+            Tally.of(crawl.index().rows("domains")));
+    var shorter = new Description(third, 7, 0, List.of(), Map.of(), new Run("full", "", 0, 0));
+
+    assertThat(brokenBy(madeBy(3, 7), usual)).isEmpty();
+    assertThat(brokenBy(new Described(during(20, 21), shorter), usual))
+        .containsExactly(Promise.EXACT);
   }
 
   @Test
@@ -191,7 +212,8 @@ class CheckerTest {
   private static Described madeBy(long version, int job) {
     Run run = new Run("full", "", 0, 0);
     return new Described(
-        during(20, 21), new Description(new Head(version, 2), job, List.of(), Map.of(), run));
+        during(20, 21),
+        new Description(new Head(version, 2), job, Crawl.TOP_TERMS, List.of(), Map.of(), run));
   }
 
   private static Tally term(String term) {

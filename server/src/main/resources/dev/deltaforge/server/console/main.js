@@ -71,7 +71,10 @@ async function refresh() {
 
   const failure = status.last_failure;
   if (failure) showState("bad", "Failing", `The last run failed: ${failure.message}`);
+  else if (status.deployment?.state === "failed")
+    showState("bad", "Deployment failed", `The old job stays live. ${status.deployment.failure.message}`);
   else if (activity.running) showState("live", "Running");
+  else if (activity.building) showState("live", "Building");
   else if (activity.verifying.length) showState("live", "Verifying");
   else showState("good", "Healthy");
   byId("job").textContent = model.versions[0]?.job.split(" ")[0].split(".").pop() ?? "";

@@ -5,8 +5,9 @@ import { count, duration, secondsBetween } from "./format.js";
 /** Returns the share of its stages that a run has done, as if all were equally long. */
 export const shareDone = ({ stage, stages, tasks }) => (stage + tasks.done / Math.max(1, tasks.total)) / stages;
 
-export function drawProgress({ activity: { running, verifying, now } }) {
+export function drawProgress({ activity: { running, building, verifying, now } }) {
   const cards = verifying.map((check) => card(`Verifying version ${count(check.version)}`, check, now));
+  if (building) cards.unshift(card("Building the new job", building, now));
   if (running) cards.unshift(card(`Making version ${count(running.version)}`, running, now));
   byId("progress").replaceChildren(...cards);
   byId("progress").hidden = cards.length === 0;

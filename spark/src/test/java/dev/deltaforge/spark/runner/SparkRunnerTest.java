@@ -29,8 +29,12 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
@@ -136,6 +140,46 @@ class SparkRunnerTest {
     try (Couriers couriers = new Couriers(runner, 2, TINY)) {
       couriers.run(0, 1);
       assertThat(couriers.run(1)).hasSize(2);
+    }
+  }
+
+  @Test
+  void backgroundWorkThatNeverEndsLeavesCoresForARun() throws Exception {
+    start();
+    Runner background = runner.background().uncached();
+    int lanes = background.roamingLanes(1L << 40, store.partitions());
+    List<Task<String>> tasks =
+        IntStream.range(0, lanes).<Task<String>>mapToObj(Stuck::new).toList();
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (Workflow rebuild = background.open(Couriers.NO_JOB, lanes);
+        Workflow verify = background.open(Couriers.NO_JOB, lanes)) {
+      List<Future<?>> stages = new ArrayList<>();
+      for (Workflow workflow : List.of(rebuild, verify)) {
+        stages.add(threads.submit(() -> workflow.run(new Stage<>(0, "map", List.of(), tasks))));
+      }
+      while (rebuild.status().running() + verify.status().running() < lanes) {
+        Thread.sleep(10);
+      }
+
+      try (Couriers couriers = new Couriers(runner, 4, TINY)) {
+        couriers.run(0, 1);
+        assertThat(couriers.run(1)).hasSize(4);
+      }
+
+      assertThat(rebuild.status().running() + verify.status().running()).isEqualTo(lanes);
+      List.of(rebuild, verify).forEach(Workflow::abandon);
+      for (Future<?> stage : stages) {
+        assertThatThrownBy(stage::get).hasCauseInstanceOf(CancellationException.class);
+      }
+    } finally {
+      threads.shutdown();
+    }
+  }
+
+  private record Stuck(int lane) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      return new Endless().run(context);
     }
   }
 

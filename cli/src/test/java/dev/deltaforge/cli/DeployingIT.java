@@ -1,0 +1,114 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A server with one thread, whose new job is stuck in its map until the test lets it go on. */
+@Timeout(180)
+class DeployingIT {
+  @TempDir Path folder;
+  private Notebook book;
+  private Path gate;
+  private Process server;
+  private String url;
+
+  @BeforeEach
+  void deployAJobThatWaits() throws Exception {
+    book = new Notebook(folder);
+    book.publish(book.batch("a", "red fox"));
+    gate = Files.createFile(folder.resolve("gate"));
+    Jars.tallyBehind(book.jar, gate);
+    serve();
+    json("deploy", book.store, "--pipeline", "com.example.Tally", "--jar", book.jar);
+    awaitStatus(status -> status.at("/building/tasks/running").asInt() > 0);
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    server.destroyForcibly().waitFor();
+  }
+
+  @Test
+  void theOldJobPublishesMeanwhileAlsoAfterACancelAndACrash() throws Exception {
+    publishesWithTheOldJob("b", "grey hen");
+    assertThat(json("cancel", url).get("cancelled")).isEmpty();
+    assertThat(Cli.run("status", url).out()).contains("not live yet", "Building the new job");
+    stop();
+    serve();
+    awaitStatus(status -> status.has("building"));
+    publishesWithTheOldJob("a", null);
+
+    Files.delete(gate);
+    awaitStatus(status -> !status.has("deployment"));
+
+    assertThat(book.published()).isEqualTo(Map.of("new-grey", 1L, "new-hen", 1L));
+    assertThat(json("history", url).findValuesAsText("input_version").subList(0, 3))
+        .containsOnly("3");
+  }
+
+  @Test
+  void aCancelledDeploymentStopsAndTheOldJobStays() throws Exception {
+    assertThat(json("cancel", url, "--deployment").get("cancelled")).hasSize(1);
+    Files.delete(gate);
+    awaitStatus(status -> !status.has("building"));
+
+    assertThat(json("status", url).at("/deployment/failure/code").asText()).isEqualTo("CANCELLED");
+    publishesWithTheOldJob("b", "grey hen");
+  }
+
+  /** The batch only deletes a note that does not exist, so its run does not come to the gate. */
+  @Test
+  void aVerificationThatIsStuckHoldsUpNoRun() throws Exception {
+    Files.delete(gate);
+    awaitStatus(status -> !status.has("deployment"));
+    Files.createFile(gate);
+    CompletableFuture<JsonNode> verified = CompletableFuture.supplyAsync(() -> json("verify", url));
+    awaitStatus(status -> status.at("/verifying/0/tasks/running").asInt() > 0);
+
+    json("submit", url, book.batch("unknown", null));
+    assertThat(json("run", url, "--mode", "incremental").get("input_version").asInt()).isEqualTo(2);
+
+    assertThat(verified).isNotDone();
+    Files.delete(gate);
+    assertThat(verified.get().get("ok").asBoolean()).isTrue();
+  }
+
+  private void publishesWithTheOldJob(String id, String text) throws IOException {
+    json("submit", url, book.batch(id, text));
+    assertThat(json("run", url, "--mode", "incremental").get("mode").asText())
+        .isEqualTo("incremental");
+    book.assertExact();
+  }
+
+  private void serve() throws IOException {
+    server =
+        Cli.startAfter(
+            "exec 2>/dev/null",
+            "serve",
+            book.store,
+            "--port=0",
+            "--every=off",
+            "--threads=1",
+            "--json");
+    url = Cli.parse(server.inputReader().readLine()).get("url").asText();
+  }
+
+  private void awaitStatus(Predicate<JsonNode> wanted) throws InterruptedException {
+    while (!wanted.test(json("status", url))) {
+      Thread.sleep(100);
+    }
+  }
+}

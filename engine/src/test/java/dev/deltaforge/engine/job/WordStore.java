@@ -1,0 +1,170 @@
+package dev.deltaforge.engine.job;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.Rebuilds;
+import dev.deltaforge.engine.ingest.Ingest;
+import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.read.RowQuery;
+import dev.deltaforge.store.read.Tables;
+import dev.deltaforge.store.sorted.LookupCache;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One process on a store of notes. Its jobs count the notes' words behind a prefix, so a table
+ * shows which job made it. Each job fails on the word that is its own prefix.
+ */
+final class WordStore implements AutoCloseable {
+  private static final String SOURCE =
+      """
+      public class Mine implements Job {
+        public record Note(String id, String text) {}
+        public record Word(String word, long count) {}
+        public void define(Pipeline job) {
+          Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
+          %s
+          job.output("words", notes.groupBy(String.class, Mine::word)
+              .reduce("count", Reducers.count()).map(Word.class, Word::new), "word");
+        }
+        static String word(Note note) {
+          if (note.text().equals("%s")) throw new IllegalStateException("not that word");
+          return "%<s-" + note.text();
+        }
+      }""";
+
+  final Store store;
+  final Deployments deployments;
+  private final ThreadRunner runner;
+  private final Engine engine;
+
+  WordStore(Store store) {
+    this.store = store;
+    deployments = new Deployments(store);
+    runner = new ThreadRunner(store.storage(), 1, LookupCache.NONE);
+    engine = new Engine(store, runner);
+  }
+
+  /** Writes the jar of the job with this prefix, which also declares the other inputs. */
+  static Path jar(Path folder, String prefix, String... inputs) throws IOException {
+    String more =
+        Stream.of(inputs)
+            .map("job.input(Input.of(\"%s\", Note.class, \"id\"));"::formatted)
+            .collect(Collectors.joining());
+    return JobJars.build(folder, folder.resolve(prefix + ".jar"), SOURCE.formatted(more, prefix));
+  }
+
+  static String prefixOf(Version version) {
+    return version.job().replaceAll(".* (\\w+)\\.jar=.*", "$1");
+  }
+
+  void deploy(Path jar) {
+    Jobs.deploy(store, "Mine", List.of(jar));
+  }
+
+  /** Submits a note whose key is the number of its batch. */
+  void submit(String input, String word) {
+    String line = "{\"id\":\"%d\",\"text\":\"%s\"}".formatted(store.accepted() + 1, word);
+    try (Ingest ingest = new Ingest(store, 1)) {
+      ingest.submit(
+          Submission.fresh().withInput(input),
+          "batch.jsonl",
+          Packing.UNSTATED,
+          new ByteArrayInputStream(line.getBytes(UTF_8)));
+    }
+  }
+
+  /** Submits one more "fox", and publishes it as a server would. */
+  RunReport tick() {
+    return tick("fox");
+  }
+
+  RunReport tick(String word) {
+    submit("notes", word);
+    return engine.run(
+        () -> deployments.publisher().orElseThrow(), Mode.INCREMENTAL, Progress.IGNORED);
+  }
+
+  void tickAndClean() {
+    assertThat(tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    store.clean(1);
+  }
+
+  /** Builds as a server would, and does each of {@code meanwhile} before another workflow. */
+  Optional<RunReport> build(Runnable... meanwhile) {
+    return rebuilds(meanwhile).buildInBackground(Progress.IGNORED);
+  }
+
+  /** Runs as the command line would. */
+  RunReport run(Runnable... meanwhile) {
+    return rebuilds(meanwhile).runOnce(Mode.AUTO, Progress.IGNORED);
+  }
+
+  /** Returns the states of the deployments, newest first. */
+  List<String> states() {
+    return deployments.list().stream().map(it -> it.state().toString()).toList();
+  }
+
+  /** Asserts that each kept version is the count of the foxes by the job that it names. */
+  void checkKeptVersions() {
+    try (Tables tables = new Tables(store)) {
+      for (Version version : store.kept().history(100)) {
+        String prefix = prefixOf(version);
+        var query =
+            new RowQuery(
+                "words", List.of(), OptionalLong.of(version.number()), Optional.empty(), 9);
+        assertThat(new String(tables.rows(query).json(), UTF_8))
+            .contains(
+                "[{\"word\":\"%s-fox\",\"count\":%d}]".formatted(prefix, version.inputVersion()));
+        JobCode maker = deployments.makerOf(version).orElseThrow();
+        assertThat(engine.verify(maker, version.number()).ok()).isTrue();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    runner.close();
+    store.close();
+  }
+
+  private Rebuilds rebuilds(Runnable... meanwhile) {
+    Deque<Runnable> left = new ArrayDeque<>(List.of(meanwhile));
+    Runner interrupted =
+        new Runner() {
+          @Override
+          public Workflow open(JobCode job, int lanes) {
+            Optional.ofNullable(left.poll()).ifPresent(Runnable::run);
+            return runner.background().open(job, lanes);
+          }
+
+          @Override
+          public int lanes(long inputBytes, int partitions) {
+            return 1;
+          }
+
+          @Override
+          public void close() {}
+        };
+    return new Rebuilds(store, engine, interrupted, interrupted);
+  }
+}
