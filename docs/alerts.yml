@@ -15,6 +15,10 @@ groups:
         expr: max by (job) (delta(deltaforge_quarantined_records[1h])) > 0
         annotations:
           summary: More input records are set aside than an hour ago. `deltaforge quarantined` lists them.
+      - alert: DeltaForgeDeploymentFailed
+        expr: max by (job) (deltaforge_deployment_failed) == 1
+        annotations:
+          summary: The newest deployment failed or was cancelled, and the old job stays live. See `deltaforge status`.
       - alert: DeltaForgeServerIsDown
         expr: up{job="deltaforge"} == 0
         for: 1m

@@ -1,8 +1,7 @@
 package dev.deltaforge.engine.job;
 
-import dev.deltaforge.engine.report.DeploymentReport;
-import dev.deltaforge.engine.report.DeploymentReport.Failure;
-import dev.deltaforge.engine.report.DeploymentReport.Phase;
+import dev.deltaforge.engine.job.DeploymentReport.Failure;
+import dev.deltaforge.engine.job.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.job;
 
-import dev.deltaforge.engine.report.DeploymentReport.Failure;
-import dev.deltaforge.engine.report.DeploymentReport.Phase;
+import dev.deltaforge.engine.job.DeploymentReport.Failure;
+import dev.deltaforge.engine.job.DeploymentReport.Phase;
 import dev.deltaforge.store.model.Version;
 import java.util.ArrayList;
 import java.util.List;

@@ -54,6 +54,7 @@ public final class Load implements AutoCloseable {
 
   /** Null unless the load has repairs. */
   private Repairers repairers;
+  private Operator deployer;
 
   /** Submits a first crawl, and returns once it is published and the clients are at work. */
   public Load(List<String> servers, Http http, long seed, Pages pages, Path historyFile)
@@ -128,13 +129,12 @@ public final class Load implements AutoCloseable {
 
   /** Deploys a job with other rows, does something at once, and waits until that job is live. */
   public void deploy(StoreAccess store, Path scratch, Runnable meanwhile) {
-    if (operators.isEmpty()) {
-      operators.add(new Operator(calls, store, scratch, firstCrawl, Runnable::run));
+    if (deployer == null) {
+      deployer = new Operator(calls, store, scratch, firstCrawl, Runnable::run);
     }
-    Operator operator = operators.get(0);
-    operator.beginDeployment();
+    deployer.beginDeployment();
     meanwhile.run();
-    Clock.await("the new job to go live", operator::deploymentHasEnded);
+    Clock.await("the new job to go live", deployer::deploymentHasEnded);
   }
 
   /**

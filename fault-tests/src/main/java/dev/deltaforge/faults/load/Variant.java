@@ -35,7 +35,7 @@ record Variant(int number) {
   }
 
   String jarName() {
-    return "deployment-%d-top%d.jar".formatted(number, topTerms());
+    return "deployment-%s-top%s.jar".formatted(number, topTerms());
   }
 
   /** Writes its jar into {@code folder}, and returns all of the job's jars in order. */

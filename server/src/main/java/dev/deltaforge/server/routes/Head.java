@@ -1,7 +1,7 @@
 package dev.deltaforge.server.routes;
 
+import dev.deltaforge.engine.job.DeploymentReport;
 import dev.deltaforge.engine.job.Deployments;
-import dev.deltaforge.engine.report.DeploymentReport;
 import dev.deltaforge.server.schedule.Bell;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;

@@ -1,4 +1,4 @@
-package dev.deltaforge.engine.report;
+package dev.deltaforge.engine.job;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
