@@ -24,6 +24,8 @@ import java.util.List;
  * @param background runs all the rest
  */
 public record Switchover(Store store, Engine engine, Runner runner, Runner background) {
+  private static final int ATTEMPTS_IN_ONE_TURN = 8;
+
   /**
    * What to build.
    *
@@ -46,7 +48,7 @@ public record Switchover(Store store, Engine engine, Runner runner, Runner backg
       try {
         return switchTo(request, built(request, branch, tracker));
       } catch (DeltaForgeException e) {
-        if (e.code().blame() == ErrorCode.Blame.DATA) {
+        if (e.code().blame() != ErrorCode.Blame.JOB) {
           branch.checkHeld();
         }
         throw e;
@@ -78,7 +80,7 @@ public record Switchover(Store store, Engine engine, Runner runner, Runner backg
     while (true) {
       closeIn(shadow);
       try {
-        return engine.inTurn(() -> commit(request, shadow));
+        return engine.inTurn(() -> commitInTurn(request, shadow));
       } catch (DeltaForgeException e) {
         if (e.code() != ErrorCode.LOST_RACE) {
           throw e;
@@ -96,6 +98,23 @@ public record Switchover(Store store, Engine engine, Runner runner, Runner backg
       }
       shadow.catchUp(background, head);
       before = behind;
+    }
+  }
+
+  /**
+   * Keeps the turn after a lost race. The winner keeps the tables fresh; and if it is another
+   * server with the same build, it will soon stop making runs too, and then one of the two
+   * switches.
+   */
+  private RunReport commitInTurn(Request request, Shadow shadow) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return commit(request, shadow);
+      } catch (DeltaForgeException e) {
+        if (e.code() != ErrorCode.LOST_RACE || attempt == ATTEMPTS_IN_ONE_TURN) {
+          throw e;
+        }
+      }
     }
   }
 

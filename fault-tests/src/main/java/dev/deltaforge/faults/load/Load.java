@@ -54,6 +54,7 @@ public final class Load implements AutoCloseable {
 
   /** Null unless the load has repairs. */
   private Repairers repairers;
+
   private Operator deployer;
 
   /** Submits a first crawl, and returns once it is published and the clients are at work. */
