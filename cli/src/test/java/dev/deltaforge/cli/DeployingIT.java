@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -60,6 +64,21 @@ class DeployingIT {
   }
 
   @Test
+  void anInputOfTheNewJobIsPutOffUntilTheSwitch() throws Exception {
+    HttpRequest memo =
+        HttpRequest.newBuilder(URI.create(url + "/v1/inputs/memos/batches/m"))
+            .PUT(HttpRequest.BodyPublishers.ofString("{\"id\":\"m\",\"text\":\"owl\"}"))
+            .build();
+    HttpClient http = HttpClient.newHttpClient();
+    assertThat(http.send(memo, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(503);
+
+    Files.delete(gate);
+    awaitStatus(status -> !status.has("deployment"));
+
+    assertThat(http.send(memo, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+  }
+
+  @Test
   void aCancelledDeploymentStopsAndTheOldJobStays() throws Exception {
     assertThat(json("cancel", url, "--deployment").get("cancelled")).hasSize(1);
     Files.delete(gate);
@@ -78,7 +97,7 @@ class DeployingIT {
     CompletableFuture<JsonNode> verified = CompletableFuture.supplyAsync(() -> json("verify", url));
     awaitStatus(status -> status.at("/verifying/0/tasks/running").asInt() > 0);
 
-    json("submit", url, book.batch("unknown", null));
+    json("submit", url, "--input=notes", book.batch("unknown", null));
     assertThat(json("run", url, "--mode", "incremental").get("input_version").asInt()).isEqualTo(2);
 
     assertThat(verified).isNotDone();
@@ -87,7 +106,7 @@ class DeployingIT {
   }
 
   private void publishesWithTheOldJob(String id, String text) throws IOException {
-    json("submit", url, book.batch(id, text));
+    json("submit", url, "--input=notes", book.batch(id, text));
     assertThat(json("run", url, "--mode", "incremental").get("mode").asText())
         .isEqualTo("incremental");
     book.assertExact();

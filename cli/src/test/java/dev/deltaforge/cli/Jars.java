@@ -25,13 +25,24 @@ final class Jars {
     compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace("boom", word));
   }
 
-  /** The same, but its map waits for as long as the file {@code gate} exists. */
+  /**
+   * The same with a second input, "memos". Its map waits for as long as the file {@code gate}
+   * exists.
+   */
   static void tallyBehind(Path jar, Path gate) throws IOException {
     String check = "if (word.equals(\"boom\"))";
     String wait =
         "while (new java.io.File(\"%s\").exists()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);"
             .formatted(gate);
-    compile("Tally", jar, text -> text.replace("@PREFIX@", "new-").replace(check, wait + check));
+    String output = "pipeline.output(";
+    String memos = "pipeline.input(Input.of(\"memos\", Note.class, \"id\"));";
+    compile(
+        "Tally",
+        jar,
+        text ->
+            text.replace("@PREFIX@", "new-")
+                .replace(check, wait + check)
+                .replace(output, memos + output));
   }
 
   /** Compiles the job {@code com.example.Hostile}, which misbehaves as each record tells it to. */
