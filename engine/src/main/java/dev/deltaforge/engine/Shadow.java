@@ -108,8 +108,9 @@ final class Shadow {
     long[] walls = catchUps.stream().mapToLong(it -> nanos(it.wallS())).toArray();
     long cpu = catchUps.stream().mapToLong(it -> nanos(it.cpuS())).sum();
     return new Outcome.Prelude(
-        RunReport.StageReport.of(
-            "catch up", LongStream.of(walls).sum(), cpu, LongStream.of(walls), List.of()),
+        List.of(
+            RunReport.StageReport.of(
+                "catch up", LongStream.of(walls).sum(), cpu, LongStream.of(walls), List.of())),
         catchUps.stream().map(RunReport::tasks).reduce(TaskCounts.NONE, TaskCounts::plus),
         catchUps.stream().mapToLong(RunReport::bytesRead).sum(),
         catchUps.stream().mapToLong(RunReport::bytesWritten).sum());

@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.FileSystem;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -23,8 +24,13 @@ public final class Jobs {
   private Jobs() {}
 
   /** Throws unless this job could be deployed to a new store. */
-  public static void check(String pipeline, List<Path> jars) {
-    var unused = new Candidate(Origin.of(pipeline, jars));
+  public static void check(String pipeline, List<Path> jars, Map<String, String> parameters) {
+    var unused = new Candidate(Origin.of(pipeline, jars, parameters));
+  }
+
+  /** As {@link #deploy(Store, String, List, Map)}, without parameters. */
+  public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
+    return deploy(store, pipeline, jars, Map.of());
   }
 
   /**
@@ -32,11 +38,26 @@ public final class Jobs {
    *
    * @param pipeline a class, or a name in a jar's {@code META-INF/deltaforge/jobs.properties}
    * @param jars the job's and its libraries'; none for a built-in job
+   * @param parameters all that the job is to have. Those of the job before it are not inherited
    */
-  public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
-    JobCode job = load(store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars))));
+  public static JobCode deploy(
+      Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
+    Candidate candidate = new Candidate(Origin.of(pipeline, jars, parameters));
+    JobCode job = load(store, Deployment.make(store, candidate));
     new Deployments(store).settle();
     return job;
+  }
+
+  /**
+   * Returns the job that {@link #deploy} would, or throws as it would, and leaves the store as it
+   * is. The job can be inspected, but not run on a cluster.
+   */
+  public static JobCode preview(Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
+    Candidate job = new Candidate(Origin.of(pipeline, jars, parameters));
+    Deployment.of(store).ifPresent(last -> last.checkReplacement(store, job));
+    PlanFingerprint plan = PlanFingerprint.of(job.graph(), job.className());
+    String identity = Identity.of(job.className(), List.copyOf(job.jars()), parameters, plan);
+    return new JobCode(identity, job.graph(), job.className(), List.of(), plan, parameters);
   }
 
   /**
@@ -45,6 +66,24 @@ public final class Jobs {
    */
   public static JobCode current(Store store) {
     return load(store, Deployments.accepting(deployed(store)));
+  }
+
+  /**
+   * Returns the job that made the newest version, if a later deployment is about to replace it. A
+   * job that can no longer be loaded will read no batch, and so is left out.
+   */
+  public static Optional<JobCode> outgoing(Store store) {
+    Optional<Deployment> outgoing =
+        Deployment.known(store).flatMap(newest -> newest.earlierMakerOfHead(store));
+    try {
+      return outgoing.map(it -> load(store, it));
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw e;
+      }
+      LOG.warn("The outgoing job cannot be loaded to check batches. {}", e.getMessage());
+      return Optional.empty();
+    }
   }
 
   /**
@@ -73,13 +112,15 @@ public final class Jobs {
   }
 
   /** Loads a job from its jars in the store, and runs its {@code define}. */
-  static JobCode define(FileSystem files, String className, List<String> jars) {
+  static JobCode define(
+      FileSystem files, String className, List<String> jars, Map<String, String> parameters) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     JobLoader loader = new JobLoader();
     stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
-    Graph graph = loader.graphOf(className);
+    Graph graph = loader.graphOf(className, parameters);
     PlanFingerprint plan = PlanFingerprint.of(graph, className);
-    return new JobCode(Identity.of(className, stored, plan), graph, className, jars, plan);
+    return new JobCode(
+        Identity.of(className, stored, parameters, plan), graph, className, jars, plan, parameters);
   }
 
   static JobCode cached(String key, Supplier<JobCode> load) {
@@ -97,10 +138,16 @@ public final class Jobs {
    * Each deployment is defined anew, even of the same jars, since its settings may have changed.
    */
   static JobCode load(Store store, Deployment deployed) {
+    Map<String, String> parameters = deployed.origin().parameters();
     return cached(
-        deployed.deployedAtMillis() + " " + deployed.className() + " " + deployed.jars(),
+        deployed.deployedAtMillis()
+            + " "
+            + deployed.className()
+            + " "
+            + deployed.jars()
+            + parameters,
         () -> {
-          JobCode job = define(store.storage(), deployed.className(), deployed.jars());
+          JobCode job = define(store.storage(), deployed.className(), deployed.jars(), parameters);
           deployed.checkInputsOf(job.graph());
           return job;
         });

@@ -46,6 +46,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -217,6 +219,44 @@ class StandaloneIT {
       System.clearProperty(Tunable.SETTING);
     }
     assertThat(store.head().number()).isEqualTo(1);
+  }
+
+  @Test
+  void aChangedJobKeepsItsStateAndIsExactThoughTasksFailAndHaveTwins() throws IOException {
+    connect("faults.fail=0.1", "faults.twin=0.2", "exchange.driverBytes=64k");
+    Engine engine = new Engine(store, runner);
+    engine.run(submit(store, writeBatch(0, 20_000)), Mode.AUTO);
+    submit(store, writeBatch(1, 200));
+
+    JobCode changed = Jobs.deploy(store, MoreWords.class.getName(), List.of(cluster.testJar()));
+    RunReport report = engine.run(changed, Mode.INCREMENTAL);
+
+    assertThat(report.reason()).contains("steps are rebuilt ('rarest', 'table rarest')");
+    assertThat(store.state(2).segments("step/uses"))
+        .containsAll(store.state(1).segments("step/uses"));
+    assertThat(engine.verify(changed, 2).ok()).isTrue();
+  }
+
+  @Test
+  void executorsGetParametersAndReadRecordsOfEverySchemaVersion() throws IOException {
+    connect();
+    Engine engine = new Engine(store, runner);
+    List<Path> jars = List.of(cluster.testJar());
+    try (Ingest ingest = new Ingest(store, 1)) {
+      JobCode old = Jobs.deploy(store, Words.class.getName(), jars);
+      ingest.submit(Submission.fresh(), List.of(writeBatch(0, 100)));
+      engine.run(old, Mode.FULL);
+
+      JobCode next = Jobs.deploy(store, Rated.class.getName(), jars, Map.of("least", "4"));
+      Stream<String> rated =
+          Stream.of(3, 4, 5).map("{\"id\":-%1$d,\"text\":\"new\",\"stars\":%1$d}"::formatted);
+      Path file = Files.write(folder.resolve("rated.jsonl"), rated.toList());
+      ingest.submit(Submission.fresh(), List.of(file.toString()), Optional.of(runner));
+      assertThat(engine.run(old, Mode.INCREMENTAL).changedRecords()).isEqualTo(3);
+      engine.run(next, Mode.AUTO);
+    }
+
+    assertThat(store.head().table("liked").digest().rows()).isEqualTo(2);
   }
 
   @Test
@@ -552,6 +592,10 @@ class StandaloneIT {
 
     @Override
     public void define(Pipeline pipeline) {
+      counts(pipeline);
+    }
+
+    static Rows<Count> counts(Pipeline pipeline) {
       Rows<Count> counts =
           pipeline
               .input(Input.of("notes", Note.class, "id"))
@@ -571,6 +615,21 @@ class StandaloneIT {
               .reduce("most uses", Reducers.max(Long.class, Count::notes))
               .map(Count.class, Count::new),
           "word");
+      return counts;
+    }
+  }
+
+  /** {@link Words}, with one more table. */
+  public static final class MoreWords implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      pipeline.output(
+          "rarest",
+          Words.counts(pipeline)
+              .groupBy(String.class, count -> count.word().substring(0, 2))
+              .reduce("rarest", Reducers.min(Long.class, Words.Count::notes))
+              .map(Words.Count.class, Words.Count::new),
+          "word");
     }
   }
 
@@ -587,6 +646,18 @@ class StandaloneIT {
         Files.createFile(Path.of(arguments[2]));
         Thread.currentThread().join();
       }
+    }
+  }
+
+  /** Reads the input of {@link Words} with one field more and one less. */
+  public static final class Rated implements Job {
+    record Note(long id, Optional<Integer> stars) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      int least = pipeline.parameters().integer("least");
+      Rows<Note> notes = pipeline.input(Input.of("notes", Note.class, "id"));
+      pipeline.output("liked", notes.filter(note -> note.stars().orElse(0) >= least), "id");
     }
   }
 }
