@@ -64,18 +64,21 @@ class DeployingIT {
   }
 
   @Test
-  void anInputOfTheNewJobIsPutOffUntilTheSwitch() throws Exception {
+  void aBatchOfTheNewJobsInputDoesNotStopTheOldJob() throws Exception {
     HttpRequest memo =
         HttpRequest.newBuilder(URI.create(url + "/v1/inputs/memos/batches/m"))
             .PUT(HttpRequest.BodyPublishers.ofString("{\"id\":\"m\",\"text\":\"owl\"}"))
             .build();
     HttpClient http = HttpClient.newHttpClient();
-    assertThat(http.send(memo, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(503);
+    assertThat(http.send(memo, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+    publishesWithTheOldJob("b", "grey hen");
 
     Files.delete(gate);
     awaitStatus(status -> !status.has("deployment"));
 
-    assertThat(http.send(memo, HttpResponse.BodyHandlers.discarding()).statusCode()).isEqualTo(200);
+    HttpRequest kept =
+        HttpRequest.newBuilder(URI.create(url + "/v1/inputs/memos/shards/0?of=1")).build();
+    assertThat(http.send(kept, HttpResponse.BodyHandlers.ofString()).body()).contains("owl");
   }
 
   @Test

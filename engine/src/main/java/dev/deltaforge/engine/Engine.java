@@ -1,5 +1,6 @@
 package dev.deltaforge.engine;
 
+import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.quarantine.AutoQuarantine;
@@ -17,6 +18,7 @@ import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,8 +63,9 @@ public final class Engine {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
-          Run run = runAfter(head, job.get(), progress);
+          JobCode code = job.get();
           List<Batch> batches = pendingAfter(head);
+          Run run = runAfter(head, code, batches, progress);
           Choice choice = Choice.before(head, batches, run.job(), mode);
           return advance(head, batches, run, choice, start);
         });
@@ -73,9 +76,11 @@ public final class Engine {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
-          Run run = runAfter(head, job.get(), progress);
+          JobCode code = job.get();
+          List<Batch> batches = pendingAfter(head);
+          Run run = runAfter(head, code, batches, progress);
           Choice choice = Choice.afterDamage(file, store.state(head.number()));
-          return advance(head, pendingAfter(head), run, choice, start);
+          return advance(head, batches, run, choice, start);
         });
   }
 
@@ -138,8 +143,9 @@ public final class Engine {
     }
   }
 
-  private Run runAfter(Version head, JobCode job, Progress progress) {
-    return Run.on(store, runner, job, new Tracker(head.number() + 1, progress));
+  private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
+    JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
+    return Run.on(store, runner, able, new Tracker(head.number() + 1, progress));
   }
 
   private List<Batch> pendingAfter(Version head) {

@@ -1,6 +1,5 @@
 package dev.deltaforge.engine;
 
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.Deployments.Build;
 import dev.deltaforge.engine.job.JobCode;
@@ -92,8 +91,7 @@ public final class Rebuilds {
 
   private Optional<RunReport> build(
       Build build, Mode mode, boolean takesPending, Progress progress) {
-    var request =
-        new Switchover.Request(build.job(), mode, takesPending, () -> prepareSwitch(build));
+    var request = new Switchover.Request(build.job(), mode, takesPending, () -> checkWanted(build));
     RunReport report;
     try {
       report = whileWanted(build, () -> switchover.to(request, progress));
@@ -142,21 +140,16 @@ public final class Rebuilds {
     }
   }
 
-  /** Batches of an input that the new job has dropped are for the old one to publish. */
-  private void prepareSwitch(Build build) {
-    if (hasBatchesUnknownTo(build.job())) {
-      runOldJob();
-    }
+  private void checkWanted(Build build) {
     if (!deployments.wants(build)) {
       throw new DeltaForgeException(ErrorCode.CANCELLED, "The new job is no longer wanted.");
     }
   }
 
   private boolean hasBatchesUnknownTo(JobCode job) {
-    List<String> inputs = job.graph().inputs().stream().map(Input::name).toList();
     List<Batch> pending =
         store.atHead(head -> store.batches(head.inputVersion(), store.accepted()));
-    return Rewind.of(pending).later().stream().anyMatch(batch -> !inputs.contains(batch.input()));
+    return Rewind.of(pending).later().stream().anyMatch(batch -> !job.hasInput(batch.input()));
   }
 
   /** Its failure says nothing about the new job, and the next run will report it. */

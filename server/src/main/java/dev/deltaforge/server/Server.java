@@ -12,7 +12,6 @@ import dev.deltaforge.server.routes.BatchRoutes;
 import dev.deltaforge.server.routes.DeploymentRoutes;
 import dev.deltaforge.server.routes.Gates;
 import dev.deltaforge.server.routes.Head;
-import dev.deltaforge.server.routes.NewInputs;
 import dev.deltaforge.server.routes.OrderRoutes;
 import dev.deltaforge.server.routes.PageRoutes;
 import dev.deltaforge.server.routes.QuarantineRoutes;
@@ -61,7 +60,6 @@ public final class Server implements AutoCloseable {
   public Server(Backend backend, Council council, Settings settings) {
     this.council = council;
     Store store = backend.store();
-    var deployments = new Deployments(store);
     var metrics = new Metrics();
     var news = new Bell();
     council.listen(news::ring);
@@ -81,10 +79,9 @@ public final class Server implements AutoCloseable {
                 new StatusRoutes(head, council, settings.schedule(), metrics).routes(gates),
                 tables.routes(gates),
                 new RecoveryRoutes(store, backend.job(), tables, council::arrived).routes(gates),
-                new DeploymentRoutes(deployments).routes(gates),
+                new DeploymentRoutes(new Deployments(store)).routes(gates),
                 PageRoutes.routes(gates))
             .flatMap(List::stream)
-            .map(new NewInputs(deployments)::guard)
             .toList();
     listener = new Listener(settings.address(), routes, metrics);
     council.stand(

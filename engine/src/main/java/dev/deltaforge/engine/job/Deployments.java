@@ -2,9 +2,11 @@ package dev.deltaforge.engine.job;
 
 import dev.deltaforge.engine.job.DeploymentReport.Failure;
 import dev.deltaforge.engine.job.DeploymentReport.Phase;
+import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -61,22 +63,22 @@ public record Deployments(Store store) {
   }
 
   /**
-   * Throws {@code UNAVAILABLE} for an input that only a job which is still being built declares.
-   * The live job could not publish past such a batch, nor ever again if the new job failed.
+   * Returns {@code job} with the inputs that it lacks for these batches. Each is borrowed from the
+   * latest deployment that declares it, if the store remembers one.
    */
-  public void requireLiveInput(String input) {
-    Optional<Deployment> building =
-        Deployment.of(store).filter(it -> phaseOf(it) == Phase.BUILDING);
-    if (building.isPresent()
-        && declares(Jobs.load(store, building.get()), input)
-        && !declares(publisher().orElseThrow(), input)) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          """
-          The input '%s' comes with the new job, which is still being built. Nothing was accepted. \
-          Submit the batch again once `status` no longer shows the deployment."""
-              .formatted(input));
+  public JobCode ableToKeep(JobCode job, List<Batch> batches) {
+    JobCode able = job;
+    for (String input : batches.stream().map(Batch::input).distinct().toList()) {
+      if (!job.hasInput(input)) {
+        JobCode before = able;
+        able =
+            lenderOf(input)
+                .map(lender -> before.borrowing(lender, input))
+                .filter(wider -> stepNamesOf(wider).containsAll(stepNamesOf(job)))
+                .orElse(before);
+      }
     }
+    return able;
   }
 
   /** Returns whether {@link #toBuild} may have something. Cheap enough to poll. */
@@ -152,6 +154,21 @@ public record Deployments(Store store) {
   /** Returns the deployment whose inputs the store accepts. */
   static Deployment accepting(Deployment newest) {
     return phaseOf(newest) == Phase.FAILED ? live(newest).orElse(newest) : newest;
+  }
+
+  private Optional<JobCode> lenderOf(String input) {
+    return Deployment.of(store).stream()
+        .flatMap(newest -> newest.andEarlier().stream())
+        .map(it -> tryLoad(it).map(Loaded::job).filter(job -> job.hasInput(input)))
+        .flatMap(Optional::stream)
+        .findFirst();
+  }
+
+  /** Saved state goes by these, and a step is renamed if it has the name of one of an input's. */
+  private static List<String> stepNamesOf(JobCode job) {
+    return Plan.of(job.graph()).stations().stream()
+        .map(station -> station.operator().kind() + " " + station.operator().name())
+        .toList();
   }
 
   private Build buildOf(Deployment newest) {
@@ -251,10 +268,6 @@ public record Deployments(Store store) {
 
   private static Phase phaseOf(Deployment deployment) {
     return deployment.rollout().phase();
-  }
-
-  private static boolean declares(JobCode job, String input) {
-    return job.graph().inputs().stream().anyMatch(it -> it.name().equals(input));
   }
 
   private static boolean isSame(JobCode one, JobCode other) {

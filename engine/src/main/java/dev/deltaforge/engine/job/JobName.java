@@ -18,7 +18,8 @@ public record JobName(
     String className,
     List<String> jars,
     Map<String, String> parameters,
-    List<Long> steps)
+    List<Long> steps,
+    List<BorrowedInput> borrowed)
     implements Serializable {
   public static JobName of(JobCode job) {
     return new JobName(
@@ -26,13 +27,19 @@ public record JobName(
         job.className(),
         List.copyOf(job.jars()),
         Map.copyOf(job.parameters()),
-        job.plan().hashes());
+        job.plan().hashes(),
+        job.borrowed());
   }
 
   /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
   public Graph load(FileSystem files) {
-    return Jobs.cached(identity, () -> checked(Jobs.define(files, className, jars, parameters)))
-        .graph();
+    Graph graph =
+        Jobs.cached(identity, () -> checked(Jobs.define(files, className, jars, parameters)))
+            .graph();
+    for (BorrowedInput input : borrowed) {
+      graph = BorrowedInput.addTo(graph, input.load(files));
+    }
+    return graph;
   }
 
   private JobCode checked(JobCode job) {

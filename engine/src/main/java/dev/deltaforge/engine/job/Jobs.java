@@ -52,7 +52,8 @@ public final class Jobs {
    * Returns the job that {@link #deploy} would, or throws as it would, and leaves the store as it
    * is. The job can be inspected, but not run on a cluster.
    */
-  public static JobCode preview(Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
+  public static JobCode preview(
+      Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
     Candidate job = new Candidate(Origin.of(pipeline, jars, parameters));
     Deployment.of(store).ifPresent(last -> last.checkReplacement(store, job));
     PlanFingerprint plan = PlanFingerprint.of(job.graph(), job.className());

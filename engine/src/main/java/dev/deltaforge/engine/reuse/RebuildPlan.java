@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.reuse;
 
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.plan.Plan;
@@ -46,8 +47,13 @@ public final class RebuildPlan {
         .orElse(List.of())
         .forEach(it -> saved.put(it.signature().name(), it));
     List<StepSignature> own = Signatures.of(job);
+    // A borrowed input has no signature, so its state is never kept and never recorded.
+    List<PlannedStep> declared =
+        plan.steps().stream()
+            .filter(step -> !(step.declaration() instanceof Input<?> input && job.borrows(input)))
+            .toList();
     for (int i = 0; i < own.size(); i++) {
-      signatures.put(plan.steps().get(i), own.get(i));
+      signatures.put(declared.get(i), own.get(i));
     }
     // The plan lists each step after those that feed it.
     for (PlannedStep step : plan.steps()) {
@@ -112,7 +118,7 @@ public final class RebuildPlan {
   /** Returns the state that came of this plan, with a note of its steps and of what each cost. */
   public State recordedIn(State next, IntToLongFunction cpuNanosOfChannel) {
     List<SavedStep> steps = new ArrayList<>();
-    for (PlannedStep step : signatures.isEmpty() ? List.<PlannedStep>of() : plan.steps()) {
+    for (PlannedStep step : plan.steps().stream().filter(signatures::containsKey).toList()) {
       SavedStep old = saved.get(step.name());
       if (old != null && verdictOf(step).action != Action.REBUILD) {
         steps.add(new SavedStep(signatures.get(step), old.cpuS(), old.inputBytes()));

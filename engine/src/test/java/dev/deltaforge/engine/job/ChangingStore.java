@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.Rebuilds;
 import dev.deltaforge.engine.export.Format;
 import dev.deltaforge.engine.export.Shard;
 import dev.deltaforge.engine.ingest.Ingest;
@@ -13,7 +14,9 @@ import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.ByteArrayInputStream;
@@ -101,6 +104,16 @@ final class ChangingStore implements AutoCloseable {
 
   RunReport run(JobCode job, Mode mode) {
     return new Engine(store, runner).run(job, mode);
+  }
+
+  /**
+   * Builds the newest job as a server would, and does {@code meanwhile} once the build has begun.
+   */
+  RunReport build(Runnable meanwhile) {
+    Runner interrupted = new Interrupted(runner, meanwhile);
+    return new Rebuilds(store, new Engine(store, runner), interrupted, interrupted)
+        .buildInBackground(Progress.IGNORED)
+        .orElseThrow();
   }
 
   boolean verify(JobCode job) {

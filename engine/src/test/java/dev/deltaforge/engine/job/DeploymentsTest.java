@@ -22,6 +22,7 @@ class DeploymentsTest {
   private static Path first;
   private static Path second;
   private static Path third;
+  private static Path fourth;
 
   private final Disk disk = new Disk(0);
   private WordStore one;
@@ -32,6 +33,7 @@ class DeploymentsTest {
     first = WordStore.jar(folder, "first");
     second = WordStore.jar(folder, "second");
     third = WordStore.jar(folder, "third", "extra");
+    fourth = WordStore.jar(folder, "fourth", "extra");
   }
 
   @BeforeEach
@@ -166,20 +168,74 @@ class DeploymentsTest {
   }
 
   @Test
-  void aNewInputWaitsForItsJobAndADroppedOneIsPublishedByTheOldJob() {
+  void theOldJobKeepsTheBatchesOfANewInputAlsoIfTheNewJobFails() {
     one.deploy(third);
-    one.deployments.requireLiveInput("notes");
-    assertThatThrownBy(() -> one.deployments.requireLiveInput("extra"))
-        .hasMessageContaining("still being built");
+    one.submit("extra", "hen");
+    one.submit("extra", "hen");
+    assertThat(one.tick("third").mode()).isEqualTo(Mode.INCREMENTAL);
+    one.submit("extra", "owl");
+    assertThatThrownBy(one::run).hasMessageContaining("not that word");
+
+    assertThat(one.tick().inputVersion()).isEqualTo(6);
+    assertThat(jobs()).containsOnly("first");
+    one.deploy(fourth);
+    one.run();
+
+    assertThat(one.words()).contains(count("fourth-hen", 2), count("fourth-owl", 1));
+  }
+
+  /** Runs that borrow the input alternate with those that know nothing of it. */
+  @Test
+  void aNewInputGoesThroughCompactionsFullRunsAndRollbacksOfTheOldJob() {
+    one.deploy(fourth);
+    one.put("extra", "a", "hen");
+    long withHen = one.tick().version();
+    one.put("extra", "a", "owl");
+    one.tick();
+    one.store.rollBack("back", withHen, true);
+    one.tick();
+    one.put("extra", "a", "owl");
+    one.tick();
+    one.publish(Mode.FULL);
+    for (int i = 0; i < 12; i++) {
+      one.put("extra", "b", "ant" + i);
+      one.publish(i == 5 ? Mode.FULL : Mode.AUTO);
+      one.compact();
+      one.tickAndClean();
+    }
+
+    RunReport switched =
+        one.build(
+                () -> {
+                  other.put("extra", "c", "owl");
+                  other.tickAndClean();
+                })
+            .orElseThrow();
+
+    assertThat(switched.reason()).contains("the job changed");
+    assertThat(one.words())
+        .contains(count("fourth-owl", 2), count("fourth-ant11", 1))
+        .doesNotContain("hen", "ant10");
+    one.verifyHead();
+  }
+
+  @Test
+  void theNewJobKeepsThePendingBatchesOfAnInputThatItDropped() {
+    one.deploy(fourth);
     one.build();
-    one.deployments.requireLiveInput("extra");
     one.submit("extra", "hen");
     one.deploy(second);
 
-    one.build();
+    assertThat(one.run().inputVersion()).isEqualTo(2);
+    assertThat(jobs()).startsWith("second");
 
-    assertThat(jobs()).containsExactly("second", "third", "third", "first");
-    assertThat(one.tick().inputVersion()).isEqualTo(3);
+    one.deploy(fourth);
+    one.run();
+    assertThat(one.words()).contains(count("fourth-hen", 1));
+  }
+
+  private static String count(String word, int count) {
+    return "{\"word\":\"%s\",\"count\":%d}".formatted(word, count);
   }
 
   /** Returns the prefix of each kept version's job, newest first. */

@@ -85,6 +85,40 @@ class RandomSchemasTest {
     assertThat(parse(site.keptInput())).isEqualTo(expected());
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aJobThatIsBuiltBesideTheOldOneSeesTheFieldsOfTheBatchesInBetween(long seed) {
+    random = new Random(~seed * 0x9E3779B97F4A7C15L);
+    schemas = new RandomSchemas(random);
+    site = new ChangingStore(folder);
+    deploy(schemas.first());
+    submit(Submission.Kind.CHANGES);
+    runNewestJob();
+    for (int round = 0; round < 4; round++) {
+      deploy(schemas.change((Shape.Struct) newest(), ""));
+      tickWithTheLiveJob();
+      RunReport switched = site.build(this::tickWithTheLiveJob);
+      published.put(switched.version(), new TreeMap<>(records));
+      live = Jobs.current(site.store);
+      jobs.subList(0, jobs.size() - 1).clear();
+      assertThat(site.store.head().job()).isEqualTo(live.identity());
+      assertThat(parse(site.table())).isEqualTo(expected());
+      tickWithTheLiveJob();
+    }
+    assertThat(site.verify(live)).isTrue();
+  }
+
+  private void tickWithTheLiveJob() {
+    for (int ticks = 1 + random.nextInt(3); ticks > 0; ticks--) {
+      switch (random.nextInt(6)) {
+        case 0 -> submit(Submission.Kind.CONFIRMED_SNAPSHOT);
+        case 1 -> rollBack();
+        default -> submit(Submission.Kind.CHANGES);
+      }
+      runLiveJob();
+    }
+  }
+
   private void deploy(Shape.Struct schema) {
     site.deploy(RandomSchemas.declare(schema));
     jobs.add(schema);

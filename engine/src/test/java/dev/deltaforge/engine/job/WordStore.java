@@ -13,7 +13,6 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.RowQuery;
@@ -22,8 +21,6 @@ import dev.deltaforge.store.sorted.LookupCache;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -64,11 +61,13 @@ final class WordStore implements AutoCloseable {
     engine = new Engine(store, runner);
   }
 
-  /** Writes the jar of the job with this prefix, which also declares the other inputs. */
+  /**
+   * Writes the jar of the job with this prefix, which also counts the words of the other inputs.
+   */
   static Path jar(Path folder, String prefix, String... inputs) throws IOException {
     String more =
         Stream.of(inputs)
-            .map("job.input(Input.of(\"%s\", Note.class, \"id\"));"::formatted)
+            .map("notes = notes.union(job.input(Input.of(\"%s\", Note.class, \"id\")));"::formatted)
             .collect(Collectors.joining());
     return JobJars.build(folder, folder.resolve(prefix + ".jar"), SOURCE.formatted(more, prefix));
   }
@@ -83,7 +82,11 @@ final class WordStore implements AutoCloseable {
 
   /** Submits a note whose key is the number of its batch. */
   void submit(String input, String word) {
-    String line = "{\"id\":\"%d\",\"text\":\"%s\"}".formatted(store.accepted() + 1, word);
+    put(input, String.valueOf(store.accepted() + 1), word);
+  }
+
+  void put(String input, String key, String word) {
+    String line = "{\"id\":\"%s\",\"text\":\"%s\"}".formatted(key, word);
     try (Ingest ingest = new Ingest(store, 1)) {
       ingest.submit(
           Submission.fresh().withInput(input),
@@ -100,8 +103,28 @@ final class WordStore implements AutoCloseable {
 
   RunReport tick(String word) {
     submit("notes", word);
-    return engine.run(
-        () -> deployments.publisher().orElseThrow(), Mode.INCREMENTAL, Progress.IGNORED);
+    return publish(Mode.INCREMENTAL);
+  }
+
+  RunReport publish(Mode mode) {
+    return engine.run(() -> deployments.publisher().orElseThrow(), mode, Progress.IGNORED);
+  }
+
+  void compact() {
+    engine.prepare(deployments.publisher().orElseThrow());
+  }
+
+  void verifyHead() {
+    JobCode job = deployments.publisher().orElseThrow();
+    assertThat(engine.verify(job, store.head().number()).ok()).isTrue();
+  }
+
+  /** Returns the newest version's table, as JSON. */
+  String words() {
+    try (Tables tables = new Tables(store)) {
+      var query = new RowQuery("words", List.of(), OptionalLong.empty(), Optional.empty(), 99);
+      return new String(tables.rows(query).json(), UTF_8);
+    }
   }
 
   void tickAndClean() {
@@ -148,23 +171,7 @@ final class WordStore implements AutoCloseable {
   }
 
   private Rebuilds rebuilds(Runnable... meanwhile) {
-    Deque<Runnable> left = new ArrayDeque<>(List.of(meanwhile));
-    Runner interrupted =
-        new Runner() {
-          @Override
-          public Workflow open(JobCode job, int lanes) {
-            Optional.ofNullable(left.poll()).ifPresent(Runnable::run);
-            return runner.background().open(job, lanes);
-          }
-
-          @Override
-          public int lanes(long inputBytes, int partitions) {
-            return 1;
-          }
-
-          @Override
-          public void close() {}
-        };
+    Runner interrupted = new Interrupted(runner, meanwhile);
     return new Rebuilds(store, engine, interrupted, interrupted);
   }
 }

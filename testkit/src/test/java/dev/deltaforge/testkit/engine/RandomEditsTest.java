@@ -3,17 +3,23 @@ package dev.deltaforge.testkit.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.Job;
+import dev.deltaforge.engine.Rebuilds;
+import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.reuse.Action;
 import dev.deltaforge.engine.reuse.RebuildPlan;
+import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.EditedJob.Draft;
 import java.io.IOException;
@@ -26,6 +32,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Collectors;
@@ -44,6 +51,10 @@ class RandomEditsTest {
 
   static LongStream seeds() {
     return Drivers.seeds(SEEDS);
+  }
+
+  static LongStream fewerSeeds() {
+    return Drivers.seeds(4);
   }
 
   @AfterAll
@@ -110,6 +121,65 @@ class RandomEditsTest {
         }
       }
       assertThat(driver.engine().verify(job, store.head().number()).ok()).isTrue();
+    }
+  }
+
+  /** The old job compacts away, and clean-up frees, the very files that the new job has kept. */
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("fewerSeeds")
+  void aRebuildBesideTheOldJobKeepsUntouchedTablesToo(long seed, @TempDir Path folder)
+      throws IOException {
+    Random random = new Random(~seed * 37);
+    List<Draft> drafts = new ArrayList<>();
+    for (int steps = 3 + random.nextInt(5); steps > 0; steps--) {
+      drafts.add(anyDraft(random, drafts.size()));
+    }
+    Store store = Drivers.newStore(folder, 1 + random.nextInt(12));
+    Runner threads = new AnyLanes(new ThreadRunner(store.storage(), 2), seed);
+    Runner runner = new WithThresholds(threads, new AnyThresholds(seed));
+    try (JobDriver driver = new JobDriver(new EditedJob(drafts), store, runner)) {
+      deploy(store, drafts, folder);
+      Runnable tick =
+          () -> {
+            JobCode live = new Deployments(store).publisher().orElseThrow();
+            RandomPipelinesTest.submitSome(driver, random);
+            driver.engine().run(live, random.nextInt(5) == 0 ? Mode.FULL : Mode.INCREMENTAL);
+            driver.engine().prepare(live);
+            store.clean(1 + random.nextInt(3));
+          };
+      tick.run();
+      for (int round = 0; round < 4; round++) {
+        List<Draft> before = List.copyOf(drafts);
+        while (drafts.equals(before)) {
+          edit(drafts, random);
+        }
+        JobCode job = deploy(store, drafts, folder);
+        AtomicInteger ticks = new AtomicInteger(random.nextInt(4));
+        Runner background =
+            new BeforeEachWorkflow(
+                runner,
+                () -> {
+                  for (int left = ticks.getAndDecrement(); left > 0; left--) {
+                    tick.run();
+                  }
+                });
+
+        RunReport report =
+            new Rebuilds(store, driver.engine(), background, background)
+                .buildInBackground(Progress.IGNORED)
+                .orElseThrow();
+
+        checkReuse(before, drafts, report, false);
+        for (int later = 0; later < 3; later++) {
+          assertThat(store.head().job()).isEqualTo(job.identity());
+          driver.checkAgainstRerunOf(new EditedJob(drafts));
+          for (Version kept : store.kept().history(3)) {
+            JobCode maker = new Deployments(store).makerOf(kept).orElseThrow();
+            assertThat(driver.engine().verify(maker, kept.number()).ok()).isTrue();
+          }
+          tick.run();
+        }
+      }
     }
   }
 

@@ -14,8 +14,6 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Thresholds;
-import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.testkit.Change;
@@ -176,26 +174,5 @@ class RandomSwitchoversTest {
   private void submit(String input, List<Change> changes) {
     feeder.submit(input, changes);
     model.submit(input, changes);
-  }
-
-  private record BeforeEachWorkflow(Runner runner, Runnable hook) implements Runner {
-    @Override
-    public Workflow open(JobCode job, int lanes) {
-      hook.run();
-      return runner.open(job, lanes);
-    }
-
-    @Override
-    public int lanes(long inputBytes, int partitions) {
-      return runner.lanes(inputBytes, partitions);
-    }
-
-    @Override
-    public Thresholds thresholds() {
-      return runner.thresholds();
-    }
-
-    @Override
-    public void close() {}
   }
 }
