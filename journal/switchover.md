@@ -36,8 +36,15 @@ its turn after a lost race, so that both stop making runs and one of them switch
 Marking a deployment live in its own log would make the switch two commits. So the newest version decides, and the deployment log only notes it afterwards.
 A cancellation or a second `deploy` can therefore lose to a switch that is being committed. That version is still exact for the job that it names.
 
-The old job cannot keep the records of an input that it does not declare. Running it with a borrowed input would need executors to load two jobs for one plan,
-so servers put off such batches until the switch.
+## A new input
+
+Batches are published in order, so a batch for an input that only the new job declares stands in the old job's way. At first servers answered 503 to such batches
+until the switch (commit f7b5b568). A `submit` straight to the store had to accept them, since without a server nothing builds before the next `run`. That stopped
+the old job, and for good if the new one failed.
+
+Now a run that meets such a batch borrows the input's declaration from the latest deployment that has it, and keeps the records without using them. Executors load
+both jobs. Other runs know nothing of the input, and a full run or a rollback leaves its fingerprints missing or stale. So a run that borrows first
+rebuilds them from all of the input's records. That cost has not been measured.
 
 ## Sharing cores
 
@@ -45,7 +52,7 @@ Threads can be shared by the operating system, so background work has a second p
 wait for a long task to end, and killing tasks for each tick would starve the build under a stream of ticks. So background work gets fewer lanes than there are cores.
 
 `benchmarks/deployment` on 150,000 synthetic pages and 3 cores of a busy machine, with a tick every half second. The table has each tick's wait from acknowledgement to version, as median and longest.
-There were two rounds on threads, and one on Spark in local mode. The new job gives the same tables, and is built in full.
+There were two rounds on threads, and one on Spark in local mode. The new job gives the same tables, and was built in full, as selective rebuilds did not exist yet.
 
 | | idle | during `verify` | during a deployment | `verify` takes | the deployment takes |
 | --- | --- | --- | --- | --- | --- |

@@ -58,6 +58,6 @@ class DeploymentIT {
     assertThat(struckBuilds).isPositive();
     assertThat(report.history().all(Redeployed.class)).hasSize(2);
     assertThat(report.versions().stream().map(Description::topTerms).distinct())
-        .containsExactly(Crawl.TOP_TERMS, 2, 3);
+        .containsExactly(Crawl.TOP_TERMS, 22, 23);
   }
 }

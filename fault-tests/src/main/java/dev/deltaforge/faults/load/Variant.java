@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 
 /**
- * {@code webindex} with a shorter list of top terms, so that its rows show which job made them. It
+ * {@code webindex} with a longer list of top terms, so that its rows show which job made them. It
  * is the distribution's own class with one constant changed, in a jar that is searched first.
  */
 record Variant(int number) {
@@ -53,7 +53,7 @@ record Variant(int number) {
   }
 
   private int topTerms() {
-    return 1 + number % LENGTHS;
+    return Crawl.TOP_TERMS + 1 + number % LENGTHS;
   }
 
   private byte[] changed(byte[] original) {

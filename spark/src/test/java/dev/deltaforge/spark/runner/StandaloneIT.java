@@ -251,12 +251,17 @@ class StandaloneIT {
       Stream<String> rated =
           Stream.of(3, 4, 5).map("{\"id\":-%1$d,\"text\":\"new\",\"stars\":%1$d}"::formatted);
       Path file = Files.write(folder.resolve("rated.jsonl"), rated.toList());
-      ingest.submit(Submission.fresh(), List.of(file.toString()), Optional.of(runner));
+      Submission notes = Submission.fresh().withInput("notes");
+      ingest.submit(notes, List.of(file.toString()), Optional.of(runner));
+      assertThat(engine.run(old, Mode.INCREMENTAL).changedRecords()).isEqualTo(3);
+      // Only the new job declares this input, so the executors need both jobs to keep it.
+      ingest.submit(Submission.fresh().withInput("drafts"), List.of(file));
       assertThat(engine.run(old, Mode.INCREMENTAL).changedRecords()).isEqualTo(3);
       engine.run(next, Mode.AUTO);
     }
 
     assertThat(store.head().table("liked").digest().rows()).isEqualTo(2);
+    assertThat(store.head().table("drafts").digest().rows()).isEqualTo(3);
   }
 
   @Test
@@ -657,6 +662,7 @@ class StandaloneIT {
     public void define(Pipeline pipeline) {
       int least = pipeline.parameters().integer("least");
       Rows<Note> notes = pipeline.input(Input.of("notes", Note.class, "id"));
+      pipeline.output("drafts", pipeline.input(Input.of("drafts", Note.class, "id")), "id");
       pipeline.output("liked", notes.filter(note -> note.stars().orElse(0) >= least), "id");
     }
   }
