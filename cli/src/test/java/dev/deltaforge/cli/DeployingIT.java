@@ -76,8 +76,8 @@ class DeployingIT {
     Files.delete(gate);
     awaitStatus(status -> !status.has("deployment"));
 
-    HttpRequest kept =
-        HttpRequest.newBuilder(URI.create(url + "/v1/inputs/memos/shards/0?of=1")).build();
+    String shard = "/v1/inputs/memos/shards/0?version=" + json("status", url).get("version");
+    HttpRequest kept = HttpRequest.newBuilder(URI.create(url + shard)).build();
     assertThat(http.send(kept, HttpResponse.BodyHandlers.ofString()).body()).contains("owl");
   }
 

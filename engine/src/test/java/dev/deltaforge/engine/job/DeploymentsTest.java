@@ -234,6 +234,19 @@ class DeploymentsTest {
     assertThat(one.words()).contains(count("fourth-hen", 1));
   }
 
+  @Test
+  void anInputIsNotBorrowedIfThatWouldRenameAStepAndSoHideItsState() throws IOException {
+    one.deploy(WordStore.jarWithStep(folder, "clash", "scan extra"));
+    one.build();
+    one.deploy(fourth);
+    one.submit("extra", "hen");
+
+    assertThatThrownBy(one::tick).hasMessageContaining("which the job does not declare");
+
+    one.run();
+    assertThat(one.words()).contains(count("fourth-fox", 2), count("fourth-hen", 1));
+  }
+
   private static String count(String word, int count) {
     return "{\"word\":\"%s\",\"count\":%d}".formatted(word, count);
   }

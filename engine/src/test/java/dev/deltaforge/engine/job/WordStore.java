@@ -72,6 +72,12 @@ final class WordStore implements AutoCloseable {
     return JobJars.build(folder, folder.resolve(prefix + ".jar"), SOURCE.formatted(more, prefix));
   }
 
+  /** Writes the jar of a job whose counting step has this name. */
+  static Path jarWithStep(Path folder, String prefix, String step) throws IOException {
+    String source = SOURCE.formatted("", prefix).replace("\"count\"", '"' + step + '"');
+    return JobJars.build(folder, folder.resolve(prefix + ".jar"), source);
+  }
+
   static String prefixOf(Version version) {
     return version.job().replaceAll(".* (\\w+)\\.jar=.*", "$1");
   }
