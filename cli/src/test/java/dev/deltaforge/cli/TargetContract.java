@@ -106,7 +106,7 @@ abstract class TargetContract {
   }
 
   @Test
-  void aDeployedJobGetsItsParametersAndItsInputGainsAField() throws IOException {
+  void aDeployedJobGetsItsParametersAndItsInputGainsAField() throws Exception {
     Path cache = folder.resolve("cache");
     Path a = book.file("{\"id\":\"a\",\"size\":5,\"colour\":\"red\"}");
     Path b = book.file("{\"id\":\"b\",\"size\":1}");
@@ -127,7 +127,7 @@ abstract class TargetContract {
                 .asBoolean())
         .isTrue();
     json("submit", target, a, b, "--only-new", cache);
-    json("run", target);
+    settledStatus();
     assertThat(run("get", target, "large").lines())
         .containsExactly(parse("{\"id\":\"a\",\"colour\":\"red\",\"size\":5}"));
 
@@ -142,7 +142,7 @@ abstract class TargetContract {
   }
 
   @Test
-  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhileEvenWithOnlyNew() throws IOException {
+  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhileEvenWithOnlyNew() throws Exception {
     Path cache = folder.resolve("cache");
     String line = "{\"id\":\"%s\",\"size\":5,\"colour\":\"red\"}";
     Path plain = book.file(line.formatted("plain"));
@@ -152,12 +152,12 @@ abstract class TargetContract {
     json("run", target);
     deploySizes("int size", "least=0").succeeded();
     json("submit", target, cached, "--only-new", cache);
-    json("run", target);
+    settledStatus();
 
     json("submit", target, cached, "--only-new", cache);
     json("submit", target, plain);
     deploySizes("int size, Optional<String> colour", "least=0").succeeded();
-    json("run", target);
+    settledStatus();
 
     String empty = line.replace("\"red\"", "null");
     assertThat(run("get", target, "large").lines())
