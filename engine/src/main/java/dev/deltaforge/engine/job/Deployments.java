@@ -2,7 +2,6 @@ package dev.deltaforge.engine.job;
 
 import dev.deltaforge.engine.job.DeploymentReport.Failure;
 import dev.deltaforge.engine.job.DeploymentReport.Phase;
-import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -70,12 +69,8 @@ public record Deployments(Store store) {
     JobCode able = job;
     for (String input : batches.stream().map(Batch::input).distinct().toList()) {
       if (!job.hasInput(input)) {
-        JobCode before = able;
-        able =
-            lenderOf(input)
-                .map(lender -> before.borrowing(lender, input))
-                .filter(wider -> stepNamesOf(wider).containsAll(stepNamesOf(job)))
-                .orElse(before);
+        Optional<JobCode> lender = lenderOf(input);
+        able = lender.isPresent() ? able.borrowing(lender.get(), input) : able;
       }
     }
     return able;
@@ -162,13 +157,6 @@ public record Deployments(Store store) {
         .map(it -> tryLoad(it).map(Loaded::job).filter(job -> job.hasInput(input)))
         .flatMap(Optional::stream)
         .findFirst();
-  }
-
-  /** Saved state goes by these, and a step is renamed if it has the name of one of an input's. */
-  private static List<String> stepNamesOf(JobCode job) {
-    return Plan.of(job.graph()).stations().stream()
-        .map(station -> station.operator().kind() + " " + station.operator().name())
-        .toList();
   }
 
   private Build buildOf(Deployment newest) {
