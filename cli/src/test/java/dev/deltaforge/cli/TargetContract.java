@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.zip.GZIPOutputStream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,7 +106,7 @@ abstract class TargetContract {
   }
 
   @Test
-  void aDeployedJobGetsItsParametersAndItsInputGainsAField() throws IOException {
+  void aDeployedJobGetsItsParametersAndItsInputGainsAField() throws Exception {
     Path cache = folder.resolve("cache");
     Path a = book.file("{\"id\":\"a\",\"size\":5,\"colour\":\"red\"}");
     Path b = book.file("{\"id\":\"b\",\"size\":1}");
@@ -126,7 +127,7 @@ abstract class TargetContract {
                 .asBoolean())
         .isTrue();
     json("submit", target, a, b, "--only-new", cache);
-    json("run", target);
+    settledStatus();
     assertThat(run("get", target, "large").lines())
         .containsExactly(parse("{\"id\":\"a\",\"colour\":\"red\",\"size\":5}"));
 
@@ -141,7 +142,7 @@ abstract class TargetContract {
   }
 
   @Test
-  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhileEvenWithOnlyNew() throws IOException {
+  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhileEvenWithOnlyNew() throws Exception {
     Path cache = folder.resolve("cache");
     String line = "{\"id\":\"%s\",\"size\":5,\"colour\":\"red\"}";
     Path plain = book.file(line.formatted("plain"));
@@ -151,12 +152,12 @@ abstract class TargetContract {
     json("run", target);
     deploySizes("int size", "least=0").succeeded();
     json("submit", target, cached, "--only-new", cache);
-    json("run", target);
+    settledStatus();
 
     json("submit", target, cached, "--only-new", cache);
     json("submit", target, plain);
     deploySizes("int size, Optional<String> colour", "least=0").succeeded();
-    json("run", target);
+    settledStatus();
 
     String empty = line.replace("\"red\"", "null");
     assertThat(run("get", target, "large").lines())
@@ -376,6 +377,42 @@ abstract class TargetContract {
     run("export", target, "--input", "note", "--out", out).failed(2, "Did you mean 'notes'?");
     run("export", target, "--input", "notes", "--table", "words", "--out", out)
         .failed(2, "--table");
+  }
+
+  /** A server builds by itself, even if it runs only when asked. On a store, a run builds. */
+  @Test
+  void aNewJobGoesLiveAndOneThatFailsLeavesItRunning() throws IOException, InterruptedException {
+    publish(book.batch("a", "red fox"));
+
+    deploy(jar -> Jars.tally(jar, "new-"));
+    assertThat(settledStatus().has("deployment")).isFalse();
+    assertThat(Notebook.counts(run("get", target, "words").lines())).containsKey("new-fox");
+    assertThat(json("verify", target, "--version", 1).get("ok").asBoolean()).isTrue();
+
+    deploy(jar -> Jars.tallyThatFailsOn(jar, "fox"));
+    JsonNode failed = settledStatus().get("deployment");
+    assertThat(failed.at("/failure/records/0/input").asText()).isEqualTo("notes");
+    assertThat(run("status", target).out()).contains("Deployment 3", "failed", "too loud");
+    assertThat(publish(book.batch("b", "hen")).get("mode").asText()).isEqualTo("incremental");
+    assertThat(Notebook.counts(run("get", target, "words").lines())).containsKey("new-hen");
+    assertThat(json("deployments", target).findValuesAsText("state"))
+        .containsExactly("failed", "live", "retired");
+    assertThat(run("deployments", target).out()).contains("retired", "too loud");
+    assertThat(run("cancel", target, "--deployment").out()).contains("No deployment");
+  }
+
+  private void deploy(ThrowingConsumer<Path> build) {
+    build.accept(book.jar);
+    json("deploy", book.store, "--pipeline", "com.example.Tally", "--jar", book.jar);
+  }
+
+  private JsonNode settledStatus() throws InterruptedException {
+    run("run", target);
+    while (json("status", target).at("/deployment/state").asText().equals("building")) {
+      assertThat(isRemote()).isTrue();
+      Thread.sleep(100);
+    }
+    return json("status", target);
   }
 
   private JsonNode publish(Path batch) {

@@ -1,7 +1,9 @@
 package dev.deltaforge.engine;
 
+import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
+import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.quarantine.AutoQuarantine;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Explanation;
@@ -17,6 +19,7 @@ import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,8 +64,9 @@ public final class Engine {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
-          Run run = runAfter(head, job.get(), progress);
+          JobCode code = job.get();
           List<Batch> batches = pendingAfter(head);
+          Run run = runAfter(head, code, batches, progress);
           Choice choice = Choice.before(head, batches, run.job(), mode);
           return advance(head, batches, run, choice, start);
         });
@@ -73,9 +77,11 @@ public final class Engine {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
-          Run run = runAfter(head, job.get(), progress);
+          JobCode code = job.get();
+          List<Batch> batches = pendingAfter(head);
+          Run run = runAfter(head, code, batches, progress);
           Choice choice = Choice.afterDamage(file, store.state(head.number()));
-          return advance(head, pendingAfter(head), run, choice, start);
+          return advance(head, batches, run, choice, start);
         });
   }
 
@@ -111,6 +117,13 @@ public final class Engine {
     return store.atHead(head -> new Explainer(store, job, head).explain(pendingAfter(head)));
   }
 
+  /** Lets a {@link Switchover} take the turn of a run, so that no run here can overtake it. */
+  synchronized RunReport inTurn(Supplier<RunReport> publish) {
+    RunReport report = publish.get();
+    mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
+    return report;
+  }
+
   /** Tries to publish the version after {@code head}. */
   private RunReport advance(
       Version head, List<Batch> batches, Run run, Choice choice, long startNanos) {
@@ -131,8 +144,17 @@ public final class Engine {
     }
   }
 
-  private Run runAfter(Version head, JobCode job, Progress progress) {
-    return Run.on(store, runner, job, new Tracker(head.number() + 1, progress));
+  private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
+    JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
+    boolean isSafe = able.borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
+    return Run.on(store, runner, isSafe ? able : job, new Tracker(head.number() + 1, progress));
+  }
+
+  /** Saved state goes by these, and a step is renamed if it has the name of one of an input's. */
+  private static List<String> stepNamesOf(JobCode job) {
+    return Plan.of(job.graph()).stations().stream()
+        .map(station -> station.operator().kind() + " " + station.operator().name())
+        .toList();
   }
 
   private List<Batch> pendingAfter(Version head) {

@@ -77,6 +77,11 @@ public final class Store implements AutoCloseable {
     return ledger.deployment().get().jobBytes();
   }
 
+  /** As {@link #deployment}, but cheap enough to poll, and so during a failover it may lag. */
+  public Optional<byte[]> peekDeployment() {
+    return ledger.deployment().peek().jobBytes();
+  }
+
   /** Replaces the description of the current job. */
   public void deploy(byte[] job) {
     ledger.deployment().update(before -> before.withJob(job));
@@ -240,6 +245,16 @@ public final class Store implements AutoCloseable {
   /** Starts an attempt at the version after {@code base}. */
   public Draft draft(Version base) {
     return new Draft(storage, ledger.versions(), base);
+  }
+
+  /** Starts a state that grows from the newest version, while later ones are published. */
+  public Branch branch() {
+    return new Branch(storage, ledger, clock);
+  }
+
+  /** Returns whether some process seems to be at work on a {@link #branch}. May take seconds. */
+  public boolean hasLivingBranch() {
+    return Branch.anySeemsAlive(ledger.upkeep(), clock);
   }
 
   /** Expires all but the newest versions and the pinned, and deletes what nothing can name. */

@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.job;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
@@ -17,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * @param jars the copies of the jars at its origin
  * @param inputs the format in which this job, or else the latest earlier one, declared each input
  * @param codes this job's code and that of the latest ones before it, newest first
- * @param outgoing the job that had made the newest version when this one was deployed, or null
+ * @param rollout whether it is live yet, and the deployments before it
  */
 @JsonIgnoreProperties("stamps") // Version 0.1 recorded the sizes and times of the jars.
 record Deployment(
@@ -39,14 +39,23 @@ record Deployment(
     List<String> jars,
     Map<String, String> inputs,
     List<String> codes,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Deployment outgoing) {
+    Rollout rollout) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern OUR_JAR =
       Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
   private static final int REMEMBERED_CODES = 100;
 
+  Deployment {
+    rollout = Objects.requireNonNullElse(rollout, Rollout.FIRST);
+  }
+
   static Optional<Deployment> of(Store store) {
     return store.deployment().map(Deployment::parse);
+  }
+
+  /** As {@link #of}, but cheap enough to poll, and so it may lag. */
+  static Optional<Deployment> peek(Store store) {
+    return store.peekDeployment().map(Deployment::parse);
   }
 
   /** As {@link #of}, but free: it is the newest that this process has read. */
@@ -104,6 +113,27 @@ record Deployment(
         job.graph(), mayHaveRecords ? inputs : Map.of(), hasCodeOf(store.head().job()));
   }
 
+  /** Commits {@code next} if this is still the store's record, and returns whether it did. */
+  boolean replaceWith(Store store, Deployment next) {
+    Optional<byte[]> schemas = store.schemas();
+    return store.deployIf(current -> parse(current).equals(this), schemas, next.json(), schemas);
+  }
+
+  Deployment with(Rollout other) {
+    return new Deployment(origin, deployedAtMillis, className, jars, inputs, codes, other);
+  }
+
+  /** Returns this without the list of codes, which only the newest deployment needs. */
+  Deployment asEarlier() {
+    return new Deployment(origin, deployedAtMillis, className, jars, inputs, List.of(), rollout);
+  }
+
+  /** Returns this deployment and the earlier ones, newest first, each without earlier ones. */
+  List<Deployment> andEarlier() {
+    return Stream.concat(Stream.of(with(rollout.following(List.of()))), rollout.earlier().stream())
+        .toList();
+  }
+
   /** Returns whether the jars at the origin have other bytes now. Sizes and times prove nothing. */
   boolean differsFromOrigin() {
     List<String> here = origin.read().keySet().stream().map(StoredJar::hash).toList();
@@ -159,18 +189,19 @@ record Deployment(
             .distinct()
             .limit(REMEMBERED_CODES)
             .toList(),
-        last.flatMap(it -> it.makerOf(store.head().job())).orElse(null));
+        Rollout.after(last, store.head()));
   }
 
-  /** Returns this deployment or the outgoing one, whichever has this identity. */
-  private Optional<Deployment> makerOf(String identity) {
-    return hasCodeOf(identity)
-        ? Optional.of(
-            new Deployment(origin, deployedAtMillis, className, jars, inputs, List.of(), null))
-        : Optional.ofNullable(outgoing).filter(it -> it.hasCodeOf(identity));
+  /** Returns the earlier deployment whose code made the newest version, if there is one. */
+  Optional<Deployment> earlierMakerOfHead(Store store) {
+    if (rollout.earlier().isEmpty()) {
+      return Optional.empty();
+    }
+    String maker = store.head().job();
+    return rollout.earlier().stream().filter(it -> it.hasCodeOf(maker)).findFirst();
   }
 
-  boolean hasCodeOf(String identity) {
+  private boolean hasCodeOf(String identity) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     String own = Identity.of(className, stored, origin.parameters(), PlanFingerprint.NONE);
     return Identity.withoutPlan(own).equals(Identity.withoutPlan(identity));

@@ -34,7 +34,7 @@ public final class Jobs {
   }
 
   /**
-   * Makes a job the one that the store runs.
+   * Makes a job the one that the store runs, once {@linkplain Deployments it has been built}.
    *
    * @param pipeline a class, or a name in a jar's {@code META-INF/deltaforge/jobs.properties}
    * @param jars the job's and its libraries'; none for a built-in job
@@ -42,8 +42,10 @@ public final class Jobs {
    */
   public static JobCode deploy(
       Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
-    return load(
-        store, Deployment.make(store, new Candidate(Origin.of(pipeline, jars, parameters))));
+    Candidate candidate = new Candidate(Origin.of(pipeline, jars, parameters));
+    JobCode job = load(store, Deployment.make(store, candidate));
+    new Deployments(store).settle();
+    return job;
   }
 
   /**
@@ -59,9 +61,12 @@ public final class Jobs {
     return new JobCode(identity, job.graph(), job.className(), List.of(), plan, parameters);
   }
 
-  /** Returns the job that was last deployed. It only reads the store. */
+  /**
+   * Returns the job whose inputs the store accepts: the one that was last deployed or, if that has
+   * failed, the live one. It only reads the store.
+   */
   public static JobCode current(Store store) {
-    return load(store, deployed(store));
+    return load(store, Deployments.accepting(deployed(store)));
   }
 
   /**
@@ -70,9 +75,7 @@ public final class Jobs {
    */
   public static Optional<JobCode> outgoing(Store store) {
     Optional<Deployment> outgoing =
-        Deployment.known(store)
-            .map(Deployment::outgoing)
-            .filter(it -> it.hasCodeOf(store.head().job()));
+        Deployment.known(store).flatMap(newest -> newest.earlierMakerOfHead(store));
     try {
       return outgoing.map(it -> load(store, it));
     } catch (DeltaForgeException e) {
@@ -135,7 +138,7 @@ public final class Jobs {
   /**
    * Each deployment is defined anew, even of the same jars, since its settings may have changed.
    */
-  private static JobCode load(Store store, Deployment deployed) {
+  static JobCode load(Store store, Deployment deployed) {
     Map<String, String> parameters = deployed.origin().parameters();
     return cached(
         deployed.deployedAtMillis()

@@ -55,6 +55,8 @@ public final class Load implements AutoCloseable {
   /** Null unless the load has repairs. */
   private Repairers repairers;
 
+  private Operator deployer;
+
   /** Submits a first crawl, and returns once it is published and the clients are at work. */
   public Load(List<String> servers, Http http, long seed, Pages pages, Path historyFile)
       throws IOException {
@@ -126,6 +128,16 @@ public final class Load implements AutoCloseable {
     errands.hire(2 * ERRAND_PAUSE_MILLIS, () -> turn.execute(operator::deploy));
   }
 
+  /** Deploys a job with other rows, does something at once, and waits until that job is live. */
+  public void deploy(StoreAccess store, Path scratch, Runnable meanwhile) {
+    if (deployer == null) {
+      deployer = new Operator(calls, store, scratch, firstCrawl, Runnable::run);
+    }
+    deployer.beginDeployment();
+    meanwhile.run();
+    Clock.await("the new job to go live", deployer::deploymentHasEnded);
+  }
+
   /**
    * Adds reads of one row, at a steady rate. While a server is silent, the others get its share.
    */
@@ -171,6 +183,9 @@ public final class Load implements AutoCloseable {
     }
     if (!eventually(patience, () -> operators.forEach(Operator::backUp))) {
       calls.record(new Stuck("No backup could be made, even after the faults."));
+    }
+    if (!Clock.within(patience, () -> operators.stream().allMatch(Operator::deploymentHasEnded))) {
+      calls.record(new Stuck("A new job did not go live, even after the faults."));
     }
     long stoppedUs = Clock.nowUs();
     writing.stop();
