@@ -36,12 +36,13 @@ final class HdfsStorage implements Storage {
   private final Hdfs hdfs;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
   private final Callers callers = new Callers(threads);
-  private final Pipelines pipelines = new Pipelines();
+  private final Pipelines pipelines;
   private final HedgedReads reads;
   private final HedgedWrites hedged;
 
   HdfsStorage(String location, Configuration settings) {
     hdfs = Hdfs.connect(location, settings);
+    pipelines = new Pipelines(hdfs.duration("hedge-write-after"));
     reads = new HedgedReads(hdfs, threads);
     hedged = new HedgedWrites(hdfs, threads, pipelines, reads);
   }

@@ -35,10 +35,10 @@ final class Pipelines {
   /** A triple with a broken link would otherwise delay an upload again after every version. */
   static final int RENEWALS_TO_SIT_OUT = 64;
 
-  /** A DataNode that is this slow starts no twin, yet would delay hundreds of files in a row. */
-  private static final Duration SLOW = Duration.ofMillis(250);
-
   private static final int WIDTH = 3;
+
+  /** A DataNode that is this slow starts no twin, yet would delay hundreds of files in a row. */
+  private final Duration slow;
 
   /** The one that was taken longest ago comes first. */
   private final List<Pipeline> toReaders = new ArrayList<>();
@@ -47,6 +47,11 @@ final class Pipelines {
   private final Deque<Pipeline> idleForLogs = new ArrayDeque<>();
 
   private final Deque<Pipeline> idleForData = new ArrayDeque<>();
+
+  /** A write counts as slow after a sixth of the time that would start its twin. */
+  Pipelines(Duration hedgeAfter) {
+    slow = hedgeAfter.dividedBy(6);
+  }
 
   /**
    * Cuts the DataNodes into triples, the same ones in every process. Each gets a fresh share, but
@@ -94,7 +99,7 @@ final class Pipelines {
 
   /** The first write on a pipeline may be slow, since it pays for the first contacts. */
   synchronized void giveBack(String path, Pipeline pipeline, Duration took) {
-    boolean isSlow = pipeline.isWarm && took.compareTo(SLOW) > 0;
+    boolean isSlow = pipeline.isWarm && took.compareTo(slow) > 0;
     pipeline.isWarm = true;
     pipeline.isBusy = false;
     pipeline.renewalsMissed = 0;

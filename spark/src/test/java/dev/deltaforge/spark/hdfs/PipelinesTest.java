@@ -18,7 +18,7 @@ class PipelinesTest {
   private static final String STATE = "state/1/1.seg";
   private static final List<InetSocketAddress> THREE = nodes(3);
 
-  private final Pipelines pipelines = new Pipelines();
+  private final Pipelines pipelines = new Pipelines(Duration.ofMillis(1500));
 
   @Test
   void uploadsAreDealtEvenlyToTheHostsThatReadThem() {
