@@ -78,10 +78,20 @@ public final class Batch {
     if (shard.equals(Shard.ALL)) {
       deleteParts(folder);
     }
+    // A parallel stream throws while its other threads go on, so a bad folder is found before it.
+    makeFolder(folder);
     return IntStream.range(0, files)
         .parallel()
         .mapToObj(file -> writeFile(folder, shard.part(file, files), compression))
         .reduce(new Size(0, 0, 0), Size::plus);
+  }
+
+  private static void makeFolder(Path folder) {
+    try {
+      Files.createDirectories(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot write %s (%s).".formatted(folder, e), e);
+    }
   }
 
   private static void deleteParts(Path folder) {
@@ -102,11 +112,8 @@ public final class Batch {
     Path file =
         folder.resolve(
             String.format(Locale.ROOT, "part-%05d%s", part.index(), compression.suffix()));
-    try {
-      Files.createDirectories(folder);
-      try (OutputStream out = compression.pack(Files.newOutputStream(file))) {
-        return write(part, out);
-      }
+    try (OutputStream out = compression.pack(Files.newOutputStream(file))) {
+      return write(part, out);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write %s (%s).".formatted(file, e), e);
     }
