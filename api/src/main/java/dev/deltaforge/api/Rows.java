@@ -1,10 +1,14 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.reduce.Reducers;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -41,6 +45,30 @@ public final class Rows<T> {
   /** As {@link #flatMap}, but a row for which the function throws is set aside. */
   public <U> Tried<T, U> tryFlatMap(Class<U> result, BiConsumer<? super T, Consumer<U>> function) {
     return new Tried<>(node, result, function);
+  }
+
+  /**
+   * Makes one row of each row and the answer that a {@link CostlyMap} gave for the row's value. The
+   * map is called once for each distinct value, and its answer is saved. These rows are joined to
+   * the answers, so they need a type that has a {@link Codec}.
+   */
+  public <V, A, U> Rows<U> costlyMap(
+      CostlyMap<V, A> map,
+      Function<? super T, ? extends V> value,
+      Class<U> result,
+      BiFunction<? super T, ? super A, ? extends U> row) {
+    Codec<ValueKey> keys = Codec.of(ValueKey.class);
+    Codec<V> values = map.values();
+    return new Rows<>(
+        new Node.Join<ValueKey, T, Pair<ValueKey, A>, U>(
+            map.name() + " (rows)",
+            Node.JoinKind.INNER,
+            new Node.Grouped<>(node, keys, each -> ValueKey.of(values, value.apply(each))),
+            codec(),
+            new Node.Grouped<>(new Node.Costly<>(node, value, map), keys, Pair::first),
+            Pair.codec(keys, map.answers()),
+            (each, answer) -> row.apply(each.get(), answer.get().second())),
+        result);
   }
 
   /** Keeps the rows that pass. */

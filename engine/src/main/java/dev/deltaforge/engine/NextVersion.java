@@ -1,6 +1,7 @@
 package dev.deltaforge.engine;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.engine.answers.SavedAnswers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
@@ -93,7 +94,9 @@ final class NextVersion implements AutoCloseable {
       Destination destination =
           new Dictionaries(store.storage(), run.runner().thresholds().blobs())
               .addTo(destination(), run.job().graph().inputs(), start.state(), lines, choice);
-      Outcome outcome = run.compute(start.state(), lines, choice, destination);
+      Outcome outcome =
+          new SavedAnswers(store, run, destination)
+              .around(start.state(), from -> run.compute(from, lines, choice, destination));
       return start.finish(outcome).withOverdueMerges(run.merger(), destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();

@@ -113,8 +113,8 @@ public final class JobDriver implements AutoCloseable {
 
   /** As {@link #checkAgainstRerun()}, over these records of each input instead of those sent. */
   public void checkAgainstRerun(Map<String, ? extends Collection<Record>> records) {
-    Rerun rerun = new Rerun(records);
     Published published = new Published(store);
+    Rerun rerun = new Rerun(records, published);
     try (var unused = ContextLoader.set(job.graph().loader())) {
       job.graph().tables().forEach(table -> published.check(table, rerun));
     }

@@ -2,7 +2,11 @@ package dev.deltaforge.testkit;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.job.CostlyVersions;
+import dev.deltaforge.engine.state.AnswerSets;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Cursor;
@@ -23,7 +27,7 @@ record Published(Store store) {
   <T> List<T> rows(String table, Codec<T> codec) {
     List<T> rows = new ArrayList<>();
     forEachRow(
-        table,
+        Table.setOf(table),
         row -> {
           T value = codec.read(new RowReader().reset(row.row(), Partitions.PREFIX));
           rows.addAll(Collections.nCopies(Math.toIntExact(row.weight()), value));
@@ -31,10 +35,26 @@ record Published(Store store) {
     return Rerun.sorted(rows, codec);
   }
 
+  /** Returns the saved answers of a costly map, and throws unless there is one for each key. */
+  <A> Map<ValueKey, A> answers(CostlyMap<?, A> map) {
+    Map<ValueKey, A> answers = new HashMap<>();
+    forEachRow(
+        AnswerSets.of(map.name(), CostlyVersions.of(map)),
+        row -> {
+          RowReader in = new RowReader().reset(row.row(), Partitions.PREFIX);
+          if (answers.put(AnswerSets.KEYS.read(in), map.answers().read(in)) != null
+              || row.weight() != 1) {
+            throw new AssertionError(
+                "The costly map '%s' has several answers for one value.".formatted(map.name()));
+          }
+        });
+    return answers;
+  }
+
   /** Throws unless the table has just the rerun's rows, each where a reader will look for it. */
   <T> void check(Graph.Table<T> table, Rerun rerun) {
     List<T> expected = rerun.rowsOf(table);
-    forEachRow(table.name(), row -> checkPlace(row, table));
+    forEachRow(Table.setOf(table.name()), row -> checkPlace(row, table));
     List<T> actual = rows(table.name(), table.codec());
     if (!actual.equals(expected)) {
       throw new AssertionError(
@@ -44,9 +64,9 @@ record Published(Store store) {
     }
   }
 
-  private void forEachRow(String table, Consumer<Cursor> visit) {
+  private void forEachRow(String set, Consumer<Cursor> visit) {
     try (SegmentReader reader = new SegmentReader(store.storage())) {
-      var segments = store.state(store.head().number()).segments(Table.setOf(table));
+      var segments = store.state(store.head().number()).segments(set);
       for (Cursor row = Merge.of(segments.stream().map(reader::cursor).toList()); row.next(); ) {
         visit.accept(row);
       }

@@ -3,6 +3,7 @@ package dev.deltaforge.testkit;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
@@ -21,9 +22,12 @@ import java.util.Set;
 /** Evaluates a pipeline from scratch, over lists. It shares only the codecs with the engine. */
 final class Rerun {
   private final Map<String, ? extends Collection<Record>> inputs;
+  private final Published saved;
   private final Map<Node<?>, List<?>> known = new IdentityHashMap<>();
 
-  Rerun(Map<String, ? extends Collection<Record>> inputs) {
+  /** Saved answers are input too: a costly map is not called, as it might answer differently. */
+  Rerun(Map<String, ? extends Collection<Record>> inputs, Published saved) {
+    this.saved = saved;
     this.inputs = inputs;
   }
 
@@ -54,6 +58,8 @@ final class Rerun {
       return List.copyOf(inputs.get(source.input().name()));
     } else if (node instanceof Node.FlatMap<?, ?> map) {
       return flatMap(map);
+    } else if (node instanceof Node.Costly<?, ?, ?> costly) {
+      return costly(costly);
     } else if (node instanceof Node.Union<?> union) {
       return union.parts().stream().flatMap(part -> rowsOf(part).stream()).toList();
     } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {
@@ -72,6 +78,22 @@ final class Rerun {
     List<T> rows = new ArrayList<>();
     rowsOf(map.from()).forEach(row -> map.function().accept(row, rows::add));
     return rows;
+  }
+
+  private <S, V, A> List<Pair<ValueKey, A>> costly(Node.Costly<S, V, A> costly) {
+    Map<ValueKey, A> answers = saved.answers(costly.map());
+    Map<ValueKey, Pair<ValueKey, A>> used = new HashMap<>();
+    for (S row : rowsOf(costly.from())) {
+      V value = costly.value().apply(row);
+      ValueKey key = ValueKey.of(costly.map().values(), value);
+      if (!answers.containsKey(key)) {
+        throw new AssertionError(
+            "The costly map '%s' has no saved answer for %s."
+                .formatted(costly.map().name(), value));
+      }
+      used.put(key, new Pair<>(key, answers.get(key)));
+    }
+    return List.copyOf(used.values());
   }
 
   private <K, S, R> List<Pair<K, R>> reduce(Node.Reduce<K, S, R> reduce) {

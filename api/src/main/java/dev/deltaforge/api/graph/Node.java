@@ -2,6 +2,8 @@ package dev.deltaforge.api.graph;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.GroupReducer;
 import dev.deltaforge.api.reduce.Reducer;
@@ -21,6 +23,10 @@ public sealed interface Node<T> {
   /** A function of single rows, named after what it makes. */
   record FlatMap<S, T>(String name, Node<S> from, BiConsumer<? super S, Consumer<T>> function)
       implements Node<T> {}
+
+  /** One saved answer for each distinct value of the rows, by the value's key. */
+  record Costly<S, V, A>(Node<S> from, Function<? super S, ? extends V> value, CostlyMap<V, A> map)
+      implements Node<Pair<ValueKey, A>> {}
 
   /** The rows of all the parts. */
   record Union<T>(List<Node<T>> parts) implements Node<T> {}

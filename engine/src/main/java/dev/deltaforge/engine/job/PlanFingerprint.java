@@ -68,6 +68,9 @@ public record PlanFingerprint(List<Step> steps) {
     return Optional.empty();
   }
 
+  /** A costly map's step, which changes whenever it is to use another set of saved answers. */
+  private record Answers(Node<?> from, Object value, Object map, String version) {}
+
   private static final class Walk {
     private final List<Step> steps = new ArrayList<>();
     private final Map<Node<?>, Integer> positions = new IdentityHashMap<>();
@@ -102,6 +105,11 @@ public record PlanFingerprint(List<Step> steps) {
         return add("records of " + source.input().name(), node, List.of());
       } else if (node instanceof Node.FlatMap<?, ?> map) {
         return add("map to " + map.name(), node, List.of(map.from()));
+      } else if (node instanceof Node.Costly<?, ?, ?> costly) {
+        var declared =
+            new Answers(
+                costly.from(), costly.value(), costly.map(), CostlyVersions.of(costly.map()));
+        return add(costly.map().name(), declared, List.of(costly.from()));
       } else if (node instanceof Node.Union<?> union) {
         return add("union", node, union.parts());
       } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {

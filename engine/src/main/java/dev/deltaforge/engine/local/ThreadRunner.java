@@ -92,6 +92,11 @@ public final class ThreadRunner implements Runner {
   }
 
   @Override
+  public int slots() {
+    return threads;
+  }
+
+  @Override
   public Workflow open(JobCode job, int lanes) {
     return new LocalWorkflow(pool, resources, job, recordBudget);
   }

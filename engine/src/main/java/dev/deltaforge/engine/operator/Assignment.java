@@ -23,6 +23,7 @@ import java.util.Set;
  * @param spreadKeys by operator, the sorted hashes of keys that have values away from home
  * @param salt a secret of the store's, for hashes that input must not be able to aim at
  * @param sampleEvery in a dry run, of how many changed records one is mapped; otherwise 0
+ * @param callingTasks how many tasks share the concurrency of costly maps; 0 forbids all calls
  */
 public record Assignment(
     Thresholds thresholds,
@@ -36,13 +37,22 @@ public record Assignment(
     Map<String, Timeline> timelines,
     Map<String, long[]> spreadKeys,
     long salt,
-    int sampleEvery)
+    int sampleEvery,
+    int callingTasks)
     implements Serializable {
   public Timeline timeline(String input) {
     return timelines.getOrDefault(input, Timeline.EMPTY);
   }
 
   public Assignment sampling(int stride) {
+    return with(stride, callingTasks);
+  }
+
+  public Assignment calling(int tasks) {
+    return with(sampleEvery, tasks);
+  }
+
+  private Assignment with(int stride, int tasks) {
     return new Assignment(
         thresholds,
         lanes,
@@ -55,6 +65,7 @@ public record Assignment(
         timelines,
         spreadKeys,
         salt,
-        stride);
+        stride,
+        tasks);
   }
 }

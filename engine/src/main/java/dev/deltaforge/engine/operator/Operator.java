@@ -65,7 +65,10 @@ public interface Operator {
     WITH_SENDERS,
 
     /** After its senders; but as it needs no two rows together, a sender may run it at once. */
-    ROW_BY_ROW
+    ROW_BY_ROW,
+
+    /** After its senders, in a stage that only calls costly maps, and that sends no rows. */
+    CALLING
   }
 
   /** What an operator is, as reports call it. */
@@ -76,6 +79,7 @@ public interface Operator {
     ORDERED("reading the first values of the key"),
     MERGEABLE("logarithmic in the values of the key"),
     ARBITRARY("reading the whole group, twice"),
+    COSTLY("a lookup, and a call for each value that has no saved answer"),
     JOIN("one row for each partner"),
     TABLE("constant");
 

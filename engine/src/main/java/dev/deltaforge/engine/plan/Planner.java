@@ -28,6 +28,7 @@ import java.util.Optional;
 final class Planner implements Upstream {
   private final Stations stations = new Stations();
   private final Reductions reductions = new Reductions(stations, this);
+  private final CostlyMaps costlyMaps = new CostlyMaps(stations, this);
   private final Map<String, Flow<?>> inputs = new HashMap<>();
   private final Map<Node<?>, Flow<?>> flows = new IdentityHashMap<>();
   private final Map<Node<?>, Graph.Table<?>> publishedTotals = new IdentityHashMap<>();
@@ -77,6 +78,8 @@ final class Planner implements Upstream {
       return inputs.get(source.input().name());
     } else if (node instanceof Node.FlatMap<?, ?> map) {
       return flatMap(map);
+    } else if (node instanceof Node.Costly<?, ?, ?> costly) {
+      return costlyMaps.plan(costly);
     } else if (node instanceof Node.Union<?> union) {
       return union(union);
     } else if (node instanceof Node.Reduce<?, ?, ?> reduce) {

@@ -67,20 +67,25 @@ final class Stations {
             .toList());
   }
 
-  /** Detours take the odd levels, and all others the even ones. */
+  /** Levels come in threes: one for most operators, then one for detours, and one for calls. */
   private void pushBack(int channel, List<List<Integer>> sendsTo, int[] levels) {
     for (int next : sendsTo.get(channel)) {
       int level =
           switch (operators.get(next).placement()) {
             case WITH_SENDERS -> levels[channel];
-            case DETOUR -> levels[channel] + 1 | 1;
-            case AFTER_SENDERS, ROW_BY_ROW -> (levels[channel] | 1) + 1;
+            case DETOUR -> levelAfter(levels[channel], 1);
+            case CALLING -> levelAfter(levels[channel], 2);
+            case AFTER_SENDERS, ROW_BY_ROW -> levelAfter(levels[channel], 0);
           };
       if (levels[next] < level) {
         levels[next] = level;
         pushBack(next, sendsTo, levels);
       }
     }
+  }
+
+  private static int levelAfter(int level, int placeInThree) {
+    return level + 1 + Math.floorMod(placeInThree - level - 1, 3);
   }
 
   /** Where two operators send to one, a row of one may cancel a row of the other's. */

@@ -116,7 +116,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
     Map<String, Input<?>> declared = new HashMap<>();
     job.graph().inputs().forEach(input -> declared.put(Sets.records(input.name()), input));
     return Stream.concat(from.sets().keySet().stream(), to.sets().keySet().stream())
-        .filter(Sets::isPrecious)
+        .filter(Sets::isInput)
         .distinct()
         .sorted()
         .map(

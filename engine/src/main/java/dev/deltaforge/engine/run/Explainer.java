@@ -9,6 +9,7 @@ import dev.deltaforge.engine.operator.reduce.Totals;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Explanation;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.state.AnswerSets;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Rewind;
@@ -96,6 +97,14 @@ public final class Explainer {
             : "a change to one side is paired with each row of the other; reduce that side first");
   }
 
+  /** Saved answers count for the step that asks for them, and not again for the one after it. */
+  private long ownBytes(Operator operator) {
+    return operator.sets().stream()
+        .filter(set -> operator.kind() == Operator.Kind.COSTLY || !AnswerSets.includes(set))
+        .mapToLong(state::bytesOf)
+        .sum();
+  }
+
   private Explanation.Step describe(Plan.Station station) {
     Operator operator = station.operator();
     boolean ownsItsSets = operator.kind() != Operator.Kind.DELTA && !(operator instanceof Relay);
@@ -109,7 +118,7 @@ public final class Explainer {
             .map(Operator::name)
             .toList(),
         operator.kind().costOfChange(),
-        ownsItsSets ? operator.sets().stream().mapToLong(state::bytesOf).sum() : 0,
+        ownsItsSets ? ownBytes(operator) : 0,
         operator instanceof Totals<?> totals && totals.takesBags());
   }
 }

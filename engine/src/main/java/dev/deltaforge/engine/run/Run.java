@@ -8,6 +8,7 @@ import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Tracker;
+import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
@@ -15,13 +16,25 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
-/** Computes the state that follows from a state and pending batches. Publishes nothing. */
-public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker tracker) {
+/**
+ * Computes the state that follows from a state and pending batches. Publishes nothing.
+ *
+ * @param newAnswers collects what costly maps answer, so that a failed run need not waste it
+ */
+public record Run(
+    Runner runner,
+    JobCode job,
+    int partitions,
+    long salt,
+    Tracker tracker,
+    List<Addition> newAnswers) {
   public static Run on(Store store, Runner runner, JobCode job, Tracker tracker) {
     long salt = ByteBuffer.wrap(store.secret()).getLong();
-    return new Run(runner, job, store.partitions(), salt, tracker);
+    return new Run(runner, job, store.partitions(), salt, tracker, new ArrayList<>());
   }
 
   public Merger merger() {
@@ -57,7 +70,8 @@ public record Run(Runner runner, JobCode job, int partitions, long salt, Tracker
             wish.isFull());
     Choice choice = wish;
     Optional<Width> wider;
-    try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), tracker)) {
+    CallingStage calls = new CallingStage(tasks.plan(), runner.slots(), newAnswers);
+    try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), tracker, calls)) {
       wider = width.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
       if (wider.isEmpty()) {
         Findings delta = stages.fetchChanges();

@@ -103,6 +103,11 @@ record StageTask(int stage, Assignment assignment, Destination destination, bool
     return stage == Plan.MAP;
   }
 
+  @Override
+  public boolean callsCostlyMaps() {
+    return assignment.callingTasks() > 0;
+  }
+
   /** Runs the stage's own operators, and any later one whose rows have stayed in this task. */
   private List<TaskResult.OfStep> runSteps(
       Plan plan, Inbox inbox, Outbox outbox, Function<String, Step> newStep) {

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.model.State;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,9 +20,11 @@ final class Stages implements AutoCloseable {
   private final Workflow workflow;
   private final Tracker tracker;
   private final Tally tally;
+  private final CallingStage calls;
   private Tasks tasks;
 
-  Stages(Tasks tasks, Workflow workflow, Tracker tracker) {
+  Stages(Tasks tasks, Workflow workflow, Tracker tracker, CallingStage calls) {
+    this.calls = calls;
     this.plan = tasks.plan();
     this.tasks = tasks;
     this.workflow = workflow;
@@ -79,7 +82,9 @@ final class Stages implements AutoCloseable {
   private void run(int stage, List<StageTask> busy) {
     long start = System.nanoTime();
     List<TaskResult> results =
-        runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
+        calls.is(stage)
+            ? calls.run(stage, busy, this::runTracked)
+            : runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
     Audit.checkOneResultEach(busy, results);
     tally.enter(stage, results, System.nanoTime() - start);
   }
@@ -89,7 +94,11 @@ final class Stages implements AutoCloseable {
   }
 
   private List<StageTask> tasksOf(int stage) {
-    return tasks.of(stage, tally.lanesSentTo(stage), handsOver(stage));
+    BitSet lanes = tally.lanesSentTo(stage);
+    if (calls.needsAllLanes(stage, tasks.base())) {
+      lanes.set(0, tasks.lanes().count());
+    }
+    return tasks.reading(calls.addTo(tasks.base())).of(stage, lanes, handsOver(stage));
   }
 
   private List<Integer> sendsTo(int stage) {

@@ -70,9 +70,15 @@ record Tasks(
                     stage <= Plan.SIEVE ? pending.timelines() : Map.of(),
                     spreadKeys,
                     salt,
+                    0,
                     0))
         .map(assignment -> new StageTask(stage, assignment, destination, handsOver))
         .toList();
+  }
+
+  /** Returns the same tasks, which read another state. */
+  Tasks reading(State state) {
+    return new Tasks(plan, thresholds, lanes, pending, partsByLane, destination, state, salt, full);
   }
 
   /** Returns the tasks for the maps and the later stages, which have so many bytes to map. */

@@ -33,14 +33,22 @@ public final class Sets {
     return "fingerprints/" + input;
   }
 
-  /** Returns whether the set is kept input, from which all others can be made again. */
+  /**
+   * Returns whether the set is kept input or saved answers, from which all others can be made
+   * again.
+   */
   public static boolean isPrecious(String set) {
+    return isInput(set) || AnswerSets.includes(set);
+  }
+
+  /** Returns whether the set holds an input's records, be they current or set aside. */
+  public static boolean isInput(String set) {
     return set.startsWith(INPUT);
   }
 
   /** Returns how many records all inputs keep, not counting those that are set aside. */
   public static long recordsIn(State state) {
-    return rowsIn(state, set -> isPrecious(set) && !isQuarantined(set));
+    return rowsIn(state, set -> isInput(set) && !isQuarantined(set));
   }
 
   private static boolean isQuarantined(String set) {

@@ -21,7 +21,7 @@ import java.util.UUID;
  * The files of one attempt, under a name that no other attempt has: at most one for kept input and
  * one for all else, so that damage to derived state never takes input with it. An attempt that
  * writes many record bodies has further files for those. Tables get a file of their own if the
- * {@link Destination} says so.
+ * {@link Destination} says so, and the answers of a costly map always do.
  */
 public final class TaskFiles implements AutoCloseable {
   private final FileSystem files;
@@ -65,9 +65,10 @@ public final class TaskFiles implements AutoCloseable {
 
   SegmentFile fileOf(String set) {
     String prefix = destination.separatesTables() && Table.isSet(set) ? "tables-" : "";
+    String own = AnswerSets.holdsAnswers(set) ? set.replace('/', '-') + "-" : prefix;
     return byPlace.computeIfAbsent(
-        new Place(destination.folderOf(set), prefix),
-        place -> create(place.folder, prefix + name + ".seg"));
+        new Place(destination.folderOf(set), own),
+        place -> create(place.folder, own + name + ".seg"));
   }
 
   /** Starts a file for bodies alone, which the caller must give to {@link #finishEarly}. */

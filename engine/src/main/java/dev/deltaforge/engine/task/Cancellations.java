@@ -155,6 +155,11 @@ public final class Cancellations {
     }
 
     @Override
+    public int slots() {
+      return runner.slots();
+    }
+
+    @Override
     public int[] readers(List<Spot> spots, int lanes) {
       return runner.readers(spots, lanes);
     }

@@ -30,6 +30,11 @@ public interface Runner extends AutoCloseable {
     return lanes(inputBytes, partitions);
   }
 
+  /** Returns the most tasks that it runs at once, if that can be fewer than a run's lanes. */
+  default int slots() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Shares out evenly, among so many lanes, pieces of files that lie around those spots. */
   default int[] readers(List<Spot> spots, int lanes) {
     return IntStream.range(0, spots.size()).map(piece -> piece % lanes).toArray();

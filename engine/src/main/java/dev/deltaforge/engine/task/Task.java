@@ -12,5 +12,10 @@ public interface Task<R extends Serializable> extends Serializable {
     return false;
   }
 
+  /** Returns whether it calls costly maps, so that two attempts at once would be paid for twice. */
+  default boolean callsCostlyMaps() {
+    return false;
+  }
+
   R run(TaskContext context);
 }

@@ -16,6 +16,7 @@ import org.apache.spark.util.Utils;
 final class DriverSide implements DriverPlugin {
   private Roster roster;
   private MapAttempts mapAttempts;
+  private Turns turns;
 
   @Override
   public Map<String, String> init(SparkContext spark, PluginContext context) {
@@ -26,6 +27,12 @@ final class DriverSide implements DriverPlugin {
     // Unlike the roster, the scheduler knows of a loss before it starts the retry.
     mapAttempts =
         new MapAttempts(id -> ((TaskSchedulerImpl) spark.taskScheduler()).isExecutorAlive(id));
+    turns =
+        new Turns(
+            id ->
+                ((TaskSchedulerImpl) spark.taskScheduler())
+                    .taskIdToTaskSetManager()
+                    .containsKey(id));
     return Map.of();
   }
 
@@ -42,6 +49,9 @@ final class DriverSide implements DriverPlugin {
     if (message instanceof MapAttempts.Report report) {
       MapAttempts.Briefing briefing = mapAttempts.receive(report);
       return briefing == null ? null : Utils.serialize(briefing);
+    }
+    if (message instanceof Turns.Request request) {
+      return turns.grant(request);
     }
     Pulse.Beat beat = (Pulse.Beat) message;
     String executor = beat.executor();

@@ -11,6 +11,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.FailedRecord;
 import dev.deltaforge.store.error.PoisonRecordException;
 import java.io.IOException;
+import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -47,6 +48,9 @@ final class SupervisedAttempt implements Witness {
   }
 
   <R> R run(Supplier<R> attempt) {
+    if (task.callsCostlyMaps()) {
+      awaitTurn();
+    }
     if (!task.mapsRecords()) {
       return supervision(null).run(attempt);
     }
@@ -92,6 +96,23 @@ final class SupervisedAttempt implements Witness {
     return new Supervision(Duration.ofMillis(budgetMillis), spark::killTaskIfInterrupted, witness);
   }
 
+  private void awaitTurn() {
+    boolean stoodBy = false;
+    while (!(Boolean) ask(new Turns.Request(id))) {
+      stoodBy = true;
+      pause();
+    }
+    if (stoodBy) {
+      // If the other attempt has just succeeded, the order to kill this one is on its way.
+      pause();
+    }
+  }
+
+  private void pause() {
+    LockSupport.parkNanos(PAUSE.toNanos());
+    spark.killTaskIfInterrupted();
+  }
+
   private Briefing awaitBriefing() {
     for (int pauses = 0; ; pauses++) {
       byte[] answer = (byte[]) ask(new MapAttempts.Begins(id));
@@ -101,8 +122,7 @@ final class SupervisedAttempt implements Witness {
       }
       // Two attempts that wait must not wait for each other.
       ask(new MapAttempts.Ends(id, false));
-      LockSupport.parkNanos(PAUSE.toNanos());
-      spark.killTaskIfInterrupted();
+      pause();
     }
   }
 
@@ -111,9 +131,9 @@ final class SupervisedAttempt implements Witness {
     return range.to();
   }
 
-  private Object ask(MapAttempts.Report report) {
+  private Object ask(Serializable message) {
     try {
-      return driver.ask(report);
+      return driver.ask(message);
     } catch (Exception e) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,

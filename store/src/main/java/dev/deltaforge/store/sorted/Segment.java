@@ -31,6 +31,12 @@ public record Segment(
     return segments.stream().map(Segment::digest).reduce(Digest.EMPTY, Digest::plus);
   }
 
+  /** Returns the same segment, once its file has been renamed. */
+  public Segment inFile(String path) {
+    return new Segment(
+        path, id, rootOffset, rootSize, firstPartition, lastPartition, entries, bytes, digest);
+  }
+
   /** Returns its size in a form that can be compared with that of wider and narrower segments. */
   public double bytesPerPartition() {
     return (double) bytes / (lastPartition - firstPartition + 1);

@@ -104,7 +104,7 @@ class HostileRunnerTest {
   }
 
   /** Makes the first attempt of each task go wrong in one of the ways that a cluster's can. */
-  private static final class Mishaps implements MeddlingRunner.Meddler {
+  static final class Mishaps implements MeddlingRunner.Meddler {
     private final Random random;
     private final Set<Task<?>> tried = Collections.newSetFromMap(new IdentityHashMap<>());
     private final Set<Mishap> struck = EnumSet.noneOf(Mishap.class);

@@ -1,0 +1,161 @@
+package dev.deltaforge.api.costly;
+
+import dev.deltaforge.api.codec.Codec;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A function that is too slow or too expensive to call twice, such as a call to a model. The engine
+ * saves one answer for each distinct value, and uses it wherever that value occurs. So, unlike any
+ * other function of a job, this one may answer differently each time.
+ *
+ * <pre>{@code
+ * CostlyMap<String, Score> spam =
+ *     CostlyMap.batched("spam", String.class, Score.class, 64, model::scoreAll).concurrency(8);
+ * Rows<Scored> scored = mails.costlyMap(spam, Mail::body, Scored.class, Scored::new);
+ * }</pre>
+ *
+ * <p>The saved answers belong to the map's name, its two types and its code, which includes the
+ * values that the function captures. After a change to any of these, every value is asked for
+ * again. {@link #version} replaces the code by a label. Immutable.
+ *
+ * @param <V> a value that is asked about
+ * @param <A> an answer
+ */
+public final class CostlyMap<V, A> {
+  private final String name;
+  private final Codec<V> values;
+  private final Codec<A> answers;
+  private final Batch<V, A> function;
+  private final Optional<String> version;
+  private final Limits limits;
+
+  /** Answers one value. It is called from several threads at once. */
+  @FunctionalInterface
+  public interface Single<V, A> {
+    /** Returns the answer, or throws if the service cannot give one now. */
+    A call(V value) throws Exception;
+  }
+
+  /** Answers several values in one call. It is called from several threads at once. */
+  @FunctionalInterface
+  public interface Batch<V, A> {
+    /** Returns one answer for each value, in order, or throws if the service cannot do so now. */
+    List<A> call(List<V> values) throws Exception;
+  }
+
+  /**
+   * How the function is called. These can be changed without losing any saved answer.
+   *
+   * @param batchSize the most values in one call
+   * @param concurrency the most calls that a run has under way at once, over all its machines
+   * @param attempts how often a call that throws is made before the run fails
+   */
+  public record Limits(int batchSize, int concurrency, int attempts) {
+    public Limits {
+      if (batchSize < 1 || concurrency < 1 || attempts < 1) {
+        throw new IllegalArgumentException(
+            "A costly map needs a positive batch size, concurrency and number of attempts, not %d, %d and %d."
+                .formatted(batchSize, concurrency, attempts));
+      }
+    }
+  }
+
+  private record OneByOne<V, A>(Single<V, A> function) implements Batch<V, A> {
+    @Override
+    public List<A> call(List<V> values) throws Exception {
+      return Collections.singletonList(function.call(values.get(0)));
+    }
+  }
+
+  private CostlyMap(
+      String name,
+      Codec<V> values,
+      Codec<A> answers,
+      Batch<V, A> function,
+      Optional<String> version,
+      Limits limits) {
+    this.name = name;
+    this.values = values;
+    this.answers = answers;
+    this.function = function;
+    this.version = version;
+    this.limits = limits;
+  }
+
+  /** Returns a map that is called for one value at a time. */
+  public static <V, A> CostlyMap<V, A> of(
+      String name, Class<V> value, Class<A> answer, Single<V, A> function) {
+    return batched(name, value, answer, 1, new OneByOne<>(function));
+  }
+
+  /** Returns a map that is called for up to {@code batchSize} values at a time. */
+  public static <V, A> CostlyMap<V, A> batched(
+      String name, Class<V> value, Class<A> answer, int batchSize, Batch<V, A> function) {
+    if (!name.matches("[A-Za-z][A-Za-z0-9_]{0,63}")) {
+      throw new IllegalArgumentException(
+          "Name the costly map '%s' with a letter, then up to 63 letters, digits or underscores."
+              .formatted(name));
+    }
+    Limits limits = new Limits(batchSize, 4, 4);
+    return new CostlyMap<>(
+        name, Codec.of(value), Codec.of(answer), function, Optional.empty(), limits);
+  }
+
+  /** Allows a run so many calls at once, over all its machines. The default is 4. */
+  public CostlyMap<V, A> concurrency(int calls) {
+    return with(version, new Limits(limits.batchSize, calls, limits.attempts));
+  }
+
+  /**
+   * Makes a call that throws so many times in all before the run fails. The default is 4. The first
+   * pause is about a quarter of a second, and each is twice as long, up to half a minute.
+   */
+  public CostlyMap<V, A> attempts(int times) {
+    return with(version, new Limits(limits.batchSize, limits.concurrency, times));
+  }
+
+  /**
+   * Ties the saved answers to a label, such as the model's name, instead of the function's code.
+   * They are then kept when the client library or the service's address changes, and asked for
+   * again when the label does.
+   */
+  public CostlyMap<V, A> version(String label) {
+    return with(Optional.of(label), limits);
+  }
+
+  /** Returns the label that stands in for the function's code, if there is one. */
+  public Optional<String> version() {
+    return version;
+  }
+
+  /** Returns the name under which reports and errors speak of it. */
+  public String name() {
+    return name;
+  }
+
+  /** Returns the codec of the values. */
+  public Codec<V> values() {
+    return values;
+  }
+
+  /** Returns the codec of the answers. */
+  public Codec<A> answers() {
+    return answers;
+  }
+
+  /** Returns the function. */
+  public Batch<V, A> function() {
+    return function;
+  }
+
+  /** Returns how the function is called. */
+  public Limits limits() {
+    return limits;
+  }
+
+  private CostlyMap<V, A> with(Optional<String> newVersion, Limits newLimits) {
+    return new CostlyMap<>(name, values, answers, function, newVersion, newLimits);
+  }
+}

@@ -1,0 +1,66 @@
+package dev.deltaforge.engine.answers;
+
+import dev.deltaforge.engine.operator.costly.Answer;
+import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.run.Outcome;
+import dev.deltaforge.engine.run.Run;
+import dev.deltaforge.engine.state.AnswerSets;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Surrounds a run with all that the saved answers of costly maps need. */
+public final class SavedAnswers {
+  private final Store store;
+  private final Run run;
+  private final Destination destination;
+
+  /** By set of answers, the operators of the run's job that use it. */
+  private final Map<String, List<Answer<?>>> users = new HashMap<>();
+
+  public SavedAnswers(Store store, Run run, Destination destination) {
+    this.store = store;
+    this.run = run;
+    this.destination = destination;
+    for (Plan.Station station : Plan.of(run.job().graph()).stations()) {
+      if (station.operator() instanceof Answer<?> answer) {
+        users.computeIfAbsent(answer.answers(), set -> new ArrayList<>()).add(answer);
+      }
+    }
+  }
+
+  /**
+   * Gives {@code compute} the state with the answers that have been published or salvaged
+   * meanwhile, and without those that no kept version uses. If it fails, its answers are salvaged.
+   *
+   * @param state need not follow from the newest version, as that of a job that is being rebuilt
+   *     does not. The outcome then agrees with the answers of the version that is newest now
+   */
+  public Outcome around(State state, Function<State, Outcome> compute) {
+    if (users.isEmpty() && AnswerSets.in(state).isEmpty()) {
+      return compute.apply(state);
+    }
+    Chores chores = new Chores(run, destination);
+    Version head = store.head();
+    State published = store.state(head.number());
+    Adoption adoption = new Adoption(chores, users);
+    State start = store.kept().reading(head.number(), () -> adoption.ofPublished(published, state));
+    start = new UnusedAnswers(chores, users).sweep(start, head, store.kept().oldest());
+    Salvage salvage = new Salvage(store.storage(), head.number());
+    start = salvage.addTo(start, published, users.keySet(), adoption);
+    try {
+      return compute.apply(start);
+    } catch (RuntimeException | Error e) {
+      salvage.keep(run.newAnswers());
+      throw e;
+    } finally {
+      run.newAnswers().clear();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.deltaforge.engine.operator.costly;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.costly.ValueKey;
+import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.exchange.Weights;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Group;
+import dev.deltaforge.engine.operator.Operator;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.AnswerSets;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.SetCursor;
+import java.util.List;
+
+/**
+ * Passes on the saved answer of each value that is in use. It receives bare keys, and its own set
+ * has one row for each key in use, with the number of rows that use it.
+ *
+ * @param answers the set of the map's saved answers, which includes those of this run
+ */
+public record Answer<A>(
+    String name, String answers, Codec<A> codec, Sink.Factory<Pair<ValueKey, A>> output)
+    implements Operator {
+  @Override
+  public Kind kind() {
+    return Kind.INVERTIBLE;
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of(set(), replaced(), answers);
+  }
+
+  /**
+   * Returns the set of answers that it may have passed on, and that have since given way to those
+   * which another job published. Each run retracts them, and leaves the set empty.
+   */
+  public String replaced() {
+    return set() + "/replaced";
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    Pass pass = new Pass(step);
+    if (step.assignment().saved().containsKey(replaced())) {
+      pass.retractReplaced();
+    }
+    Group changes = new Group(delta, AnswerSets.KEYS.shape());
+    step.forEachKey(changes, () -> pass.update(changes));
+  }
+
+  private final class Pass {
+    private final Step step;
+    private final Sink<Pair<ValueKey, A>> sink;
+    private final SetCursor uses;
+    private final SetCursor saved;
+    private final RowWriter oldRow = new RowWriter();
+    private final RowWriter newRow = new RowWriter();
+
+    Pass(Step step) {
+      this.step = step;
+      this.sink = output.open(step);
+      this.uses = step.saved(set());
+      this.saved = step.saved(answers);
+    }
+
+    void update(Group change) {
+      long before = usesOf(change);
+      long after = Weights.plus(before, change.next() ? change.weight() : 0);
+      if (after < 0) {
+        throw Failures.belowZero();
+      }
+      step.changes(set()).replace(rowOf(change, before, oldRow), rowOf(change, after, newRow));
+      if ((before == 0) != (after == 0)) {
+        pass(change, savedAnswer(change), after == 0 ? -1 : 1);
+      }
+    }
+
+    void retractReplaced() {
+      Lanes lanes = step.assignment().lanes();
+      int lane = step.assignment().lane();
+      SetCursor all = step.saved(replaced());
+      for (int partition = lanes.first(lane); partition <= lanes.last(lane); partition++) {
+        Group old = new Group(all.selectPartition(partition), AnswerSets.KEYS.shape());
+        step.forEachKey(old, () -> retract(old));
+      }
+    }
+
+    private void retract(Group old) {
+      while (old.next()) {
+        if (usesOf(old) > 0) {
+          pass(old, old, -1);
+          pass(old, savedAnswer(old), 1);
+        }
+        step.changes(replaced()).add(old.row(), old.length(), -old.weight());
+      }
+    }
+
+    private void pass(Group key, Cursor answer, int weight) {
+      ValueKey value = AnswerSets.KEYS.read(key.readKey());
+      sink.accept(new Pair<>(value, codec.read(key.readValue(answer))), weight);
+    }
+
+    private long usesOf(Group key) {
+      return key.in(uses).next() ? key.readValue(uses).readLong() : 0;
+    }
+
+    private Cursor savedAnswer(Group key) {
+      if (!key.in(saved).next()) {
+        throw new DeltaForgeException(
+            ErrorCode.NON_DETERMINISTIC,
+            """
+            Step '%s' met a value that has no saved answer, so the steps before it do not give the \
+            same rows each time. Nothing was published. Only a costly map may be non-deterministic."""
+                .formatted(name));
+      }
+      return saved;
+    }
+
+    private RowWriter rowOf(Group key, long count, RowWriter row) {
+      row.truncate(0);
+      if (count > 0) {
+        row.writeBytes(key.key().bytes(), 0, key.key().length());
+        row.writeLong(count);
+      }
+      return row;
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.deltaforge.engine.plan;
+
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.costly.ValueKey;
+import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.api.graph.Pair;
+import dev.deltaforge.engine.job.CostlyVersions;
+import dev.deltaforge.engine.operator.Sink;
+import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.operator.costly.Answer;
+import dev.deltaforge.engine.operator.costly.Ask;
+import dev.deltaforge.engine.state.AnswerSets;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Gives each use of a costly map its two operators. */
+final class CostlyMaps {
+  private final Stations stations;
+  private final Upstream upstream;
+
+  /** By set of answers, the stations that must wait for the last one that adds to it. */
+  private final Map<String, Flow<?>> waitingFor = new HashMap<>();
+
+  CostlyMaps(Stations stations, Upstream upstream) {
+    this.stations = stations;
+    this.upstream = upstream;
+  }
+
+  <S, V, A> Flow<Pair<ValueKey, A>> plan(Node.Costly<S, V, A> costly) {
+    // First, so that all the uses before this one are planned, and the waits form no cycle.
+    Flow<S> rows = upstream.flowOf(costly.from());
+    String name = costly.map().name();
+    String set = AnswerSets.of(name, CostlyVersions.of(costly.map()));
+    Flow<Pair<ValueKey, A>> answers = new Flow<>();
+    String answerName = stations.uniqueName(name + " (answers)");
+    int answer =
+        stations.add(new Answer<>(answerName, set, costly.map().answers(), answers), answers);
+    Flow<?> waiting = new Flow<>();
+    int ask =
+        stations.add(new Ask<>(stations.uniqueName(name), costly.map(), set), waiting, answer);
+    // Two uses of one map take turns, or each would get its own answer for a value that both have.
+    Flow<?> earlier = waitingFor.put(set, waiting);
+    if (earlier != null) {
+      earlier.into(step -> (row, weight) -> {}, ask);
+    }
+    rows.into(feed(costly, ask, answer), ask, answer);
+    return answers;
+  }
+
+  /** Sends each value's key to be counted, and the key with the value to be asked for. */
+  private static <S, V> Sink.Factory<S> feed(Node.Costly<S, V, ?> costly, int ask, int answer) {
+    return step -> {
+      RowWriter out = new RowWriter();
+      return (row, weight) -> {
+        V value = costly.value().apply(row);
+        AnswerSets.KEYS.write(Step.begin(out), ValueKey.of(costly.map().values(), value));
+        step.route(out, out.length());
+        step.send(answer, out, weight);
+        costly.map().values().write(out, value);
+        step.send(ask, out, weight);
+      };
+    };
+  }
+}
