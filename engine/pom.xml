@@ -16,6 +16,10 @@
       <artifactId>asm</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-tree</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-store</artifactId>
     </dependency>

@@ -1,7 +1,45 @@
 package dev.deltaforge.engine.job;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.costly.CostlyMap;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.WeakHashMap;
+
+/**
+ * Says which saved answers belong to a costly map. A version is a hash of the map's two types, and
+ * of its label if it has one, or else of its function's code and captured values.
+ *
+ * <p>Versions are part of the store's format: to compute them otherwise makes every store ask for
+ * all its answers again.
+ */
 public final class CostlyVersions {
-  public static String of(dev.deltaforge.api.costly.CostlyMap<?, ?> map) {
-    return map.version().orElse("x");
+  /** A map is hashed once, before it runs, since its function may fill a cache that it captured. */
+  private static final Map<CostlyMap<?, ?>, String> KNOWN =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private CostlyVersions() {}
+
+  /**
+   * Must be called under the job's context class loader. A job that was not loaded from jars, as in
+   * a test, has no code to go by.
+   */
+  public static String of(CostlyMap<?, ?> map) {
+    return KNOWN.computeIfAbsent(map, CostlyVersions::compute);
+  }
+
+  private static String compute(CostlyMap<?, ?> map) {
+    HashStream64 hash = Hashing.xxh3_64().hashStream();
+    hash.putString(map.values().shape().toString()).putString(map.answers().shape().toString());
+    if (map.version().isPresent()) {
+      hash.putString(map.version().get());
+    } else if (Thread.currentThread().getContextClassLoader() instanceof JobLoader jars) {
+      CalledCode code = new CalledCode(jars);
+      ValueHasher captured = new ValueHasher(jars.jobClass(), step -> 0, code::include);
+      hash.putLong(captured.hashFields(map.function())).putLong(code.hash());
+    }
+    return HexFormat.of().toHexDigits(hash.getAsLong());
   }
 }

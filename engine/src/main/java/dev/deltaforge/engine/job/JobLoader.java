@@ -40,6 +40,7 @@ final class JobLoader extends ClassLoader implements JobClasses {
 
   private final List<JarFile> jars = new ArrayList<>();
   private volatile boolean tainted;
+  private volatile String jobClass;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
@@ -75,6 +76,7 @@ final class JobLoader extends ClassLoader implements JobClasses {
 
   /** Runs a job's {@code define}. */
   Graph graphOf(String className) {
+    jobClass = className;
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
         return Pipeline.graphOf(job);
@@ -115,6 +117,11 @@ final class JobLoader extends ClassLoader implements JobClasses {
     } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new ClassFormatError("The class file of %s is cut short.".formatted(name));
     }
+  }
+
+  /** Returns the name of the job that it has defined. */
+  String jobClass() {
+    return jobClass;
   }
 
   boolean hasClass(String name) {

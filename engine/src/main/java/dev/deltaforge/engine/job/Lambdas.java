@@ -4,6 +4,7 @@ import java.lang.invoke.CallSite;
 import java.lang.invoke.LambdaConversionException;
 import java.lang.invoke.LambdaMetafactory;
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
@@ -20,10 +21,10 @@ import java.util.concurrent.atomic.AtomicReference;
  * <p>It is public only because the job's classes must be able to link to it.
  */
 public final class Lambdas {
-  private static final ClassValue<AtomicReference<String>> METHODS =
+  private static final ClassValue<AtomicReference<MethodHandleInfo>> METHODS =
       new ClassValue<>() {
         @Override
-        protected AtomicReference<String> computeValue(Class<?> lambda) {
+        protected AtomicReference<MethodHandleInfo> computeValue(Class<?> lambda) {
           return new AtomicReference<>();
         }
       };
@@ -53,7 +54,7 @@ public final class Lambdas {
   }
 
   /** Returns the method that a lambda of this class calls, if a job's class created it. */
-  static Optional<String> methodOf(Class<?> lambda) {
+  public static Optional<MethodHandleInfo> methodOf(Class<?> lambda) {
     return Optional.ofNullable(METHODS.get(lambda).get());
   }
 
@@ -66,7 +67,7 @@ public final class Lambdas {
             .toArray();
     try {
       Class<?> lambda = site.getTarget().invokeWithArguments(zeros).getClass();
-      METHODS.get(lambda).set(caller.revealDirect(method).toString());
+      METHODS.get(lambda).set(caller.revealDirect(method));
       return site;
     } catch (Error e) {
       throw e;

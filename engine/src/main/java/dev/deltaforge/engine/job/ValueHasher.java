@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
@@ -85,17 +86,25 @@ final class ValueHasher {
 
   private final String organization;
   private final ToLongFunction<Node<?>> hashOfStep;
+  private final Function<Class<?>, String> classNames;
   private final ObjectHashes objects = new ObjectHashes(this::hashContentsOrClass);
 
   /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
   ValueHasher(String jobClass, ToLongFunction<Node<?>> hashOfStep) {
+    this(jobClass, hashOfStep, ValueHasher::nameOf);
+  }
+
+  /** {@code classNames} is asked about the class of each object that is met. */
+  ValueHasher(
+      String jobClass, ToLongFunction<Node<?>> hashOfStep, Function<Class<?>, String> classNames) {
+    this.classNames = classNames;
     this.organization = organizationOf(jobClass);
     this.hashOfStep = hashOfStep;
   }
 
   /** Hashes an object's class and its fields, but for static and transient ones. */
   long hashFields(Object object) {
-    HashStream64 out = start(nameOf(object.getClass()));
+    HashStream64 out = start(classNames.apply(object.getClass()));
     for (Class<?> type = object.getClass(); isOpen(type); type = type.getSuperclass()) {
       Field[] fields = type.getDeclaredFields();
       Arrays.sort(fields, Comparator.comparing(Field::getName));
@@ -109,6 +118,9 @@ final class ValueHasher {
   }
 
   private long hash(Object value) {
+    if (value instanceof Enum<?>) {
+      var unused = classNames.apply(value.getClass());
+    }
     Optional<String> text = textOf(value);
     if (text.isPresent()) {
       return start(text.get()).getAsLong();
@@ -152,7 +164,7 @@ final class ValueHasher {
       return hashFields(value);
     }
     // Which class the JDK picks for an interface may depend on the machine.
-    return start(isJdk(type) && !type.isHidden() ? "jdk" : nameOf(type)).getAsLong();
+    return start(isJdk(type) && !type.isHidden() ? "jdk" : classNames.apply(type)).getAsLong();
   }
 
   private long hashArray(Object array) {
@@ -215,9 +227,11 @@ final class ValueHasher {
   }
 
   /** The names of lambdas' and proxies' classes hold numbers that differ between processes. */
-  private static String nameOf(Class<?> type) {
+  static String nameOf(Class<?> type) {
     if (type.isHidden()) {
-      return Lambdas.methodOf(type).orElseGet(() -> "lambda in " + type.getNestHost().getName());
+      return Lambdas.methodOf(type)
+          .map(Object::toString)
+          .orElseGet(() -> "lambda in " + type.getNestHost().getName());
     }
     return Proxy.isProxyClass(type) ? "proxy" : type.getName();
   }
