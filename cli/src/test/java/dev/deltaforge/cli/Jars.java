@@ -25,6 +25,11 @@ final class Jars {
     compile("Hostile", jar, UnaryOperator.identity());
   }
 
+  /** Compiles {@code com.example.Judged}. Only the model is part of its costly map's code. */
+  static void judged(Path jar, String edition, String model) throws IOException {
+    compile("Judged", jar, text -> text.replace("@EDITION@", edition).replace("@MODEL@", model));
+  }
+
   private static void compile(String name, Path jar, UnaryOperator<String> edit)
       throws IOException {
     Path classes = Files.createTempDirectory(jar.getParent(), "classes");

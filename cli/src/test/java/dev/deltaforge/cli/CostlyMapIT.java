@@ -1,0 +1,157 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job from a jar, whose costly map answers at random and writes each answer to a file. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CostlyMapIT {
+  private static final String JOB = "com.example.Judged";
+
+  @TempDir Path folder;
+  private Path store;
+  private Path log;
+  private List<String> first;
+
+  @BeforeEach
+  void build() throws IOException {
+    store = folder.resolve("store");
+    log = Files.createFile(folder.resolve("calls"));
+    Cli.run("init", store, "--pipeline", JOB, "--jar", jar("one", "small")).succeeded();
+    submit("old");
+    json("run", store);
+    first = verdictsIn(store);
+    assertThat(takeCalls()).containsExactlyInAnyOrderElementsOf(first).hasSize(100);
+  }
+
+  @Test
+  void onlyADeploymentThatChangesTheMapCallsItAgain() throws IOException {
+    deploy("two", "small");
+    assertThat(json("get", store, "verdicts", 0).findValuesAsText("edition"))
+        .containsExactly("two");
+    assertThat(takeCalls()).isEmpty();
+    assertThat(verdictsIn(store)).isEqualTo(first);
+
+    deploy("two", "large");
+    assertThat(takeCalls()).containsExactlyInAnyOrderElementsOf(verdictsIn(store)).hasSize(100);
+
+    deploy("three", "small");
+    assertThat(takeCalls()).isEmpty();
+    assertThat(verdictsIn(store)).isEqualTo(first);
+  }
+
+  @Test
+  void aRunThatIsKilledOrCancelledInACallRepeatsOnlyItsOwnCalls() throws Exception {
+    submit("new");
+    Path hang = Files.createFile(folder.resolve("hang"));
+    startUntilItCalls().destroyForcibly().waitFor();
+    takeCalls();
+    Process cancelled = startUntilItCalls();
+    Cli.run("cancel", store).succeeded();
+    Cli.finish(cancelled).failed(1, "cancelled");
+    takeCalls();
+    Files.delete(hang);
+
+    json("run", store);
+
+    assertThat(takeCalls()).containsExactlyInAnyOrderElementsOf(verdictsIn(store)).hasSize(100);
+  }
+
+  @Test
+  void aBackupRollsBackRebuildsAndVerifiesWhileTheServiceIsDown() throws IOException {
+    submit("new");
+    json("run", store);
+    Path backup = folder.resolve("backup");
+    Cli.run("backup", store, backup).succeeded();
+    Files.delete(log);
+
+    json("rollback", backup, "--to", 1);
+    json("run", backup, "--mode", "full");
+
+    assertThat(verdictsIn(backup)).isEqualTo(first);
+    assertThat(json("verify", backup).get("ok").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aServerReportsAnOutageAndQuarantinesNothing() throws Exception {
+    Process server =
+        Cli.start("serve", store, "--port=0", "--every=off", "--on-poison=quarantine", "--json");
+    try {
+      String url = Cli.parse(server.inputReader().readLine()).get("url").asText();
+      Files.delete(log);
+      submit("new");
+
+      Cli.run("run", url).failed(1, "costly map 'judge'", "NoSuchFileException");
+      assertThat(json("status", url).get("accepted").asLong()).isEqualTo(2);
+
+      Files.createFile(log);
+      json("run", url);
+      assertThat(takeCalls()).containsExactlyInAnyOrderElementsOf(verdictsIn(url)).hasSize(100);
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private Process startUntilItCalls() throws Exception {
+    Process run = Cli.start("run", store);
+    while (Files.size(log) == 0) {
+      assertThat(run.isAlive()).isTrue();
+      Thread.sleep(20);
+    }
+    return run;
+  }
+
+  private void deploy(String edition, String model) throws IOException {
+    Cli.run("deploy", store, "--pipeline", JOB, "--jar", jar(edition, model)).succeeded();
+    json("run", store);
+  }
+
+  private Path jar(String edition, String model) throws IOException {
+    Path jar = folder.resolve(edition + model + ".jar");
+    Jars.judged(jar, edition, model);
+    return jar;
+  }
+
+  private void submit(String prefix) throws IOException {
+    List<String> lines =
+        IntStream.range(0, 100)
+            .mapToObj(
+                id -> "{\"id\":%d,\"log\":\"%s\",\"text\":\"%s%d\"}".formatted(id, log, prefix, id))
+            .toList();
+    json("submit", store, Files.write(folder.resolve("batch.jsonl"), lines));
+  }
+
+  private List<String> takeCalls() throws IOException {
+    List<String> calls = Files.readAllLines(log);
+    Files.write(log, new byte[0]);
+    return calls;
+  }
+
+  private List<String> verdictsIn(Object target) throws IOException {
+    Path out = Files.createTempDirectory(folder, "export");
+    Cli.run("export", target, "--out", out).succeeded();
+    List<String> verdicts = new ArrayList<>();
+    for (Path file : Folders.files(out.resolve("verdicts"))) {
+      if (file.toString().endsWith(".jsonl")) {
+        for (String line : Files.readAllLines(file)) {
+          JsonNode row = Cli.parse(line);
+          assertThat(row.get("verdict").asText()).startsWith(row.get("text").asText() + " ");
+          verdicts.add(row.get("verdict").asText());
+        }
+      }
+    }
+    return verdicts.stream().sorted().toList();
+  }
+}

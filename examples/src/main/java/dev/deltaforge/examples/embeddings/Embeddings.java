@@ -1,0 +1,92 @@
+package dev.deltaforge.examples.embeddings;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.input.Input;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jsoup.Jsoup;
+
+/**
+ * Keeps an embedding for each paragraph of a crawl. The {@link EmbeddingService} is asked once for
+ * each distinct paragraph, however many pages have it and however often they are crawled.
+ */
+public final class Embeddings implements Job {
+  private static final HttpClient HTTP =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final URI service;
+
+  record Fetched(String url, String html) {}
+
+  record Paragraph(String url, int position, String text) {}
+
+  record Vector(List<Double> values) {}
+
+  record Embedded(String url, int position, List<Double> vector) {}
+
+  /** Calls the service that the environment variable {@code EMBEDDINGS_URL} names. */
+  public Embeddings() {
+    this(URI.create(System.getenv().getOrDefault("EMBEDDINGS_URL", "http://127.0.0.1:8089")));
+  }
+
+  Embeddings(URI service) {
+    this.service = service;
+  }
+
+  @Override
+  public void define(Pipeline pipeline) {
+    // With a label, the answers are kept when the service moves to another address.
+    CostlyMap<String, Vector> embed =
+        CostlyMap.batched("embed", String.class, Vector.class, 64, this::embed)
+            .concurrency(8)
+            .version("hashed words 1");
+    Rows<Embedded> embedded =
+        pipeline
+            .input(Input.of("crawl", Fetched.class, "url"))
+            .flatMap(Paragraph.class, Embeddings::paragraphs)
+            .costlyMap(
+                embed,
+                Paragraph::text,
+                Embedded.class,
+                (paragraph, vector) ->
+                    new Embedded(paragraph.url, paragraph.position, vector.values));
+    pipeline.output("embeddings", embedded, "url", "position");
+  }
+
+  private static void paragraphs(Fetched page, Consumer<Paragraph> out) {
+    int position = 0;
+    for (String text : Jsoup.parse(page.html).getElementsByTag("p").eachText()) {
+      String line = text.replaceAll("[\\r\\n]+", " ");
+      if (!line.isBlank()) {
+        out.accept(new Paragraph(page.url, position++, line));
+      }
+    }
+  }
+
+  private List<Vector> embed(List<String> texts) throws IOException, InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(service.resolve("/embed"))
+            .timeout(Duration.ofSeconds(30))
+            .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", texts)))
+            .build();
+    HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() != 200) {
+      throw new IOException(service + " answered " + response.statusCode());
+    }
+    return response
+        .body()
+        .lines()
+        .map(line -> new Vector(Stream.of(line.split(" ")).map(Double::valueOf).toList()))
+        .toList();
+  }
+}

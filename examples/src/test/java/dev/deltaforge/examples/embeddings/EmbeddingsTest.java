@@ -1,0 +1,41 @@
+package dev.deltaforge.examples.embeddings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.examples.embeddings.Embeddings.Embedded;
+import dev.deltaforge.examples.embeddings.Embeddings.Fetched;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EmbeddingsTest {
+  @Test
+  void aRecrawlEmbedsOnlyTheParagraphsThatAreNew() throws IOException {
+    try (EmbeddingService service = new EmbeddingService(0);
+        JobDriver driver = JobDriver.of(new Embeddings(service.url()))) {
+      driver.submit(
+          "crawl",
+          List.of(
+              page("a", "<p>Cats purr.<p> <p>We use cookies."),
+              page("b", "<p>Dogs bark.<p>We use <b>cookies</b>.")));
+      driver.run();
+      List<Embedded> before = driver.rows("embeddings", Embedded.class);
+      assertThat(List.of(service.calls(), service.texts())).containsExactly(1L, 3L);
+      assertThat(before.get(1).vector()).hasSize(16).isEqualTo(before.get(3).vector());
+
+      driver.submit("crawl", List.of(page("a", "<p>Dogs bark.<p>Cats purr.<p>Owls hoot.")));
+      driver.run();
+
+      assertThat(service.texts()).isEqualTo(4);
+      assertThat(driver.rows("embeddings", Embedded.class))
+          .contains(new Embedded("https://a.com/", 1, before.get(0).vector()));
+      driver.checkAgainstRerun();
+    }
+  }
+
+  private static Change page(String site, String html) {
+    return Change.upsert(new Fetched("https://" + site + ".com/", html));
+  }
+}
