@@ -47,6 +47,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -263,6 +265,61 @@ class StandaloneIT {
       assertThat(report.inputVersion()).isEqualTo(store.accepted()).isEqualTo(accepted + 25);
     }
     assertThat(engine.verify(job, store.head().number()).ok()).isTrue();
+  }
+
+  @Test
+  void aCostlyMapHasOneAnswerForEachValueThoughTasksFailHaveTwinsAndDie() throws IOException {
+    connect("faults.fail=0.15", "faults.twin=0.04", "exchange.driverBytes=0", NO_REPLICAS);
+    Engine engine = new Engine(store, runner);
+    JobCode job = submitWords(id -> id == 7 ? Fortunes.FATAL : "w" + id % 3000);
+
+    TaskCounts tasks = engine.run(job, Mode.AUTO).tasks();
+    List<Table> first = store.head().tables();
+    assertThat(first.get(0).digest().rows()).isEqualTo(3001);
+    assertThat(takeCalls()).hasSizeGreaterThan(3001);
+    submitWords(id -> "w" + (id % 3000 + 2000));
+    tasks = tasks.plus(engine.run(job, Mode.INCREMENTAL).tasks());
+    assertThat(store.head().table("told").digest().rows()).isEqualTo(3000);
+    assertThat(takeCalls()).allMatch(word -> Integer.parseInt(word.substring(1)) >= 3000);
+    store.rollBack("undo", 1, false);
+    tasks = tasks.plus(engine.run(job, Mode.FULL).tasks());
+
+    assertThat(store.head().tables()).isEqualTo(first);
+    assertThat(engine.verify(job, 2).ok()).isTrue();
+    assertThat(takeCalls()).isEmpty();
+    assertThat(tasks.retried()).isPositive();
+  }
+
+  @Test
+  void aSpeculativeAttemptDoesNotRepeatASlowCall() throws IOException {
+    connect();
+    while (runner.workers().size() < WORKERS) {
+      LockSupport.parkNanos(50_000_000);
+    }
+    JobCode job = submitWords(id -> id == 7 ? Fortunes.SLOW : "w" + id % 300);
+
+    RunReport report = new Engine(store, runner).run(job, Mode.AUTO);
+
+    assertThat(takeCalls()).hasSize(301).doesNotHaveDuplicates();
+    assertThat(report.tasks().speculated()).isPositive();
+  }
+
+  private JobCode submitWords(IntFunction<String> word) throws IOException {
+    Path log = Files.write(folder.resolve("calls"), List.of());
+    String note = "{\"id\":%d,\"question\":{\"log\":\"%s\",\"word\":\"%s\"}}";
+    List<String> notes =
+        IntStream.range(0, 20_000).mapToObj(id -> note.formatted(id, log, word.apply(id))).toList();
+    JobCode job = Jobs.deploy(store, Fortunes.class.getName(), List.of(cluster.testJar()));
+    try (Ingest ingest = new Ingest(store, job, 2)) {
+      ingest.submit(Submission.fresh(), List.of(Files.write(folder.resolve("words.jsonl"), notes)));
+    }
+    return job;
+  }
+
+  private List<String> takeCalls() throws IOException {
+    List<String> calls = Files.readAllLines(folder.resolve("calls"));
+    Files.write(folder.resolve("calls"), List.of());
+    return calls;
   }
 
   @Test
