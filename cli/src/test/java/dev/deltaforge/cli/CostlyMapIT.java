@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -93,7 +97,14 @@ class CostlyMapIT {
       Files.delete(log);
       submit("new");
 
-      Cli.run("run", url).failed(1, "costly map 'judge'", "NoSuchFileException");
+      HttpRequest run =
+          HttpRequest.newBuilder(URI.create(url + "/v1/runs"))
+              .POST(HttpRequest.BodyPublishers.noBody())
+              .build();
+      HttpResponse<String> refusal =
+          HttpClient.newHttpClient().send(run, HttpResponse.BodyHandlers.ofString());
+      assertThat(refusal.statusCode()).isEqualTo(503);
+      assertThat(refusal.body()).contains("costly map 'judge'", "NoSuchFileException");
       assertThat(json("status", url).get("accepted").asLong()).isEqualTo(2);
 
       Files.createFile(log);
