@@ -32,6 +32,12 @@ public record Answer<A>(
     return Kind.INVERTIBLE;
   }
 
+  /** What it has passed on holds only for these answers, so its set is named after them too. */
+  @Override
+  public String set() {
+    return Operator.setOf(name + " " + answers);
+  }
+
   @Override
   public List<String> sets() {
     return List.of(set(), replaced(), answers);
