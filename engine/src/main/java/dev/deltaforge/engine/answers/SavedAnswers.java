@@ -4,11 +4,13 @@ import dev.deltaforge.engine.operator.costly.Answer;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.run.Outcome;
 import dev.deltaforge.engine.run.Run;
+import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.AnswerSets;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,13 +56,29 @@ public final class SavedAnswers {
     start = new UnusedAnswers(chores, users).sweep(start, head, store.kept().oldest());
     Salvage salvage = new Salvage(store.storage(), head.number());
     start = salvage.addTo(start, published, users.keySet(), adoption);
+    start = withEarlierAnswers(start, adoption);
+    int earlier = run.newAnswers().size();
     try {
       return compute.apply(start);
     } catch (RuntimeException | Error e) {
-      salvage.keep(run.newAnswers());
+      List<Addition> own = run.newAnswers().subList(earlier, run.newAnswers().size());
+      salvage.keep(own);
+      own.clear();
       throw e;
-    } finally {
-      run.newAnswers().clear();
     }
+  }
+
+  /** A run may discard an outcome and compute again, as when a batch overtakes a quarantine. */
+  private State withEarlierAnswers(State start, Adoption adoption) {
+    State state = start;
+    for (String set : users.keySet()) {
+      List<Segment> earlier =
+          run.newAnswers().stream()
+              .filter(it -> it.set().equals(set))
+              .map(Addition::segment)
+              .toList();
+      state = adoption.ofSalvaged(set, earlier, state);
+    }
+    return state;
   }
 }

@@ -175,6 +175,30 @@ class CostlyMapsTest {
     assertThat(salvagedFiles()).isEmpty();
   }
 
+  @Test
+  void aRunThatStartsAgainAfterAQuarantineKeepsItsAnswers() {
+    start(
+        pipeline -> {
+          Rows<Word> words = Scoring.words(pipeline).filter(word -> 1 / (word.note() - 3) < 9);
+          pipeline.output("scored", score(words), "note");
+        });
+    driver.submit("notes", notes("w", 50));
+    AtomicBoolean overtaken = new AtomicBoolean();
+    service.duringEachCall(
+        () -> {
+          if (!overtaken.getAndSet(true)) {
+            driver.submit("notes", List.of(note(99, "late")));
+          }
+        });
+
+    try (Runner runner = runner(3)) {
+      new Engine(store, runner, new PoisonPolicy(1)).run(driver.job(), Mode.AUTO);
+    }
+
+    assertThat(service.takeAsked()).hasSize(50).contains("late").doesNotHaveDuplicates();
+    assertThat(answers()).hasSize(50);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".seg", "salvaged-answers"})
   void damageToTheAnswersOfAFailedRunCostsOnlyCalls(String ending) throws IOException {
