@@ -25,6 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
 
 /** Spark's settings: ours, then those in {@code spark-defaults.conf}, then system properties. */
 final class Settings {
@@ -100,7 +101,13 @@ final class Settings {
   /** Returns the jars that tasks need, and that a plain installation of Spark lacks. */
   private static String ownJars() {
     return Stream.of(
-            Job.class, Store.class, Task.class, Settings.class, Hashing.class, ClassReader.class)
+            Job.class,
+            Store.class,
+            Task.class,
+            Settings.class,
+            Hashing.class,
+            ClassReader.class,
+            ClassNode.class)
         .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString())
         .collect(Collectors.joining(","));
   }
