@@ -57,4 +57,6 @@ For a function that uses Jackson and jsoup, the hash adds about 0.4 s to loading
 
 ## What other jobs pay
 
-`webindex` has the same stages as before. Through a server on two cores of a busy machine, with 30,000 pages, NUMBERS
+`webindex` has the same stages as before. Through a server on two cores of a busy machine, with 30,000 pages, ten alternating pairs gave a mean of 15.5 core-seconds for the build, both before and after.
+A small refresh took 0.128 core-seconds before and 0.133 after, with single pairs between 10% cheaper and 13% dearer, so a cost of a few percent is neither shown nor ruled out.
+The work that such a job gains is that each run plans it once more, to look for costly maps.
