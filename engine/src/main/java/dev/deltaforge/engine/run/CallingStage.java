@@ -98,6 +98,6 @@ final class CallingStage {
   private static StageTask oneOf(int tasks, StageTask task) {
     boolean dry = task.destination().inputFolder().equals(Destination.NOWHERE.inputFolder());
     return new StageTask(
-        task.stage(), task.assignment().calling(dry ? 0 : tasks), task.destination(), false);
+        task.stage(), task.assignment().calling(dry ? 0 : tasks), task.destination(), false, task.replays());
   }
 }

@@ -22,6 +22,7 @@ final class Stages implements AutoCloseable {
   private final Tally tally;
   private final CallingStage calls;
   private Tasks tasks;
+  private Replays replays;
 
   Stages(Tasks tasks, Workflow workflow, Tracker tracker, CallingStage calls) {
     this.calls = calls;
@@ -64,6 +65,16 @@ final class Stages implements AutoCloseable {
     return new Outcome(start, taught, choice, tally, workflow.counts());
   }
 
+  /** Runs only the operators that a rebuild needs, and adds what they write to {@code start}. */
+  Outcome rebuild(Replays needed, State start, Choice choice) {
+    replays = needed;
+    run(Plan.MAP, plan.lastStage());
+    State next = tally.applyTo(start);
+    Audit.checkReplays(plan, tally, needed);
+    Audit.checkState(plan, tally, start, next);
+    return new Outcome(start, next, choice, tally, workflow.counts());
+  }
+
   @Override
   public void close() {
     workflow.close();
@@ -95,10 +106,14 @@ final class Stages implements AutoCloseable {
 
   private List<StageTask> tasksOf(int stage) {
     BitSet lanes = tally.lanesSentTo(stage);
+    Tasks answered = tasks.reading(calls.addTo(tasks.base()));
+    if (replays != null) {
+      return replays.tasksOf(stage, answered, lanes);
+    }
     if (calls.needsAllLanes(stage, tasks.base())) {
       lanes.set(0, tasks.lanes().count());
     }
-    return tasks.reading(calls.addTo(tasks.base())).of(stage, lanes, handsOver(stage));
+    return answered.of(stage, lanes, handsOver(stage));
   }
 
   private List<Integer> sendsTo(int stage) {
