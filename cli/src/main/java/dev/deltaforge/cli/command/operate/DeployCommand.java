@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
     name = "deploy",
     header = "Give a store other code to run.",
     description =
-        "The next run then rebuilds the steps that the change can affect, and keeps the others.")
+        "The old job goes on publishing until a server, or else the next run, has rebuilt the steps that the change can affect.")
 public final class DeployCommand extends Subcommand {
   @Mixin JobOptions job;
 
@@ -45,7 +45,8 @@ public final class DeployCommand extends Subcommand {
                   .formatted(
                       job.pipeline,
                       changed
-                          ? "The next run will rebuild the steps that the change can affect."
+                          ? "A server will now build it, or else the next run. See: deltaforge status "
+                              + job.store
                           : "It is the code that made the newest version."));
     }
   }
