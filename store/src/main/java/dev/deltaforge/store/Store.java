@@ -10,12 +10,12 @@ import dev.deltaforge.store.model.RolledBack;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Clock;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * The accepted batches and the published versions in one directory. Thread-safe, and any number of
@@ -74,27 +74,72 @@ public final class Store implements AutoCloseable {
 
   /** Returns the confirmed description of the current job, which the store does not read. */
   public Optional<byte[]> deployment() {
-    return Optional.ofNullable(ledger.deployment().get().job()).map(Base64.getDecoder()::decode);
+    return ledger.deployment().get().jobBytes();
   }
 
   /** As {@link #deployment}, but cheap enough to poll, and so during a failover it may lag. */
   public Optional<byte[]> peekDeployment() {
-    return Optional.ofNullable(ledger.deployment().peek().job()).map(Base64.getDecoder()::decode);
+    return ledger.deployment().peek().jobBytes();
   }
 
   /** Replaces the description of the current job. */
   public void deploy(byte[] job) {
-    Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
-    ledger.deployment().update(before -> next);
+    ledger.deployment().update(before -> before.withJob(job));
   }
 
-  /** Replaces the description of the job if the current one passes, and says whether it did. */
-  public boolean deployIf(Predicate<byte[]> current, byte[] job) {
-    Ledger.Deployment next = new Ledger.Deployment(Base64.getEncoder().encodeToString(job));
-    return ledger
-        .deployment()
-        .update(before -> current.test(Base64.getDecoder().decode(before.job())) ? next : before)
-        .equals(next);
+  /** As {@link #deployment}, but free: it is the newest that this process has read. */
+  public Optional<byte[]> knownDeployment() {
+    return ledger.deployment().known().jobBytes();
+  }
+
+  /**
+   * Replaces the descriptions of the job and of the schemas in one commit, and says whether it did.
+   * It does so only if the current job passes, and the schemas are still {@code seenSchemas}.
+   */
+  public boolean deployIf(
+      Predicate<byte[]> current,
+      Optional<byte[]> seenSchemas,
+      byte[] job,
+      Optional<byte[]> schemas) {
+    Ledger.Deployment after =
+        ledger
+            .deployment()
+            .update(
+                before ->
+                    current.test(before.jobBytes().orElseThrow())
+                            && before.equals(before.withSchemas(seenSchemas))
+                        ? before.withJob(job).withSchemas(schemas)
+                        : before);
+    return after.equals(after.withJob(job));
+  }
+
+  /** Returns the confirmed description of the inputs' schemas, which the store does not read. */
+  public Optional<byte[]> schemas() {
+    return ledger.deployment().get().schemaBytes();
+  }
+
+  /** As {@link #schemas}, but cheaper, and so during a failover it may lag. */
+  public Optional<byte[]> peekSchemas() {
+    return ledger.deployment().peekShared().schemaBytes();
+  }
+
+  /** As {@link #schemas}, but free: they are the newest that this process has read. */
+  public Optional<byte[]> knownSchemas() {
+    return ledger.deployment().known().schemaBytes();
+  }
+
+  /**
+   * Commits a change to the schemas, anew after each lost race, and returns the result. If it would
+   * leave the {@linkplain #knownSchemas known} ones as they are, the storage is not asked, so that
+   * a crowd of uploads that all want the same change costs one commit.
+   */
+  public Optional<byte[]> updateSchemas(UnaryOperator<Optional<byte[]>> change) {
+    UnaryOperator<Ledger.Deployment> apply = it -> it.withSchemas(change.apply(it.schemaBytes()));
+    synchronized (ledger.deployment()) {
+      Ledger.Deployment known = ledger.deployment().known();
+      return (apply.apply(known).equals(known) ? known : ledger.deployment().update(apply))
+          .schemaBytes();
+    }
   }
 
   /** Starts a batch. */
@@ -135,6 +180,11 @@ public final class Store implements AutoCloseable {
   /** Returns the confirmed input version that the batch with this id made, if there is one. */
   public Optional<Long> acceptedAs(String id) {
     return ledger.batches().receipt(id).map(Receipt::number);
+  }
+
+  /** Returns the {@link Batch#content} of the accepted batch with this id, if there is one. */
+  public Optional<String> contentOf(String id) {
+    return ledger.batches().receipt(id).map(Receipt::content);
   }
 
   /**

@@ -82,6 +82,7 @@ record Rebuild(Run run, Destination destination) {
             Map.of(),
             destination,
             base,
+            run.schemas().get(),
             run.salt(),
             true);
     CallingStage calls = new CallingStage(plan.plan(), runner.slots(), run.newAnswers());

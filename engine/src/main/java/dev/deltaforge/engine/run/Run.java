@@ -8,6 +8,7 @@ import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Tracker;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
@@ -19,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Computes the state that follows from a state and pending batches. Publishes nothing.
@@ -30,11 +32,13 @@ public record Run(
     JobCode job,
     int partitions,
     long salt,
+    Supplier<Schemas> schemas,
     Tracker tracker,
     List<Addition> newAnswers) {
   public static Run on(Store store, Runner runner, JobCode job, Tracker tracker) {
     long salt = ByteBuffer.wrap(store.secret()).getLong();
-    return new Run(runner, job, store.partitions(), salt, tracker, new ArrayList<>());
+    return new Run(
+        runner, job, store.partitions(), salt, () -> Schemas.in(store), tracker, new ArrayList<>());
   }
 
   public Merger merger() {
@@ -69,6 +73,7 @@ public record Run(
             pending.byLane(runner, lanes, base),
             destination,
             base,
+            schemas.get(),
             salt,
             wish.isFull());
     Choice choice = wish;
