@@ -20,23 +20,34 @@ final class Jars {
     compile("Tally", jar, text -> text.replace("@PREFIX@", prefix));
   }
 
-  /** Compiles {@code com.example.Tally} without a prefix, and with some of its source replaced. */
-  static void editedTally(Path jar, String old, String replacement) throws IOException {
-    compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace(old, replacement));
-  }
-
   /** The same without a prefix, and with the bug for "boom" moved to another word. */
   static void tallyThatFailsOn(Path jar, String word) throws IOException {
     compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace("boom", word));
   }
 
-  /** The same, but its map waits for as long as the file {@code gate} exists. */
+  /**
+   * The same with a second input, "memos". Its map waits for as long as the file {@code gate}
+   * exists.
+   */
   static void tallyBehind(Path jar, Path gate) throws IOException {
     String check = "if (word.equals(\"boom\"))";
     String wait =
         "while (new java.io.File(\"%s\").exists()) java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);"
             .formatted(gate);
-    compile("Tally", jar, text -> text.replace("@PREFIX@", "new-").replace(check, wait + check));
+    String output = "pipeline.output(";
+    String memos = "pipeline.input(Input.of(\"memos\", Note.class, \"id\"));";
+    compile(
+        "Tally",
+        jar,
+        text ->
+            text.replace("@PREFIX@", "new-")
+                .replace(check, wait + check)
+                .replace(output, memos + output));
+  }
+
+  /** Compiles {@code com.example.Tally} without a prefix, and with some of its source replaced. */
+  static void editedTally(Path jar, String old, String replacement) throws IOException {
+    compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace(old, replacement));
   }
 
   /** Compiles the job {@code com.example.Hostile}, which misbehaves as each record tells it to. */

@@ -113,10 +113,7 @@ record Deployment(
         job.graph(), mayHaveRecords ? inputs : Map.of(), hasCodeOf(store.head().job()));
   }
 
-  /**
-   * Commits {@code next} unless the job or the schemas change meanwhile, and returns whether it
-   * did.
-   */
+  /** Commits {@code next} if this is still the store's record, and returns whether it did. */
   boolean replaceWith(Store store, Deployment next) {
     Optional<byte[]> schemas = store.schemas();
     return store.deployIf(current -> parse(current).equals(this), schemas, next.json(), schemas);
@@ -195,13 +192,13 @@ record Deployment(
         Rollout.after(last, store.head()));
   }
 
-  /** Returns the latest earlier deployment that has the code of the newest version, if any has. */
-  Optional<Deployment> earlierMakerOf(Store store) {
+  /** Returns the earlier deployment whose code made the newest version, if there is one. */
+  Optional<Deployment> earlierMakerOfHead(Store store) {
     if (rollout.earlier().isEmpty()) {
       return Optional.empty();
     }
-    String job = store.head().job();
-    return rollout.earlier().stream().filter(it -> it.hasCodeOf(job)).findFirst();
+    String maker = store.head().job();
+    return rollout.earlier().stream().filter(it -> it.hasCodeOf(maker)).findFirst();
   }
 
   private boolean hasCodeOf(String identity) {

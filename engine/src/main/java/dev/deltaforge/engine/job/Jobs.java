@@ -75,7 +75,7 @@ public final class Jobs {
    */
   public static Optional<JobCode> outgoing(Store store) {
     Optional<Deployment> outgoing =
-        Deployment.known(store).flatMap(newest -> newest.earlierMakerOf(store));
+        Deployment.known(store).flatMap(newest -> newest.earlierMakerOfHead(store));
     try {
       return outgoing.map(it -> load(store, it));
     } catch (DeltaForgeException e) {
