@@ -26,6 +26,7 @@ final class CalledCode {
   private final Deque<JarClasses.Member> unread = new ArrayDeque<>();
   private final Set<String> instantiated = new HashSet<>();
   private final Set<String> initialized = new HashSet<>();
+  private final Set<String> variablesOf = new HashSet<>();
 
   /** The names with descriptors of the methods that may be called on any instance. */
   private final Set<String> called = new HashSet<>();
@@ -63,8 +64,14 @@ final class CalledCode {
       sum += body.hash();
       body.calls().forEach(this::call);
       body.staticsOf().forEach(this::initialize);
+      body.variablesOf().forEach(type -> variablesOf.add(type.replace('/', '.')));
     }
     return sum;
+  }
+
+  /** After {@link #hash}, returns the classes with a static field that is read and not final. */
+  Set<String> classesOfVariables() {
+    return variablesOf;
   }
 
   private void call(JarClasses.Member method) {

@@ -3,10 +3,16 @@ package dev.deltaforge.engine.job;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.costly.CostlyMap;
+import java.net.http.HttpClient;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.stream.Stream;
 
 /**
  * Says which saved answers belong to a costly map. A version is a hash of the map's two types, and
@@ -39,7 +45,20 @@ public final class CostlyVersions {
       CalledCode code = new CalledCode(jars);
       ValueHasher captured = new ValueHasher(jars.jobClass(), step -> 0, code::include);
       hash.putLong(captured.hashFields(map.function())).putLong(code.hash());
+      if (captured.unopened().stream().anyMatch(CostlyVersions::mayHoldASetting)
+          || code.classesOfVariables().stream().anyMatch(captured::isOwn)) {
+        // A parameter may have gone where the hash cannot see it, so all of them count.
+        new TreeMap<>(jars.parameters())
+            .forEach((name, value) -> hash.putString(name).putString(value));
+      }
     }
     return HexFormat.of().toHexDigits(hash.getAsLong());
+  }
+
+  /** Locks, thread pools and the JDK's HTTP client have no say in what the answer is. */
+  private static boolean mayHoldASetting(Class<?> type) {
+    return Stream.of(Lock.class, Semaphore.class, Executor.class, HttpClient.class)
+            .noneMatch(harmless -> harmless.isAssignableFrom(type))
+        && type != Object.class;
   }
 }

@@ -49,8 +49,9 @@ final class JarClasses {
    * @param hash covers its instructions and the resources that its strings name, but neither line
    *     numbers nor the numbers that the compiler gives to lambdas
    * @param staticsOf the types whose static fields it reads
+   * @param variablesOf those of them of which it reads a field that is not final
    */
-  record Body(long hash, List<Member> calls, List<String> staticsOf) {}
+  record Body(long hash, List<Member> calls, List<String> staticsOf, List<String> variablesOf) {}
 
   JarClasses(JobLoader jars) {
     this.jars = jars;
@@ -85,7 +86,7 @@ final class JarClasses {
   Body read(Member method) {
     if (!bodies.containsKey(method)) {
       // Another compiler's synthetic methods may refer to each other.
-      bodies.put(method, new Body(0, List.of(), List.of()));
+      bodies.put(method, new Body(0, List.of(), List.of(), List.of()));
       bodies.put(method, readAnew(method));
     }
     return bodies.get(method);
@@ -96,12 +97,16 @@ final class JarClasses {
     HashStream64 hash = Hashing.xxh3_64().hashStream();
     List<Member> calls = new ArrayList<>();
     List<String> staticsOf = new ArrayList<>();
+    List<String> variablesOf = new ArrayList<>();
     for (AbstractInsnNode instruction : code.instructions) {
       if (instruction instanceof MethodInsnNode call) {
         calls.add(new Member(call.owner, call.name, call.desc));
       } else if (instruction instanceof FieldInsnNode field
           && field.getOpcode() == Opcodes.GETSTATIC) {
         staticsOf.add(field.owner);
+        if (isVariable(field)) {
+          variablesOf.add(field.owner);
+        }
       } else if (instruction instanceof InvokeDynamicInsnNode site) {
         nameLambdasByCode(site.bsmArgs, calls);
       } else if (instruction instanceof LdcInsnNode load && load.cst instanceof String text) {
@@ -115,7 +120,15 @@ final class JarClasses {
     alone.visit(Opcodes.V17, 0, method.owner, null, "java/lang/Object", null);
     String name = isSynthetic(method) ? "lambda" : method.name;
     code.accept(alone.visitMethod(0, name, method.descriptor, null, null));
-    return new Body(hash.putByteArray(alone.toByteArray()).getAsLong(), calls, staticsOf);
+    return new Body(
+        hash.putByteArray(alone.toByteArray()).getAsLong(), calls, staticsOf, variablesOf);
+  }
+
+  private boolean isVariable(FieldInsnNode read) {
+    return withSupertypes(read.owner).stream()
+        .flatMap(type -> typeNamed(type).stream())
+        .flatMap(node -> node.fields.stream())
+        .anyMatch(field -> field.name.equals(read.name) && (field.access & Opcodes.ACC_FINAL) == 0);
   }
 
   private void nameLambdasByCode(Object[] arguments, List<Member> calls) {

@@ -45,6 +45,7 @@ final class JobLoader extends ClassLoader implements JobClasses {
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private volatile boolean tainted;
   private volatile String jobClass;
+  private volatile Map<String, String> parameters;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
@@ -96,6 +97,7 @@ final class JobLoader extends ClassLoader implements JobClasses {
   /** Runs a job's {@code define}. */
   Graph graphOf(String className, Map<String, String> parameters) {
     jobClass = className;
+    this.parameters = parameters;
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
         return Pipeline.graphOf(job, parameters);
@@ -147,6 +149,11 @@ final class JobLoader extends ClassLoader implements JobClasses {
   /** Returns the name of the job that it has defined. */
   String jobClass() {
     return jobClass;
+  }
+
+  /** Returns the parameters with which it has defined the job. */
+  Map<String, String> parameters() {
+    return parameters;
   }
 
   boolean hasClass(String name) {

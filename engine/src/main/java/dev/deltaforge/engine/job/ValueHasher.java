@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.Currency;
 import java.util.Date;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,6 +88,7 @@ public final class ValueHasher {
   private final String organization;
   private final ToLongFunction<Node<?>> hashOfStep;
   private final Function<Class<?>, String> classNames;
+  private final Set<Class<?>> unopened = new HashSet<>();
   private final ObjectHashes objects = new ObjectHashes(this::hashContentsOrClass);
 
   /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
@@ -117,6 +119,16 @@ public final class ValueHasher {
     return out.getAsLong();
   }
 
+  /** Returns the classes of the objects so far that have counted by their class alone. */
+  Set<Class<?>> unopened() {
+    return unopened;
+  }
+
+  /** Returns whether the class with this binary name is one of the job's own. */
+  boolean isOwn(String className) {
+    return organizationOf(className).equals(organization);
+  }
+
   private long hash(Object value) {
     if (value instanceof Enum<?>) {
       var unused = classNames.apply(value.getClass());
@@ -135,6 +147,7 @@ public final class ValueHasher {
       return hashContents(value);
     } catch (RuntimeException | NoClassDefFoundError e) {
       // A collection that cannot be walked, or a field whose optional library is absent.
+      unopened.add(value.getClass());
       return start(nameOf(value.getClass())).getAsLong();
     }
   }
@@ -163,6 +176,7 @@ public final class ValueHasher {
     } else if (isOpen(type)) {
       return hashFields(value);
     }
+    unopened.add(type);
     // Which class the JDK picks for an interface may depend on the machine.
     return start(isJdk(type) && !type.isHidden() ? "jdk" : classNames.apply(type)).getAsLong();
   }
@@ -200,10 +214,7 @@ public final class ValueHasher {
     String name = type.getName();
     return !isJdk(type)
         && !Proxy.isProxyClass(type)
-        && (type.isHidden()
-            || type.isRecord()
-            || name.startsWith(API)
-            || organizationOf(name).equals(organization));
+        && (type.isHidden() || type.isRecord() || name.startsWith(API) || isOwn(name));
   }
 
   /** Returns the text of a value that has one which says all about it. */

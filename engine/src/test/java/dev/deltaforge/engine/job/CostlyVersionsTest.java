@@ -11,6 +11,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,6 +115,44 @@ class CostlyVersionsTest {
     assertThat(answersOf(labelled.replace("\"one\"", "\"two\""), "prompt")).isNotEqualTo(first);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          String held = model;                                           | true  | false
+          var held = List.of(java.net.URI.create(model));                | true  | false
+          var held = new java.text.MessageFormat(model);                 | true  | true
+          setting = model; Supplier<String> held = () -> setting;        | true  | true
+          var held = List.of(new java.util.concurrent.Semaphore(1));     | false | false
+          """)
+  void aParameterCountsIfTheFunctionMayHoldIt(String holder, boolean model, boolean unrelated)
+      throws IOException {
+    String source =
+        """
+        import dev.deltaforge.api.costly.*;
+        public class Mine implements Job {
+          record Row(String id, String text) {}
+          static String setting;
+          public void define(Pipeline job) {
+            String model = job.parameters().string("model");
+            String suffix = job.parameters().string("suffix");
+            %s
+            var map = CostlyMap.of("ask", String.class, String.class, text -> text + held);
+            job.output("out", job.input(Input.of("rows", Row.class, "id")).costlyMap(
+                map, Row::text, Row.class, (row, reply) -> new Row(row.id(), reply + suffix)), "id");
+          }
+        }"""
+            .formatted(holder);
+    Path jar =
+        JobJars.build(folder, Files.createTempDirectory(folder, "j").resolve("a.jar"), source);
+    String first = answersOf(jar, Map.of("model", "a", "suffix", "a"));
+
+    assertThat(!first.equals(answersOf(jar, Map.of("model", "b", "suffix", "a")))).isEqualTo(model);
+    assertThat(!first.equals(answersOf(jar, Map.of("model", "a", "suffix", "b"))))
+        .isEqualTo(unrelated);
+  }
+
   /** If this fails, an upgrade would make every store ask for all its answers again. */
   @Test
   void versionsAreThoseOfEarlierReleases() {
@@ -134,7 +173,13 @@ class CostlyVersionsTest {
     try (FileSystem contents = FileSystems.newFileSystem(jar)) {
       Files.writeString(contents.getPath("prompt.txt"), prompt);
     }
-    return Plan.of(new Candidate(Origin.of("Mine", List.of(jar))).graph()).stations().stream()
+    return answersOf(jar, Map.of());
+  }
+
+  private static String answersOf(Path jar, Map<String, String> parameters) {
+    return Plan.of(new Candidate(Origin.of("Mine", List.of(jar), parameters)).graph())
+        .stations()
+        .stream()
         .map(Plan.Station::operator)
         .filter(Ask.class::isInstance)
         .map(ask -> ((Ask<?, ?>) ask).answers())
