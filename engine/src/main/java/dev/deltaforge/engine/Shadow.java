@@ -1,5 +1,6 @@
 package dev.deltaforge.engine;
 
+import dev.deltaforge.engine.answers.SavedAnswers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
@@ -7,12 +8,15 @@ import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Outcome;
 import dev.deltaforge.engine.run.Run;
+import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.AnswerSets;
 import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.store.Branch;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Version;
@@ -30,7 +34,7 @@ import java.util.stream.LongStream;
  * snapshots, rollbacks and quarantines came in between. The audit then requires that it keeps
  * exactly the records of the version that it has reached. For one thread.
  */
-final class Shadow {
+final class Shadow implements AutoCloseable {
   private static final Choice CATCH_UP = new Choice(Mode.AUTO, "the new job catches up");
 
   private final Store store;
@@ -39,6 +43,11 @@ final class Shadow {
   private final Tracker tracker;
   private final long startNanos = System.nanoTime();
   private final List<RunReport> catchUps = new ArrayList<>();
+
+  /** What costly maps have answered in its runs, which only the branch's files hold. */
+  private final List<Addition> answers = new ArrayList<>();
+
+  private boolean mayBePublished;
 
   /** The state reflects this version's input, and then {@link #batches}. */
   private Version reached;
@@ -58,8 +67,11 @@ final class Shadow {
     reached = branch.base();
     batches = pending;
     outcome =
-        new NextVersion(store, branch.draft(reached), store.state(reached.number()))
-            .compute(run(runner), pending, Choice.before(reached, pending, job, mode));
+        compute(
+            new NextVersion(store, branch.draft(reached), store.state(reached.number())),
+            runner,
+            pending,
+            Choice.before(reached, pending, job, mode));
   }
 
   /** Returns how many versions it would have to catch up with. */
@@ -77,8 +89,11 @@ final class Shadow {
       long start = System.nanoTime();
       Batch forward = Batch.of("", "", "", Instant.EPOCH, new Operation.Rollback(head.number()));
       Outcome later =
-          new NextVersion(store, branch.draft(asOwn(reached)), outcome.state())
-              .compute(run(runner), List.of(forward), CATCH_UP);
+          compute(
+              new NextVersion(store, branch.draft(asOwn(reached)), outcome.state()),
+              runner,
+              List.of(forward),
+              CATCH_UP);
       Duration wall = Duration.ofNanos(System.nanoTime() - start);
       catchUps.add(later.report(head.number(), head.inputVersion(), wall, Machines.NONE));
       outcome = outcome.endingAs(later);
@@ -90,8 +105,31 @@ final class Shadow {
   /** Publishes the state after the version that it has reached, or throws {@code LOST_RACE}. */
   RunReport commit(Runner runner) {
     Outcome all = catchUps.isEmpty() ? outcome : outcome.after(costOfCatchingUp());
-    return new NextVersion(store, branch.draft(reached), all.state())
-        .commit(run(runner), batches, all, startNanos);
+    mayBePublished = true;
+    try {
+      return new NextVersion(store, branch.draft(reached), all.state())
+          .commit(run(runner), batches, all, startNanos);
+    } catch (DeltaForgeException e) {
+      mayBePublished = e.code() != ErrorCode.LOST_RACE;
+      throw e;
+    }
+  }
+
+  /** Leaves the answers of a build that was not published to the next. Close the branch later. */
+  @Override
+  public void close() {
+    if (!mayBePublished) {
+      SavedAnswers.salvage(store, answers);
+    }
+  }
+
+  private Outcome compute(NextVersion next, Runner runner, List<Batch> pending, Choice choice) {
+    Run run = run(runner);
+    try {
+      return next.compute(run, pending, choice);
+    } finally {
+      answers.addAll(run.newAnswers());
+    }
   }
 
   /** Describes the state that a catch-up starts from, which is no longer the old job's. */

@@ -45,8 +45,9 @@ public record Switchover(Store store, Engine engine, Runner runner, Runner backg
       if (isOf(request, branch.base())) {
         return RunReport.none(branch.base().number(), branch.base().inputVersion());
       }
-      try {
-        return switchTo(request, built(request, branch, tracker));
+      try (Shadow shadow = new Shadow(store, branch, request.job(), tracker)) {
+        build(request, shadow, branch.base());
+        return switchTo(request, shadow);
       } catch (DeltaForgeException e) {
         if (e.code().blame() != ErrorCode.Blame.JOB) {
           branch.checkHeld();
@@ -56,14 +57,12 @@ public record Switchover(Store store, Engine engine, Runner runner, Runner backg
     }
   }
 
-  private Shadow built(Request request, Branch branch, Tracker tracker) {
-    Shadow shadow = new Shadow(store, branch, request.job(), tracker);
-    Version base = branch.base();
+  private void build(Request request, Shadow shadow, Version base) {
     if (request.takesPending()) {
       try {
         shadow.build(
             background, store.batches(base.inputVersion(), store.accepted()), request.mode());
-        return shadow;
+        return;
       } catch (DeltaForgeException e) {
         // Once another process has published the batches, clean-up may take them.
         boolean isGone = e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.DAMAGED_FILE;
@@ -73,7 +72,6 @@ public record Switchover(Store store, Engine engine, Runner runner, Runner backg
       }
     }
     shadow.build(background, List.of(), request.mode());
-    return shadow;
   }
 
   private RunReport switchTo(Request request, Shadow shadow) {

@@ -68,6 +68,13 @@ public final class SavedAnswers {
     }
   }
 
+  /** Keeps answers that no version will name for a later run. It moves their files. */
+  public static void salvage(Store store, List<Addition> answers) {
+    if (!answers.isEmpty()) {
+      new Salvage(store.storage(), store.head().number()).keep(answers);
+    }
+  }
+
   /** A run may discard an outcome and compute again, as when a batch overtakes a quarantine. */
   private State withEarlierAnswers(State start, Adoption adoption) {
     State state = start;

@@ -1,6 +1,7 @@
 package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.Switchover;
 import dev.deltaforge.engine.job.JobCode;
@@ -13,9 +14,11 @@ import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.FickleService.Reply;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,6 +61,37 @@ class CostlySwitchoversTest {
         check();
         assertThat(driver.engine().verify(live, store.head().number()).ok()).isTrue();
       }
+    }
+  }
+
+  @Test
+  void anOutageWhileItCatchesUpDoesNotWasteTheBuildsAnswers(@TempDir Path folder) {
+    FickleService newService = new FickleService();
+    JobCode next = JobCode.of("next", new Scoring(Scoring.mapOf(newService).version("new")));
+    Store store = Drivers.newStore(folder, 7);
+    Runner runner = new ThreadRunner(store.storage(), 2);
+    try (JobDriver opened = new JobDriver(job, store, runner)) {
+      opened.submit("notes", Scoring.notes("word", 100));
+      opened.run();
+      Switchover switchover = new Switchover(store, opened.engine(), runner, runner);
+      Runnable overtake =
+          () -> {
+            opened.submit("notes", List.of(Scoring.note(100, "late")));
+            opened.run();
+            newService.failAfter(0);
+          };
+      assertThatThrownBy(
+              () ->
+                  switchover.to(
+                      new Switchover.Request(next, Mode.AUTO, false, overtake), Progress.IGNORED))
+          .hasMessageContaining("503");
+      assertThat(newService.takeAsked()).hasSize(100);
+      newService.recover();
+
+      switchover.to(new Switchover.Request(next, Mode.AUTO, false, () -> {}), Progress.IGNORED);
+
+      assertThat(newService.takeAsked()).containsExactly("late");
+      assertThat(Scoring.answersIn(opened, newService)).hasSize(101);
     }
   }
 
