@@ -18,13 +18,12 @@ import org.jsoup.Jsoup;
 
 /**
  * Keeps an embedding for each paragraph of a crawl. The {@link EmbeddingService} is asked once for
- * each distinct paragraph, however many pages have it and however often they are crawled.
+ * each distinct paragraph, however many pages have it and however often they are crawled. The
+ * parameter {@code service} is its address.
  */
 public final class Embeddings implements Job {
   private static final HttpClient HTTP =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
-  private final URI service;
 
   record Fetched(String url, String html) {}
 
@@ -34,20 +33,16 @@ public final class Embeddings implements Job {
 
   record Embedded(String url, int position, List<Double> vector) {}
 
-  /** Calls the service that the environment variable {@code EMBEDDINGS_URL} names. */
-  public Embeddings() {
-    this(URI.create(System.getenv().getOrDefault("EMBEDDINGS_URL", "http://127.0.0.1:8089")));
-  }
-
-  Embeddings(URI service) {
-    this.service = service;
-  }
-
   @Override
   public void define(Pipeline pipeline) {
+    URI service =
+        pipeline
+            .parameters()
+            .parsed("service", "a URL", URI::create)
+            .orElse(URI.create("http://127.0.0.1:8089"));
     // With a label, the answers are kept when the service moves to another address.
     CostlyMap<String, Vector> embed =
-        CostlyMap.batched("embed", String.class, Vector.class, 64, this::embed)
+        CostlyMap.batched("embed", String.class, Vector.class, 64, texts -> embed(service, texts))
             .concurrency(8)
             .version("hashed words 1");
     Rows<Embedded> embedded =
@@ -73,7 +68,8 @@ public final class Embeddings implements Job {
     }
   }
 
-  private List<Vector> embed(List<String> texts) throws IOException, InterruptedException {
+  private static List<Vector> embed(URI service, List<String> texts)
+      throws IOException, InterruptedException {
     HttpRequest request =
         HttpRequest.newBuilder(service.resolve("/embed"))
             .timeout(Duration.ofSeconds(30))

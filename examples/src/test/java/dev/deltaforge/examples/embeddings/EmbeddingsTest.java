@@ -8,13 +8,15 @@ import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class EmbeddingsTest {
   @Test
   void aRecrawlEmbedsOnlyTheParagraphsThatAreNew() throws IOException {
     try (EmbeddingService service = new EmbeddingService(0);
-        JobDriver driver = JobDriver.of(new Embeddings(service.url()))) {
+        JobDriver driver =
+            JobDriver.of(new Embeddings(), Map.of("service", service.url().toString()))) {
       driver.submit(
           "crawl",
           List.of(
