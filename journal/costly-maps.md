@@ -41,17 +41,25 @@ So the calling tasks end normally and report the failure, and the driver renames
 
 We had missed that a run can also succeed and still be discarded: when a batch arrives while it quarantines a record, it computes again. That repeated every call, until the second computation adopted the answers of the first.
 
+An independent review found two more places where answers were thrown away. A deployment whose build had finished lost all of them if an outage then stopped it while it caught up: in the test, all 100 values were asked for again instead of none.
+And a selective rebuild that fell back to a full run repeated its own calls.
+
 ## Two jobs at once
 
 A job that is being rebuilt and the live job may both ask for a value. Making them agree at the time of the call needs a log of answers with its own commit, backup and clean-up.
 Instead each run begins by adopting the newest version's answers. Where its own differ, the published answer wins, and the run retracts the other downstream. The version that switches jobs follows the newest one,
-so no published answer ever changes. Such a value is paid for twice.
+so no published answer ever changes. Such a value is paid for twice. The new job therefore catches up with every later version, even one of the same input.
+
+At first a costly map's step was rebuilt by every deployment. That made no call, but it mapped the whole input again for any edit. Its counts are in fact ordinary derived state, provided that no replaced answer
+is waiting to be retracted. So it is now kept or replayed like a reducer, and its signature has the map's version in place of the function's code.
 
 ## The version of a map's code
 
 The hash of the jars would ask for everything again after any edit. The hash of a plan's step includes its upstream and the number that the compiler gave to its lambda, so it changes when a filter is added elsewhere.
 `CalledCode` hashes only the methods that the function can reach, and names lambdas by their bodies. It does not follow reflection, unlike an analysis that decides whether derived state may be kept. Any HTTP or JSON client uses reflection, so
 "when in doubt, it has changed" would again mean any edit. The risks differ too: a missed change leaves answers that the function did give, and that `verify` agrees with, while a false alarm is a bill.
+
+Parameters are the exception. `--param model=large` often goes into a library's client, whose fields the hash cannot use, and the user plainly wants new answers. So if the function holds such an object, or reads a static variable of the job's, all parameters count.
 
 For a function that uses Jackson and jsoup, the hash adds about 0.4 s to loading the job, and survived an edit of the step after it. No hash can see that the model behind a URL has changed, so a label can replace it.
 

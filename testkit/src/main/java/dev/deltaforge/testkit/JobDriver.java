@@ -123,7 +123,12 @@ public final class JobDriver implements AutoCloseable {
 
   /** As {@link #checkAgainstRerun()}, for a version that another job with the same inputs made. */
   public void checkAgainstRerunOf(Job other) {
-    check(Pipeline.graphOf(other), sent());
+    checkAgainstRerunOf(other, Map.of());
+  }
+
+  /** As {@link #checkAgainstRerunOf(Job)}, for a job that was deployed with these parameters. */
+  public void checkAgainstRerunOf(Job other, Map<String, String> parameters) {
+    check(Pipeline.graphOf(other, parameters), sent());
   }
 
   private Map<String, Collection<Record>> sent() {

@@ -24,6 +24,7 @@ public final class RebuildPlan {
   /** The steps whose saved rows alone are known to give their results. Any other is rebuilt. */
   private static final Set<Class<?>> REPLAYABLE =
       Set.of(
+          Node.Costly.class,
           Node.Reduce.class,
           Node.Totals.class,
           Node.ReduceWhole.class,
@@ -143,7 +144,10 @@ public final class RebuildPlan {
   private Verdict judge(PlannedStep step) {
     Action afresh = step.isInput() ? Action.REMAP : Action.REBUILD;
     StepSignature now = signatures.get(step);
-    if (now == null) {
+    Optional<String> ofAnswers = CostlySteps.reasonToRebuild(step, state);
+    if (ofAnswers.isPresent()) {
+      return new Verdict(afresh, ofAnswers.get());
+    } else if (now == null) {
       return new Verdict(afresh, "the job does not declare the same plan each time it is loaded");
     } else if (step.declaration() instanceof Node<?> node
         && !REPLAYABLE.contains(node.getClass())) {

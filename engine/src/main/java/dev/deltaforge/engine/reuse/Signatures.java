@@ -3,10 +3,12 @@ package dev.deltaforge.engine.reuse;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.Identity;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobCopy;
@@ -143,6 +145,9 @@ final class Signatures {
           && component.getClass().getClassLoader() == Reducer.class.getClassLoader()) {
         // The API's own top-k. Its one integer is the limit, which the signature has apart.
         componentsOf(component).stream().filter(it -> !(it instanceof Integer)).forEach(all::add);
+      } else if (component instanceof CostlyMap<?, ?> map) {
+        // Saved state follows from the saved answers, whatever function gave them.
+        all.addAll(List.of(map.name(), CostlyVersions.of(map), map.values(), map.answers()));
       } else if (component instanceof List<?> list) {
         all.add(list.size());
         list.forEach(element -> add(element, upstream));

@@ -42,6 +42,7 @@ record Rebuild(Run run, Destination destination) {
     } else if (pending.timelines().isEmpty()) {
       return rebuild(plan, base, choice);
     }
+    int earlierAnswers = run.newAnswers().size();
     Outcome rebuilt = null;
     try {
       rebuilt = rebuild(plan, base, choice);
@@ -53,8 +54,18 @@ record Rebuild(Run run, Destination destination) {
       }
       // The pending batches may correct or delete the very rows that the code fails on.
       String why = "; it failed on the input as it was before the pending batches";
-      return run.compute(base, pending, Choice.full(wish.reason() + why), destination);
+      State answered = withAnswersSince(earlierAnswers, base);
+      return run.compute(answered, pending, Choice.full(wish.reason() + why), destination);
     }
+  }
+
+  /** What costly maps answered in a phase that failed is not asked for again. */
+  private State withAnswersSince(int first, State base) {
+    StateEdit edit = new StateEdit(base);
+    run.newAnswers().stream()
+        .skip(first)
+        .forEach(added -> edit.add(added.set(), List.of(added.segment())));
+    return edit.finish();
   }
 
   /** Notes in a full run's state what made it, so that a later job can tell what it may keep. */

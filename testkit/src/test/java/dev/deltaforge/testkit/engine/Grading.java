@@ -1,0 +1,96 @@
+package dev.deltaforge.testkit.engine;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Parameters;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.testkit.engine.Scoring.Note;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * A job to deploy from a jar, with a parameter for each step around its costly map. The map answers
+ * at random, and appends what it is asked to the file that the parameter {@code log} names.
+ */
+public final class Grading implements Job {
+  record Word(long note, String word) {}
+
+  record Graded(long note, String word, String grade) {}
+
+  record Total(long note, long sum) {}
+
+  @Override
+  public void define(Pipeline pipeline) {
+    Parameters given = pipeline.parameters();
+    String log = given.string("log");
+    String model = given.string("model");
+    int skipped = given.integer("skipped");
+    int offset = given.integer("offset");
+    int weight = given.integer("weight");
+    String refused = given.string("refused", "");
+    var grade =
+        CostlyMap.batched("grade", String.class, String.class, 5, words -> ask(log, model, words))
+            .attempts(1)
+            .concurrency(1 + given.integer("concurrency"))
+            .version(model);
+    Rows<Word> words =
+        pipeline
+            .input(Input.of("notes", Note.class, "id"))
+            .flatMap(
+                Word.class,
+                (note, out) ->
+                    List.of(note.text().split(" "))
+                        .forEach(w -> out.accept(new Word(note.id(), w))));
+    Rows<Graded> graded =
+        words
+            .filter(word -> word.note % 5 != skipped)
+            .costlyMap(
+                grade,
+                Word::word,
+                Graded.class,
+                (word, answer) -> {
+                  if (word.word.equals(refused)) {
+                    throw new IllegalStateException("A bug.");
+                  }
+                  return new Graded(word.note + offset, word.word, answer);
+                });
+    pipeline.output("graded", graded, "note");
+    pipeline.output(
+        "totals",
+        graded
+            .groupBy(Long.class, Graded::note)
+            .reduce("sums", Reducers.sum(row -> (long) weight * row.grade.hashCode()))
+            .map(Total.class, Total::new),
+        "note");
+    pipeline.output(
+        "counts",
+        words
+            .groupBy(Long.class, Word::note)
+            .reduce("count", Reducers.count())
+            .map(Total.class, Total::new),
+        "note");
+    if (given.integer("uses") > 0) {
+      pipeline.output(
+          "all",
+          words.costlyMap(
+              grade,
+              Word::word,
+              Graded.class,
+              (word, answer) -> new Graded(word.note, word.word, answer)),
+          "note");
+    }
+  }
+
+  private static List<String> ask(String log, String model, List<String> words) throws IOException {
+    List<String> questions = words.stream().map(word -> model + " " + word).toList();
+    Files.write(Path.of(log), questions, StandardOpenOption.APPEND);
+    return questions.stream().map(question -> question + " " + UUID.randomUUID()).toList();
+  }
+}
