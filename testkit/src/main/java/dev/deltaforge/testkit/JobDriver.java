@@ -123,11 +123,16 @@ public final class JobDriver implements AutoCloseable {
 
   /** As {@link #checkAgainstRerun()}, for a version that another job with the same inputs made. */
   public void checkAgainstRerunOf(Job other) {
-    checkAgainstRerunOf(other, Map.of());
+    checkAgainstRerunOf(other, sent());
+  }
+
+  /** As {@link #checkAgainstRerunOf(Job)}, over these records instead of those sent. */
+  public void checkAgainstRerunOf(Job other, Map<String, ? extends Collection<Record>> records) {
+    check(Pipeline.graphOf(other), records);
   }
 
   /** As {@link #checkAgainstRerunOf(Job)}, for a job that was deployed with these parameters. */
-  public void checkAgainstRerunOf(Job other, Map<String, String> parameters) {
+  public void checkAgainstRerunWith(Job other, Map<String, String> parameters) {
     check(Pipeline.graphOf(other, parameters), sent());
   }
 

@@ -129,7 +129,7 @@ public final class ValueHasher {
     return organizationOf(className).equals(organization);
   }
 
-  private long hash(Object value) {
+  long hash(Object value) {
     if (value instanceof Enum<?>) {
       var unused = classNames.apply(value.getClass());
     }

@@ -115,7 +115,7 @@ class CostlyEditsTest {
         .contains("it failed on the input");
 
     assertThat(takeCalls()).isNotEmpty().doesNotHaveDuplicates();
-    driver.checkAgainstRerunOf(new Grading(), parameters);
+    driver.checkAgainstRerunWith(new Grading(), parameters);
   }
 
   /** Returns what the deployment did to the input, the costly map, and the join after it. */
@@ -178,7 +178,7 @@ class CostlyEditsTest {
   }
 
   private void check() {
-    driver.checkAgainstRerunOf(new Grading(), liveParameters);
+    driver.checkAgainstRerunWith(new Grading(), liveParameters);
     Map<String, String> kept = keptAnswersUpTo(Long.MAX_VALUE);
     // A build does not know what the old job is asking for, or has published since it began.
     List<String> asked = takeCalls();
