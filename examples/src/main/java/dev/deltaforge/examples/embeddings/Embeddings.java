@@ -22,9 +22,6 @@ import org.jsoup.Jsoup;
  * parameter {@code service} is its address.
  */
 public final class Embeddings implements Job {
-  private static final HttpClient HTTP =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-
   record Fetched(String url, String html) {}
 
   record Paragraph(String url, int position, String text) {}
@@ -42,7 +39,8 @@ public final class Embeddings implements Job {
             .orElse(URI.create("http://127.0.0.1:8089"));
     // With a label, the answers are kept when the service moves to another address.
     CostlyMap<String, Vector> embed =
-        CostlyMap.batched("embed", String.class, Vector.class, 64, texts -> embed(service, texts))
+        CostlyMap.batched(
+                "embed", String.class, Vector.class, 64, texts -> Client.embed(service, texts))
             .concurrency(8)
             .version("hashed words 1");
     Rows<Embedded> embedded =
@@ -68,21 +66,30 @@ public final class Embeddings implements Job {
     }
   }
 
-  private static List<Vector> embed(URI service, List<String> texts)
-      throws IOException, InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(service.resolve("/embed"))
-            .timeout(Duration.ofSeconds(30))
-            .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", texts)))
-            .build();
-    HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
-    if (response.statusCode() != 200) {
-      throw new IOException(service + " answered " + response.statusCode());
+  /**
+   * The client has a class of its own. If the job's class created it, no step could be shown to be
+   * independent of the world outside, and each deployment would rebuild them all.
+   */
+  private static final class Client {
+    private static final HttpClient HTTP =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    static List<Vector> embed(URI service, List<String> texts)
+        throws IOException, InterruptedException {
+      HttpRequest request =
+          HttpRequest.newBuilder(service.resolve("/embed"))
+              .timeout(Duration.ofSeconds(30))
+              .POST(HttpRequest.BodyPublishers.ofString(String.join("\n", texts)))
+              .build();
+      HttpResponse<String> response = HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+      if (response.statusCode() != 200) {
+        throw new IOException(service + " answered " + response.statusCode());
+      }
+      return response
+          .body()
+          .lines()
+          .map(line -> new Vector(Stream.of(line.split(" ")).map(Double::valueOf).toList()))
+          .toList();
     }
-    return response
-        .body()
-        .lines()
-        .map(line -> new Vector(Stream.of(line.split(" ")).map(Double::valueOf).toList()))
-        .toList();
   }
 }
