@@ -149,7 +149,7 @@ class CostlyEditsTest {
   }
 
   private void switchTo(JobCode next) {
-    Runner interrupted = new RandomSwitchoversTest.BeforeEachWorkflow(runner, this::perhapsTick);
+    Runner interrupted = new BeforeEachWorkflow(runner, this::perhapsTick);
     var request = new Switchover.Request(next, Mode.AUTO, random.nextBoolean(), this::perhapsTick);
     baseOfBuild = store.head().number();
     new Switchover(store, driver.engine(), interrupted, interrupted).to(request, Progress.IGNORED);

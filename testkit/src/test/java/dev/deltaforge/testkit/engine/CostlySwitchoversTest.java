@@ -43,7 +43,7 @@ class CostlySwitchoversTest {
     random = new Random(~seed);
     Store store = Drivers.newStore(folder, 7);
     Runner runner = new AnyLanes(new ThreadRunner(store.storage(), 2), seed);
-    Runner interrupted = new RandomSwitchoversTest.BeforeEachWorkflow(runner, this::perhapsTick);
+    Runner interrupted = new BeforeEachWorkflow(runner, this::perhapsTick);
     try (JobDriver opened = new JobDriver(job, store, runner)) {
       driver = opened;
       live = driver.job();
