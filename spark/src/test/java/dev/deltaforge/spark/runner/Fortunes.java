@@ -19,6 +19,10 @@ import java.util.UUID;
  */
 public final class Fortunes implements Job {
   static final String SLOW = "slow";
+
+  /** The slow call does not begin to end while a file of this name lies beside the log. */
+  static final String GATE = "gate";
+
   static final String FATAL = "fatal";
 
   public record Note(long id, Question question) {}
@@ -33,7 +37,8 @@ public final class Fortunes implements Job {
   @Override
   public void define(Pipeline pipeline) {
     var tell =
-        CostlyMap.batched("tell", Question.class, String.class, 50, Fortunes::tell).concurrency(3);
+        CostlyMap.batched("tell", Question.class, String.class, 50, Fortunes::tell)
+            .concurrency(pipeline.parameters().integer("concurrency"));
     Rows<Told> told =
         pipeline
             .input(Input.of("notes", Note.class, "id"))
@@ -58,6 +63,9 @@ public final class Fortunes implements Job {
       new ProcessBuilder("kill", "-9", "" + ProcessHandle.current().pid()).start();
       Thread.currentThread().join();
     } else if (words.contains(SLOW)) {
+      while (Files.exists(log.resolveSibling(GATE))) {
+        Thread.sleep(50);
+      }
       Thread.sleep(6000);
     }
     return words.stream().map(word -> UUID.randomUUID().toString()).toList();

@@ -17,6 +17,7 @@ import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
@@ -38,6 +39,7 @@ import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.sorted.Segment;
+import java.io.File;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
@@ -316,13 +318,13 @@ class StandaloneIT {
   void aCostlyMapHasOneAnswerForEachValueThoughTasksFailHaveTwinsAndDie() throws IOException {
     connect("faults.fail=0.15", "faults.twin=0.04", "exchange.driverBytes=0", NO_REPLICAS);
     Engine engine = new Engine(store, runner);
-    JobCode job = submitWords(id -> id == 7 ? Fortunes.FATAL : "w" + id % 3000);
+    JobCode job = submitWords(3, id -> id == 7 ? Fortunes.FATAL : "w" + id % 3000);
 
     TaskCounts tasks = engine.run(job, Mode.AUTO).tasks();
     List<Table> first = store.head().tables();
     assertThat(first.get(0).digest().rows()).isEqualTo(3001);
     assertThat(takeCalls()).hasSizeGreaterThan(3001);
-    submitWords(id -> "w" + (id % 3000 + 2000));
+    submitWords(3, id -> "w" + (id % 3000 + 2000));
     tasks = tasks.plus(engine.run(job, Mode.INCREMENTAL).tasks());
     assertThat(store.head().table("told").digest().rows()).isEqualTo(3000);
     assertThat(takeCalls()).allMatch(word -> Integer.parseInt(word.substring(1)) >= 3000);
@@ -341,20 +343,33 @@ class StandaloneIT {
     while (runner.workers().size() < WORKERS) {
       LockSupport.parkNanos(50_000_000);
     }
-    JobCode job = submitWords(id -> id == 7 ? Fortunes.SLOW : "w" + id % 300);
+    // All the tasks must call at once, as Spark never speculates on a stage of a single task.
+    JobCode job = submitWords(WORKERS, id -> id == 7 ? Fortunes.SLOW : "w" + id % 300);
+    File gate = Files.createFile(folder.resolve(Fortunes.GATE)).toFile();
+    Progress opensForATwin =
+        status -> {
+          if (status.tasks().speculated() > 0) {
+            gate.delete();
+          }
+        };
 
-    RunReport report = new Engine(store, runner).run(job, Mode.AUTO);
+    RunReport report = new Engine(store, runner).run(() -> job, Mode.AUTO, opensForATwin);
 
     assertThat(takeCalls()).hasSize(301).doesNotHaveDuplicates();
     assertThat(report.tasks().speculated()).isPositive();
   }
 
-  private JobCode submitWords(IntFunction<String> word) throws IOException {
+  private JobCode submitWords(int concurrency, IntFunction<String> word) throws IOException {
     Path log = Files.write(folder.resolve("calls"), List.of());
     String note = "{\"id\":%d,\"question\":{\"log\":\"%s\",\"word\":\"%s\"}}";
     List<String> notes =
         IntStream.range(0, 20_000).mapToObj(id -> note.formatted(id, log, word.apply(id))).toList();
-    JobCode job = Jobs.deploy(store, Fortunes.class.getName(), List.of(cluster.testJar()));
+    JobCode job =
+        Jobs.deploy(
+            store,
+            Fortunes.class.getName(),
+            List.of(cluster.testJar()),
+            Map.of("concurrency", "" + concurrency));
     try (Ingest ingest = new Ingest(store, job, 2)) {
       ingest.submit(Submission.fresh(), List.of(Files.write(folder.resolve("words.jsonl"), notes)));
     }
