@@ -3,15 +3,13 @@ package dev.deltaforge.engine.job;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.costly.CostlyMap;
-import java.net.http.HttpClient;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +23,14 @@ public final class CostlyVersions {
   /** A map is hashed once, before it runs, since its function may fill a cache that it captured. */
   private static final Map<CostlyMap<?, ?>, String> KNOWN =
       Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** What these hold has no say in what the answer is. */
+  private static final Set<String> HARMLESS =
+      Set.of(
+          "java.net.http.HttpClient",
+          "java.util.concurrent.AbstractExecutorService",
+          "java.util.concurrent.Semaphore",
+          "java.util.concurrent.locks.ReentrantLock");
 
   private CostlyVersions() {}
 
@@ -55,10 +61,9 @@ public final class CostlyVersions {
     return HexFormat.of().toHexDigits(hash.getAsLong());
   }
 
-  /** Locks, thread pools and the JDK's HTTP client have no say in what the answer is. */
   private static boolean mayHoldASetting(Class<?> type) {
-    return Stream.of(Lock.class, Semaphore.class, Executor.class, HttpClient.class)
-            .noneMatch(harmless -> harmless.isAssignableFrom(type))
-        && type != Object.class;
+    return type != Object.class
+        && Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+            .noneMatch(it -> HARMLESS.contains(it.getName()));
   }
 }

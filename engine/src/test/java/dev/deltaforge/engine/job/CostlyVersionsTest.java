@@ -124,6 +124,7 @@ class CostlyVersionsTest {
           var held = List.of(java.net.URI.create(model));                | true  | false
           var held = new java.text.MessageFormat(model);                 | true  | true
           setting = model; Supplier<String> held = () -> setting;        | true  | true
+          var held = java.net.http.HttpClient.newHttpClient();           | false | false
           var held = List.of(new java.util.concurrent.Semaphore(1));     | false | false
           """)
   void aParameterCountsIfTheFunctionMayHoldIt(String holder, boolean model, boolean unrelated)
