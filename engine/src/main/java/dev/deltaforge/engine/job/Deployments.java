@@ -2,7 +2,6 @@ package dev.deltaforge.engine.job;
 
 import dev.deltaforge.engine.job.DeploymentReport.Failure;
 import dev.deltaforge.engine.job.DeploymentReport.Phase;
-import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -12,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -65,8 +65,10 @@ public record Deployments(Store store) {
   /**
    * Returns {@code job} with the inputs that it lacks for these batches. Each is borrowed from the
    * latest deployment that declares it, if the store remembers one.
+   *
+   * @param isFit says whether the job may be run with one more input
    */
-  public JobCode ableToKeep(JobCode job, List<Batch> batches) {
+  public JobCode ableToKeep(JobCode job, List<Batch> batches, Predicate<JobCode> isFit) {
     JobCode able = job;
     for (String input : batches.stream().map(Batch::input).distinct().toList()) {
       if (!job.hasInput(input)) {
@@ -74,7 +76,7 @@ public record Deployments(Store store) {
         able =
             lenderOf(input)
                 .map(lender -> before.borrowing(lender, input))
-                .filter(wider -> stepNamesOf(wider).containsAll(stepNamesOf(job)))
+                .filter(isFit)
                 .orElse(before);
       }
     }
@@ -162,13 +164,6 @@ public record Deployments(Store store) {
         .map(it -> tryLoad(it).map(Loaded::job).filter(job -> job.hasInput(input)))
         .flatMap(Optional::stream)
         .findFirst();
-  }
-
-  /** Saved state goes by these, and a step is renamed if it has the name of one of an input's. */
-  private static List<String> stepNamesOf(JobCode job) {
-    return Plan.of(job.graph()).stations().stream()
-        .map(station -> station.operator().kind() + " " + station.operator().name())
-        .toList();
   }
 
   private Build buildOf(Deployment newest) {
