@@ -145,13 +145,9 @@ public final class Engine {
   }
 
   private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
-    JobCode able =
-        new Deployments(store)
-            .ableToKeep(
-                job,
-                Rewind.of(batches).later(),
-                wider -> stepNamesOf(wider).containsAll(stepNamesOf(job)));
-    return Run.on(store, runner, able, new Tracker(head.number() + 1, progress));
+    JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
+    boolean isSafe = able.borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
+    return Run.on(store, runner, isSafe ? able : job, new Tracker(head.number() + 1, progress));
   }
 
   /** Saved state goes by these, and a step is renamed if it has the name of one of an input's. */

@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -65,19 +64,13 @@ public record Deployments(Store store) {
   /**
    * Returns {@code job} with the inputs that it lacks for these batches. Each is borrowed from the
    * latest deployment that declares it, if the store remembers one.
-   *
-   * @param isFit says whether the job may be run with one more input
    */
-  public JobCode ableToKeep(JobCode job, List<Batch> batches, Predicate<JobCode> isFit) {
+  public JobCode ableToKeep(JobCode job, List<Batch> batches) {
     JobCode able = job;
     for (String input : batches.stream().map(Batch::input).distinct().toList()) {
       if (!job.hasInput(input)) {
-        JobCode before = able;
-        able =
-            lenderOf(input)
-                .map(lender -> before.borrowing(lender, input))
-                .filter(isFit)
-                .orElse(before);
+        Optional<JobCode> lender = lenderOf(input);
+        able = lender.isPresent() ? able.borrowing(lender.get(), input) : able;
       }
     }
     return able;
