@@ -55,6 +55,11 @@ final class Jars {
     compile("Hostile", jar, UnaryOperator.identity());
   }
 
+  /** Compiles {@code com.example.Judged}. Only the model is part of its costly map's code. */
+  static void judged(Path jar, String edition, String model) throws IOException {
+    compile("Judged", jar, text -> text.replace("@EDITION@", edition).replace("@MODEL@", model));
+  }
+
   /** Compiles the job {@code com.example.Sizes}, whose records have these fields after the key. */
   static void sizes(Path jar, String fields) throws IOException {
     compile("Sizes", jar, text -> text.replace("@FIELDS@", fields));

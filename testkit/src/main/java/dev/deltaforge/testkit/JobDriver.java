@@ -131,6 +131,11 @@ public final class JobDriver implements AutoCloseable {
     check(Pipeline.graphOf(other), records);
   }
 
+  /** As {@link #checkAgainstRerunOf(Job)}, for a job that was deployed with these parameters. */
+  public void checkAgainstRerunWith(Job other, Map<String, String> parameters) {
+    check(Pipeline.graphOf(other, parameters), sent());
+  }
+
   private Map<String, Collection<Record>> sent() {
     Map<String, Collection<Record>> records = new HashMap<>();
     inputs.forEach((input, byKey) -> records.put(input, byKey.values()));
@@ -143,8 +148,8 @@ public final class JobDriver implements AutoCloseable {
   }
 
   private void check(Graph graph, Map<String, ? extends Collection<Record>> records) {
-    Rerun rerun = new Rerun(records);
     Published published = new Published(store);
+    Rerun rerun = new Rerun(records, published);
     try (var unused = ContextLoader.set(graph.loader())) {
       graph.tables().forEach(table -> published.check(table, rerun));
     }

@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.Currency;
 import java.util.Date;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,6 +39,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
@@ -85,17 +87,26 @@ public final class ValueHasher {
 
   private final String organization;
   private final ToLongFunction<Node<?>> hashOfStep;
+  private final Function<Class<?>, String> classNames;
+  private final Set<Class<?>> unopened = new HashSet<>();
   private final ObjectHashes objects = new ObjectHashes(this::hashContentsOrClass);
 
   /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
   ValueHasher(String jobClass, ToLongFunction<Node<?>> hashOfStep) {
+    this(jobClass, hashOfStep, ValueHasher::nameOf);
+  }
+
+  /** {@code classNames} is asked about the class of each object that is met. */
+  ValueHasher(
+      String jobClass, ToLongFunction<Node<?>> hashOfStep, Function<Class<?>, String> classNames) {
+    this.classNames = classNames;
     this.organization = organizationOf(jobClass);
     this.hashOfStep = hashOfStep;
   }
 
   /** Hashes an object's class and its fields, but for static and transient ones. */
   long hashFields(Object object) {
-    HashStream64 out = start(nameOf(object.getClass()));
+    HashStream64 out = start(classNames.apply(object.getClass()));
     for (Class<?> type = object.getClass(); isOpen(type); type = type.getSuperclass()) {
       Field[] fields = type.getDeclaredFields();
       Arrays.sort(fields, Comparator.comparing(Field::getName));
@@ -108,7 +119,20 @@ public final class ValueHasher {
     return out.getAsLong();
   }
 
+  /** Returns the classes of the objects so far that have counted by their class alone. */
+  Set<Class<?>> unopened() {
+    return unopened;
+  }
+
+  /** Returns whether the class with this binary name is one of the job's own. */
+  boolean isOwn(String className) {
+    return organizationOf(className).equals(organization);
+  }
+
   long hash(Object value) {
+    if (value instanceof Enum<?>) {
+      var unused = classNames.apply(value.getClass());
+    }
     Optional<String> text = textOf(value);
     if (text.isPresent()) {
       return start(text.get()).getAsLong();
@@ -123,6 +147,7 @@ public final class ValueHasher {
       return hashContents(value);
     } catch (RuntimeException | NoClassDefFoundError e) {
       // A collection that cannot be walked, or a field whose optional library is absent.
+      unopened.add(value.getClass());
       return start(nameOf(value.getClass())).getAsLong();
     }
   }
@@ -151,8 +176,9 @@ public final class ValueHasher {
     } else if (isOpen(type)) {
       return hashFields(value);
     }
+    unopened.add(type);
     // Which class the JDK picks for an interface may depend on the machine.
-    return start(isJdk(type) && !type.isHidden() ? "jdk" : nameOf(type)).getAsLong();
+    return start(isJdk(type) && !type.isHidden() ? "jdk" : classNames.apply(type)).getAsLong();
   }
 
   private long hashArray(Object array) {
@@ -188,10 +214,7 @@ public final class ValueHasher {
     String name = type.getName();
     return !isJdk(type)
         && !Proxy.isProxyClass(type)
-        && (type.isHidden()
-            || type.isRecord()
-            || name.startsWith(API)
-            || organizationOf(name).equals(organization));
+        && (type.isHidden() || type.isRecord() || name.startsWith(API) || isOwn(name));
   }
 
   /** Returns the text of a value that has one which says all about it. */
@@ -216,7 +239,7 @@ public final class ValueHasher {
   }
 
   /** The names of lambdas' and proxies' classes hold numbers that differ between processes. */
-  private static String nameOf(Class<?> type) {
+  static String nameOf(Class<?> type) {
     if (type.isHidden()) {
       return Lambdas.methodOf(type)
           .map(Object::toString)

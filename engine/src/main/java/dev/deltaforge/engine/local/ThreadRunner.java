@@ -90,6 +90,11 @@ public final class ThreadRunner implements Runner {
   }
 
   @Override
+  public int slots() {
+    return threads;
+  }
+
+  @Override
   public Workflow open(JobCode job, int lanes) {
     boolean shares = backgroundPool.getActiveCount() > 0;
     return new LocalWorkflow(
@@ -140,6 +145,11 @@ public final class ThreadRunner implements Runner {
   }
 
   private final class Background implements Runner {
+    @Override
+    public int slots() {
+      return backgroundPool.getMaximumPoolSize();
+    }
+
     @Override
     public int lanes(long inputBytes, int partitions) {
       return ThreadRunner.this.lanes(inputBytes, partitions);

@@ -24,6 +24,7 @@ import java.util.Set;
  * @param schemas the versions in which the inputs' records may be stored
  * @param salt a secret of the store's, for hashes that input must not be able to aim at
  * @param sampleEvery in a dry run, of how many changed records one is mapped; otherwise 0
+ * @param callingTasks how many tasks share the concurrency of costly maps; 0 forbids all calls
  */
 public record Assignment(
     Thresholds thresholds,
@@ -38,13 +39,22 @@ public record Assignment(
     Map<String, long[]> spreadKeys,
     Schemas schemas,
     long salt,
-    int sampleEvery)
+    int sampleEvery,
+    int callingTasks)
     implements Serializable {
   public Timeline timeline(String input) {
     return timelines.getOrDefault(input, Timeline.EMPTY);
   }
 
   public Assignment sampling(int stride) {
+    return with(stride, callingTasks);
+  }
+
+  public Assignment calling(int tasks) {
+    return with(sampleEvery, tasks);
+  }
+
+  private Assignment with(int stride, int tasks) {
     return new Assignment(
         thresholds,
         lanes,
@@ -58,6 +68,7 @@ public record Assignment(
         spreadKeys,
         schemas,
         salt,
-        stride);
+        stride,
+        tasks);
   }
 }

@@ -107,7 +107,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
   /** They differ only for a new job that was built on batches which the head does not reflect. */
   private static boolean keepsTheSame(State one, State other) {
     return Stream.concat(one.sets().keySet().stream(), other.sets().keySet().stream())
-        .filter(Sets::isPrecious)
+        .filter(Sets::isInput)
         .allMatch(set -> one.contentDigest(set).equals(other.contentDigest(set)));
   }
 
@@ -124,7 +124,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
     Map<String, Input<?>> declared = new HashMap<>();
     job.graph().inputs().forEach(input -> declared.put(Sets.records(input.name()), input));
     return Stream.concat(from.sets().keySet().stream(), to.sets().keySet().stream())
-        .filter(Sets::isPrecious)
+        .filter(Sets::isInput)
         .distinct()
         .sorted()
         .map(

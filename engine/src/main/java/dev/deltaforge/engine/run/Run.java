@@ -9,6 +9,7 @@ import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
@@ -16,20 +17,28 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Segment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Computes the state that follows from a state and pending batches. Publishes nothing. */
+/**
+ * Computes the state that follows from a state and pending batches. Publishes nothing.
+ *
+ * @param newAnswers collects what costly maps answer, so that a failed run need not waste it
+ */
 public record Run(
     Runner runner,
     JobCode job,
     int partitions,
     long salt,
     Supplier<Schemas> schemas,
-    Tracker tracker) {
+    Tracker tracker,
+    List<Addition> newAnswers) {
   public static Run on(Store store, Runner runner, JobCode job, Tracker tracker) {
     long salt = ByteBuffer.wrap(store.secret()).getLong();
-    return new Run(runner, job, store.partitions(), salt, () -> Schemas.in(store), tracker);
+    return new Run(
+        runner, job, store.partitions(), salt, () -> Schemas.in(store), tracker, new ArrayList<>());
   }
 
   public Merger merger() {
@@ -70,7 +79,8 @@ public record Run(
     Choice choice = wish;
     Optional<Width> wider;
     Outcome.Prelude givenUp;
-    try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), tracker)) {
+    CallingStage calls = new CallingStage(tasks.plan(), runner.slots(), newAnswers);
+    try (Stages stages = new Stages(tasks, runner.open(job, lanes.count()), tracker, calls)) {
       wider = width.widenedFor(choice, likelyBytes(stages.findChangedKeys(), pending));
       if (wider.isEmpty()) {
         Findings delta = stages.fetchChanges();

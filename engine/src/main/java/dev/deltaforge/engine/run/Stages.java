@@ -10,6 +10,7 @@ import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.model.State;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,10 +21,12 @@ final class Stages implements AutoCloseable {
   private final Workflow workflow;
   private final Tracker tracker;
   private final Tally tally;
+  private final CallingStage calls;
   private Tasks tasks;
   private Replays replays;
 
-  Stages(Tasks tasks, Workflow workflow, Tracker tracker) {
+  Stages(Tasks tasks, Workflow workflow, Tracker tracker, CallingStage calls) {
+    this.calls = calls;
     this.plan = tasks.plan();
     this.tasks = tasks;
     this.workflow = workflow;
@@ -98,7 +101,9 @@ final class Stages implements AutoCloseable {
   private void run(int stage, List<StageTask> busy) {
     long start = System.nanoTime();
     List<TaskResult> results =
-        runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
+        calls.is(stage)
+            ? calls.run(stage, busy, this::runTracked)
+            : runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
     Audit.checkOneResultEach(busy, results);
     tally.enter(stage, results, System.nanoTime() - start);
   }
@@ -108,10 +113,15 @@ final class Stages implements AutoCloseable {
   }
 
   private List<StageTask> tasksOf(int stage) {
+    BitSet lanes = tally.lanesSentTo(stage);
+    Tasks answered = tasks.reading(calls.addTo(tasks.base()));
     if (replays != null) {
-      return replays.tasksOf(stage, tasks, tally.lanesSentTo(stage));
+      return replays.tasksOf(stage, answered, lanes);
     }
-    return tasks.of(stage, tally.lanesSentTo(stage), handsOver(stage));
+    if (calls.needsAllLanes(stage, tasks.base())) {
+      lanes.set(0, tasks.lanes().count());
+    }
+    return answered.of(stage, lanes, handsOver(stage));
   }
 
   private List<Integer> sendsTo(int stage) {

@@ -74,9 +74,16 @@ record Tasks(
                     spreadKeys,
                     schemas,
                     salt,
+                    0,
                     0))
         .map(assignment -> new StageTask(stage, assignment, destination, handsOver))
         .toList();
+  }
+
+  /** Returns the same tasks, which read another state. */
+  Tasks reading(State state) {
+    return new Tasks(
+        plan, thresholds, lanes, pending, partsByLane, destination, state, schemas, salt, full);
   }
 
   /** Returns the tasks for the maps and the later stages, which have so many bytes to map. */

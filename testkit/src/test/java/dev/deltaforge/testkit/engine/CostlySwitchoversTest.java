@@ -1,0 +1,120 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.Switchover;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.engine.FickleService.Reply;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The live job and the one that replaces it use the same costly map at once. */
+class CostlySwitchoversTest {
+  private final FickleService service = new FickleService();
+  private final Scoring job = new Scoring(Scoring.mapOf(service));
+  private final Map<String, Reply> published = new HashMap<>();
+  private Random random;
+  private JobDriver driver;
+  private JobCode live;
+  private int interruptions;
+
+  static LongStream seeds() {
+    return Drivers.seeds(8);
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void aPublishedAnswerNeverChanges(long seed, @TempDir Path folder) {
+    random = new Random(~seed);
+    Store store = Drivers.newStore(folder, 7);
+    Runner runner = new AnyLanes(new ThreadRunner(store.storage(), 2), seed);
+    Runner interrupted = new BeforeEachWorkflow(runner, this::perhapsTick);
+    try (JobDriver opened = new JobDriver(job, store, runner)) {
+      driver = opened;
+      live = driver.job();
+      for (int deployment = 0; deployment < 6; deployment++) {
+        driver.submit("notes", Scoring.anyChanges(random));
+        tick();
+        driver.submit("notes", Scoring.anyChanges(random));
+        interruptions = 1 + random.nextInt(3);
+        JobCode next = JobCode.of("job " + deployment, job);
+
+        new Switchover(store, driver.engine(), interrupted, interrupted)
+            .to(new Switchover.Request(next, Mode.AUTO, true, this::perhapsTick), Progress.IGNORED);
+
+        live = next;
+        check();
+        assertThat(driver.engine().verify(live, store.head().number()).ok()).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void anOutageWhileItCatchesUpDoesNotWasteTheBuildsAnswers(@TempDir Path folder) {
+    FickleService newService = new FickleService();
+    JobCode next = JobCode.of("next", new Scoring(Scoring.mapOf(newService).version("new")));
+    Store store = Drivers.newStore(folder, 7);
+    Runner runner = new ThreadRunner(store.storage(), 2);
+    try (JobDriver opened = new JobDriver(job, store, runner)) {
+      opened.submit("notes", Scoring.notes("word", 100));
+      opened.run();
+      Switchover switchover = new Switchover(store, opened.engine(), runner, runner);
+      Runnable overtake =
+          () -> {
+            opened.submit("notes", List.of(Scoring.note(100, "late")));
+            opened.run();
+            newService.failAfter(0);
+          };
+      assertThatThrownBy(
+              () ->
+                  switchover.to(
+                      new Switchover.Request(next, Mode.AUTO, false, overtake), Progress.IGNORED))
+          .hasMessageContaining("503");
+      assertThat(newService.takeAsked()).hasSize(100);
+      newService.recover();
+
+      switchover.to(new Switchover.Request(next, Mode.AUTO, false, () -> {}), Progress.IGNORED);
+
+      assertThat(newService.takeAsked()).containsExactly("late");
+      assertThat(Scoring.answersIn(opened, newService)).hasSize(101);
+    }
+  }
+
+  private void perhapsTick() {
+    if (interruptions > 0 && random.nextBoolean()) {
+      interruptions--;
+      if (random.nextBoolean()) {
+        driver.submit("notes", Scoring.anyChanges(random));
+      }
+      tick();
+    }
+  }
+
+  private void tick() {
+    driver.engine().run(live, Mode.INCREMENTAL);
+    check();
+  }
+
+  private void check() {
+    driver.checkAgainstRerun();
+    Scoring.answersIn(driver, service)
+        .forEach(
+            (word, reply) ->
+                assertThat(published.computeIfAbsent(word, first -> reply)).isEqualTo(reply));
+  }
+}
