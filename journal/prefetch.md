@@ -27,6 +27,10 @@ several pieces, all one after another. Now the scan hints every file of up to 16
 The fetch finds them in memory. The buffer takes a 32nd of the heap at most, and a file is used for 16 s. A reader waits until 2 s after the hint, and then, or after any failure,
 reads the store as before. On a local store the hint does nothing. The price is that a small upload is read whole even if none of its lines changed.
 
+An independent review added two limits, which the measurements below predate. A lane prefetches over 4 MiB of a file only if it needs a quarter of those bytes:
+in a unit test, 64 lanes that shared one upload of 16 MiB asked for 520 MiB, and now ask for 34 MiB. And reads that are still under way have a budget of their own,
+of the same size as the buffer, because a stuck read keeps its memory after its file is dropped.
+
 **A task sends its small files side by side** (527f06a). The last stage writes one file of state and one of tables, and each takes several round trips to the NameNode and through a pipeline.
 
 ## Result

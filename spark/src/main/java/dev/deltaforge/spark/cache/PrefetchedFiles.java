@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.util.ThreadUtils;
 
 /**
@@ -39,6 +40,11 @@ final class PrefetchedFiles implements FileSystem {
       ThreadUtils.newDaemonCachedThreadPool("prefetch", FILES_AT_ONCE, IDLE_THREAD_SECONDS);
   private final Map<String, Prefetch> oldestFirst = new LinkedHashMap<>();
   private long heldBytes;
+
+  /**
+   * A read that is stuck keeps its buffer after its file is dropped, so these are counted apart.
+   */
+  private final AtomicLong loadingBytes = new AtomicLong();
 
   /**
    * Wraps {@code store}.
@@ -73,7 +79,16 @@ final class PrefetchedFiles implements FileSystem {
     }
   }
 
+  /** Returns null if unfinished reads have used up the budget. */
   private byte[] load(String path, int length) {
+    try {
+      return loadingBytes.addAndGet(length) <= budgetBytes ? readStart(path, length) : null;
+    } finally {
+      loadingBytes.addAndGet(-length);
+    }
+  }
+
+  private byte[] readStart(String path, int length) {
     try (OpenFile file = store.open(path)) {
       byte[] bytes = new byte[length];
       file.read(0, bytes, 0, length);

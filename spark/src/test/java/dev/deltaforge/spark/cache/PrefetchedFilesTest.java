@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +82,28 @@ class PrefetchedFilesTest {
     files.prefetch("a", 10);
 
     assertThat(read("a", 0, 2)).isEqualTo("a1");
+    end.complete(null);
+  }
+
+  @Test
+  void stuckPrefetchesCountAgainstTheBudgetEvenOnceDropped() throws InterruptedException {
+    files = new PrefetchedFiles(remote, 10, FOR_EVER);
+    Semaphore stuck = new Semaphore(0);
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    remote.beforeRead =
+        into -> {
+          stuck.release();
+          end.join();
+        };
+    files.prefetch("a", 10);
+    stuck.acquire();
+    List<Integer> lengths = new CopyOnWriteArrayList<>();
+    remote.beforeRead = into -> lengths.add(into.length);
+
+    files.prefetch("b", 10);
+
+    assertThat(read("b", 0, 2)).isEqualTo("b1");
+    assertThat(lengths).containsExactly(2);
     end.complete(null);
   }
 

@@ -43,6 +43,21 @@ class SmallUploadsTest implements FileSystem {
     assertThat(hints).containsExactly("a " + (10 << 20), "c 100");
   }
 
+  /** Otherwise an upload that is dealt to 64 lanes would be read 32 times over. */
+  @Test
+  void lanesThatShareAFileDoNotEachReadAllThatPrecedesTheirParts() {
+    int partBytes = 256 << 10;
+    for (int lane = 1; lane <= 64; lane++) {
+      int end = lane * partBytes;
+      Segment index = segment("a", end - partBytes + 100, 100);
+      Part part = new Part(index, segment("a", end, partBytes - 100), 1 << 20);
+      SmallUploads.prefetch(List.of(Slice.whole(part)), this, 64 << 20);
+    }
+
+    assertThat(hints.stream().mapToLong(hint -> Long.parseLong(hint.substring(2))).sum())
+        .isLessThan(3 * 64L * partBytes);
+  }
+
   @Override
   public void prefetch(String path, int length) {
     hints.add(path + " " + length);
@@ -59,10 +74,11 @@ class SmallUploadsTest implements FileSystem {
   }
 
   private static Slice slice(String file, int end, Part.Original original) {
-    return Slice.whole(new Part(endingAt(file, end - 10), endingAt(file, end), 1, original));
+    return Slice.whole(
+        new Part(segment(file, 10, 10), segment(file, end, end - 10), 1000, original));
   }
 
-  private static Segment endingAt(String file, int end) {
-    return new Segment(file, 0, end - 10, 10, 0, 0, 1, 10, Digest.EMPTY);
+  private static Segment segment(String file, int end, int bytes) {
+    return new Segment(file, 0, end - 10, 10, 0, 0, 1, bytes, Digest.EMPTY);
   }
 }
