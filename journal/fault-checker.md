@@ -36,3 +36,12 @@ that were there. So they have two deployments of their own. Batches of many file
 Their first five minutes passed every check, with 11 deployments and 25 full runs because "the job changed". A run that had lost its race went
 again with the code that it had begun with, and published it after the new. The rows could not show that, since both jobs give the same tables. Only the
 count did. The checker now follows each version's job, and the same seed after the fix gave 9 full runs for 9 deployments.
+
+## A planted bug that was caught under the wrong name
+
+`PlantedBugsIT` removes the store's syncs and cuts the power. Once, on a very busy machine, the checker reported only `SERVED`, where the test expects a promise about lost data.
+With that bug no server ever starts again. The checker called a batch published if any read had seen it, even before the power failed, so it noticed the loss only if some
+acknowledged batch was still pending at that moment. That is nearly always so, unless the kill comes late.
+
+Now, if the system never recovers, only reads that began after its last fault count as proof. An independent review found this at least as strict, but pointed out that any
+failure to recover would now satisfy the test. So the same losses of power also run against the sound product, which must keep every promise.
