@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -58,8 +59,11 @@ public final class JobCopy {
     return hashOf(field) == hashOf(twin.getDeclaredField(field.getName()));
   }
 
+  /** To read the field may initialize its class, which must then find its own job's plug-ins. */
   private long hashOf(Field field) throws IllegalAccessException {
     field.setAccessible(true);
-    return new ValueHasher(running.className(), step -> 0).hash(field.get(null));
+    try (var unused = ContextLoader.set(field.getDeclaringClass().getClassLoader())) {
+      return new ValueHasher(running.className(), step -> 0).hash(field.get(null));
+    }
   }
 }

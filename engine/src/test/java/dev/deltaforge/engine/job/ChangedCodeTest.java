@@ -619,6 +619,24 @@ class ChangedCodeTest {
     checkNewAnswer(edit, store.state(1));
   }
 
+  @Test
+  void aClassThatIsInitializedOnlyToBeInspectedFindsItsOwnPlugIns() throws IOException {
+    String plugIns =
+        """
+        public interface Weight { long of(Row row); }
+        public static class Own implements Weight { public long of(Row row) { return «1|2»; } }
+        static class Weights {
+          static final Weight FIRST = ServiceLoader.load(Weight.class).findFirst().get();
+          static long of(Row row) { return FIRST.of(row); }
+        }""";
+    // A method reference loads its class, but leaves the initializer to the first call.
+    String setUp = "ToLongFunction<Row> weight = Weights::of;";
+    Map<String, String> files = Map.of("META-INF/services/Mine$Weight", "Mine$Own");
+    Edit edit = new Edit("plug-in", plugIns, setUp, "weight.applyAsLong(row)", files);
+
+    checkNewAnswer(edit, build(edit));
+  }
+
   private void checkNewAnswer(Edit edit, State old) throws IOException {
     JobCode job = deploy(edit, 2);
     engine.run(job, Mode.AUTO);
