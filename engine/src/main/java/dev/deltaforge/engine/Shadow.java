@@ -15,8 +15,6 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.TaskCounts;
 import dev.deltaforge.store.Branch;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.Version;
@@ -46,8 +44,6 @@ final class Shadow implements AutoCloseable {
 
   /** What costly maps have answered in its runs, which only the branch's files hold. */
   private final List<Addition> answers = new ArrayList<>();
-
-  private boolean mayBePublished;
 
   /** The state reflects this version's input, and then {@link #batches}. */
   private Version reached;
@@ -105,20 +101,14 @@ final class Shadow implements AutoCloseable {
   /** Publishes the state after the version that it has reached, or throws {@code LOST_RACE}. */
   RunReport commit(Runner runner) {
     Outcome all = catchUps.isEmpty() ? outcome : outcome.after(costOfCatchingUp());
-    mayBePublished = true;
-    try {
-      return new NextVersion(store, branch.draft(reached), all.state())
-          .commit(run(runner), batches, all, startNanos);
-    } catch (DeltaForgeException e) {
-      mayBePublished = e.code() != ErrorCode.LOST_RACE;
-      throw e;
-    }
+    return new NextVersion(store, branch.draft(reached), all.state())
+        .commit(run(runner), batches, all, startNanos);
   }
 
   /** Leaves the answers of a build that was not published to the next. Close the branch later. */
   @Override
   public void close() {
-    if (!mayBePublished) {
+    if (!branch.mayBePublished()) {
       SavedAnswers.salvage(store, answers);
     }
   }

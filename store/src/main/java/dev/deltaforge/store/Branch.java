@@ -107,6 +107,14 @@ public final class Branch implements AutoCloseable {
     require(ledger.upkeep().get());
   }
 
+  /**
+   * Returns whether a version names its files, or may. That can be so even after {@code LOST_RACE},
+   * if the version expired before the commit could tell who had written it.
+   */
+  public boolean mayBePublished() {
+    return workspace.mayBeNamed();
+  }
+
   /** Deletes its files and ends its lease, unless it was published, or may have been. */
   @Override
   public void close() {

@@ -3,16 +3,24 @@ package dev.deltaforge.testkit.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.Switchover;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
+import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.engine.FickleService.Reply;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +101,59 @@ class CostlySwitchoversTest {
       assertThat(newService.takeAsked()).containsExactly("late");
       assertThat(Scoring.answersIn(opened, newService)).hasSize(101);
     }
+  }
+
+  @Test
+  void aServerThatStallsUntilItsSwitchHasExpiredLeavesThePublishedAnswersAlone(
+      @TempDir Path folder) {
+    FickleService newService = new FickleService();
+    JobCode next = JobCode.of("next", new Scoring(Scoring.mapOf(newService).version("new")));
+    Store store = Drivers.newStore(folder, 7);
+    Runner runner = new ThreadRunner(store.storage(), 2);
+    try (JobDriver opened = new JobDriver(job, store, runner)) {
+      opened.submit("notes", Scoring.notes("word", 100));
+      opened.run();
+      Runnable anotherServerGoesOn =
+          () -> {
+            for (int id = 100; id < 140; id++) {
+              opened.submit("notes", List.of(Scoring.note(id, "word0")));
+              opened.engine().run(next, Mode.INCREMENTAL);
+            }
+            store.clean(1);
+          };
+      // By the other server's clock, the stall outlasts the build's lease.
+      Clock earlier = Clock.offset(Clock.systemUTC(), Duration.ofHours(-1));
+      Store stalling =
+          Store.open(stallingAfterVersion(2, store.storage(), anotherServerGoesOn), earlier);
+
+      RunReport report =
+          new Switchover(stalling, new Engine(stalling, runner), runner, runner)
+              .to(new Switchover.Request(next, Mode.AUTO, false, () -> {}), Progress.IGNORED);
+
+      assertThat(report.mode()).as("the server cannot tell who won").isEqualTo(Mode.NONE);
+      assertThat(opened.engine().verify(next, store.head().number()).ok()).isTrue();
+      assertThat(Scoring.answersIn(opened, newService)).hasSize(100);
+    }
+  }
+
+  /** Returns a storage that does something else between writing a version and saying so. */
+  private static Storage stallingAfterVersion(long number, Storage real, Runnable meanwhile) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          try {
+            Object result = method.invoke(real, arguments);
+            if (method.getName().equals("putIfAbsent")
+                && arguments[0].equals("logs/versions/0/" + number)) {
+              meanwhile.run();
+            }
+            return result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   private void perhapsTick() {
