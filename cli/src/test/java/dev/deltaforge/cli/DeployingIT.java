@@ -76,9 +76,21 @@ class DeployingIT {
     Files.delete(gate);
     awaitStatus(status -> !status.has("deployment"));
 
-    String shard = "/v1/inputs/memos/shards/0?version=" + json("status", url).get("version");
-    HttpRequest kept = HttpRequest.newBuilder(URI.create(url + shard)).build();
-    assertThat(http.send(kept, HttpResponse.BodyHandlers.ofString()).body()).contains("owl");
+    assertThat(keptMemos()).contains("owl");
+  }
+
+  @Test
+  void onlyNewSendsARecordOfTheNewJobsInputAgainAfterTheOldJobHasRolledItBack() throws Exception {
+    String withHen = publishMemo("hen").get("version").asText();
+    publishMemo("owl");
+    json("rollback", url, "--to", withHen);
+    json("run", url, "--mode", "incremental");
+
+    publishMemo("owl");
+
+    Files.delete(gate);
+    awaitStatus(status -> !status.has("deployment"));
+    assertThat(keptMemos()).contains("owl").doesNotContain("hen");
   }
 
   @Test
@@ -113,6 +125,19 @@ class DeployingIT {
     assertThat(json("run", url, "--mode", "incremental").get("mode").asText())
         .isEqualTo("incremental");
     book.assertExact();
+  }
+
+  private JsonNode publishMemo(String text) throws IOException {
+    String line = "{\"id\":\"m\",\"text\":\"%s\"}".formatted(text);
+    Path memo = Files.writeString(folder.resolve("memo.jsonl"), line);
+    json("submit", url, "--input=memos", "--only-new", folder.resolve("tags"), memo);
+    return json("run", url, "--mode", "incremental");
+  }
+
+  private String keptMemos() throws Exception {
+    String shard = "/v1/inputs/memos/shards/0?version=" + json("status", url).get("version");
+    HttpRequest kept = HttpRequest.newBuilder(URI.create(url + shard)).build();
+    return HttpClient.newHttpClient().send(kept, HttpResponse.BodyHandlers.ofString()).body();
   }
 
   private void serve() throws IOException {

@@ -23,9 +23,11 @@ import dev.deltaforge.store.sorted.Digest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -100,8 +102,20 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
         expected.put(set, to.contentDigest(set));
       }
     }
+    dropFingerprintsOfUndeclaredInputs(state, edit);
     batches.addAll(rewind.later());
     return new Start(edit.finish(), batches, expected, restored.cost());
+  }
+
+  /**
+   * No step of this run updates the fingerprints that an earlier one left when it borrowed an
+   * input. If they stayed, an upload could omit a record that the rollback has undone.
+   */
+  private void dropFingerprintsOfUndeclaredInputs(State state, StateEdit edit) {
+    Set<String> unused = new HashSet<>(state.sets().keySet());
+    unused.removeIf(set -> !Sets.isFingerprints(set));
+    job.graph().inputs().forEach(input -> unused.remove(Sets.fingerprints(input.name())));
+    unused.forEach(set -> edit.remove(set, state.segments(set)));
   }
 
   /** They differ only for a new job that was built on batches which the head does not reflect. */

@@ -6,6 +6,7 @@ import java.util.function.Predicate;
 /** Names the sets that have a meaning beyond one step. */
 public final class Sets {
   private static final String INPUT = "input/";
+  private static final String FINGERPRINTS = "fingerprints/";
   private static final String QUARANTINED = "/quarantined";
 
   private Sets() {}
@@ -30,7 +31,12 @@ public final class Sets {
 
   /** The records without bodies: partition, key, fingerprint, a hash of what the record maps to. */
   public static String fingerprints(String input) {
-    return "fingerprints/" + input;
+    return FINGERPRINTS + input;
+  }
+
+  /** Returns whether the set holds an input's {@link #fingerprints}. */
+  public static boolean isFingerprints(String set) {
+    return set.startsWith(FINGERPRINTS);
   }
 
   /**
