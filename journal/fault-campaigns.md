@@ -185,3 +185,6 @@ Each change was held against the old form by someone who had not made it.
 | `SilencesTest`, `HostileRunnerTest` | those two tightenings | as strict, by reading |
 | `HdfsFaultsIT` | gained a dead writer's file | fails when the fix for bug 18 is taken out |
 | `fault-tests` | asks for a backup after the faults | weaker in one way, [and mended](#backups-that-failed-unnoticed) |
+| `StandaloneIT` | the slow call of a costly map waits until Spark has launched a speculative attempt, and all four tasks call at once | as strict. If attempts do not take turns, it fails with 394 calls for 301 values |
+| `fault-tests` | a deployed job lists 21 to 23 top terms, where it had listed 1 to 3 | stricter. Each domain of the first crawl has at least 62 terms, so the lists still differ, and all of the first 20 are checked |
+| `PlantedBugsIT` | the case of a missing sync gained a control without the bug | stricter. Its faults, length and assertion are unchanged |
