@@ -13,6 +13,7 @@
   <modules>
     <module>api</module>
     <module>store</module>
+    <module>store-hdfs</module>
     <module>engine</module>
     <module>client</module>
     <module>server</module>

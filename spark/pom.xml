@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>deltaforge-spark</artifactId>
-  <description>The Spark runner, its local cache, and Hadoop storage.</description>
+  <description>The Spark runner and its local cache.</description>
 
   <dependencies>
     <dependency>
@@ -78,12 +78,6 @@
           <artifactId>deltaforge-store</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>
-          <scope>test</scope>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.hadoop</groupId>
-          <artifactId>hadoop-client-minicluster</artifactId>
-          <version>${hadoop.version}</version>
           <scope>test</scope>
         </dependency>
       </dependencies>

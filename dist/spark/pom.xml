@@ -32,6 +32,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-store-hdfs</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Only to be laid out first. -->
     <dependency>
       <groupId>dev.deltaforge</groupId>

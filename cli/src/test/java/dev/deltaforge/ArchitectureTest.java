@@ -3,6 +3,7 @@ package dev.deltaforge;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -18,17 +19,18 @@ import org.junit.jupiter.api.Test;
 /** Holds the modules to the layers of docs/architecture.md. */
 class ArchitectureTest {
   private static final Map<String, List<String>> MAY_IMPORT =
-      Map.of(
-          "api", List.of(),
-          "store", List.of("api"),
-          "engine", List.of("api", "store"),
-          "spark", List.of("api", "store", "engine"),
-          "testkit", List.of("api", "store", "engine"),
-          "client", List.of("store"),
-          "server", List.of("api", "store", "engine"),
-          "cluster", List.of("store"),
-          "examples", List.of("api"),
-          "corpus", List.of());
+      Map.ofEntries(
+          entry("api", List.of()),
+          entry("store", List.of("api")),
+          entry("store-hdfs", List.of("store")),
+          entry("engine", List.of("api", "store")),
+          entry("spark", List.of("api", "store", "engine")),
+          entry("testkit", List.of("api", "store", "engine")),
+          entry("client", List.of("store")),
+          entry("server", List.of("api", "store", "engine")),
+          entry("cluster", List.of("store")),
+          entry("examples", List.of("api")),
+          entry("corpus", List.of()));
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -98,7 +100,8 @@ class ArchitectureTest {
   }
 
   private static Path descriptionOf(String name) {
-    String module = name.split("\\.")[2];
+    String ofModule = "dev.deltaforge." + name.split("\\.")[2] + "..";
+    String module = modules().filter(m -> packageOf(m).equals(ofModule)).findAny().orElseThrow();
     return Path.of("..", module, "src/main/java", name.replace('.', '/'), "package-info.java");
   }
 
@@ -107,6 +110,6 @@ class ArchitectureTest {
   }
 
   private static String packageOf(String module) {
-    return "dev.deltaforge." + module + "..";
+    return "dev.deltaforge." + module.replace("store-", "") + "..";
   }
 }

@@ -1,5 +1,5 @@
 /**
- * What a cluster adds to one machine: a runner on Spark, a cache on each local disk, and storage on
- * HDFS. Nothing imports this module; it is found through {@link java.util.ServiceLoader}.
+ * What a cluster adds to one machine: a runner on Spark, and a cache on each local disk. Nothing
+ * imports this module; it is found through {@link java.util.ServiceLoader}.
  */
 package dev.deltaforge.spark;

@@ -46,7 +46,7 @@ public interface Storage extends FileSystem, AutoCloseable {
     }
     throw unusable(
         scheme.equals("hdfs")
-            ? "Cannot open %s without deltaforge-spark on the class path.".formatted(location)
+            ? "Cannot open %s without deltaforge-store-hdfs on the class path.".formatted(location)
             : "Cannot open %s. Name a folder or hdfs://… here.".formatted(location));
   }
 

@@ -1,0 +1,44 @@
+package dev.deltaforge.hdfs;
+
+import java.net.URI;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
+import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
+
+/**
+ * Talks to one NameNode at a time, and counts each change of mind. While the count stands still,
+ * all calls go to the same NameNode. Hadoop makes these by reflection, so the count is the
+ * process's.
+ */
+public final class CountedFailovers<T> extends ConfiguredFailoverProxyProvider<T> {
+  private static final AtomicLong COUNT = new AtomicLong();
+
+  private final SamePipeline samePipeline = new SamePipeline();
+
+  public CountedFailovers(
+      Configuration settings, URI uri, Class<T> api, HAProxyFactory<T> factory) {
+    super(settings, uri, api, factory);
+  }
+
+  static long count() {
+    return COUNT.get();
+  }
+
+  @Override
+  public synchronized ProxyInfo<T> getProxy() {
+    ProxyInfo<T> plain = super.getProxy();
+    return plain.proxy instanceof ClientProtocol nameNode
+        ? new ProxyInfo<>(
+            getInterface().cast(JournalledBlocks.before(samePipeline.before(nameNode))),
+            plain.proxyInfo)
+        : plain;
+  }
+
+  @Override
+  public void performFailover(T current) {
+    COUNT.incrementAndGet();
+    super.performFailover(current);
+  }
+}

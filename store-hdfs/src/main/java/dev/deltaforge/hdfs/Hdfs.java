@@ -1,0 +1,176 @@
+package dev.deltaforge.hdfs;
+
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Folders;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+
+/**
+ * A connection to HDFS, and the store's directory there.
+ *
+ * @param failoversAtBarrier what the count of failovers was at the last barrier
+ */
+record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarrier) {
+  private static final String FAILOVER = "dfs.client.failover.proxy.provider.";
+
+  interface Call<T> {
+    T make() throws IOException;
+  }
+
+  static Hdfs connect(String location, Configuration given) {
+    Configuration settings = new Configuration(given);
+    DistributedFileSystem client = new DistributedFileSystem();
+    try {
+      Path root = new Path(location);
+      URI cluster = root.toUri().getHost() != null ? root.toUri() : FileSystem.getDefaultUri(given);
+      if (settings.get(FAILOVER + cluster.getHost()) != null) {
+        settings.set(FAILOVER + cluster.getHost(), CountedFailovers.class.getName());
+      }
+      client.initialize(cluster, settings);
+      return new Hdfs(client, client.makeQualified(root), new AtomicLong(-1));
+    } catch (IOException | IllegalArgumentException e) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Cannot connect to %s (%s). Check the URL, and that HADOOP_CONF_DIR describes that cluster."
+              .formatted(location, e.getMessage()),
+          e);
+    }
+  }
+
+  static void pause(long millis) throws InterruptedIOException {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException e) {
+      throw interrupted();
+    }
+  }
+
+  static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted");
+  }
+
+  static IOException causeOf(ExecutionException e) {
+    return e.getCause() instanceof IOException io ? io : new IOException(e.getCause());
+  }
+
+  Path resolve(String path) {
+    return path.isEmpty() ? root : new Path(root + "/" + Folders.checkInside(path));
+  }
+
+  String absolute(String path) {
+    return resolve(path).toUri().getPath();
+  }
+
+  Duration duration(String setting) {
+    return Duration.ofMillis(
+        client.getConf().getTimeDuration("deltaforge.hdfs." + setting, 0, TimeUnit.MILLISECONDS));
+  }
+
+  List<LocatedBlock> blocks(String path, long from, long length) throws IOException {
+    return client.getClient().getLocatedBlocks(absolute(path), from, length).getLocatedBlocks();
+  }
+
+  /**
+   * Looks, then makes a journalled write on the same NameNode. The journal takes no write from a
+   * deposed one, so that one was active during the look; and it takes writes in order, so all that
+   * the look saw is durable.
+   */
+  <T> T confirm(Supplier<T> look) {
+    while (true) {
+      long failovers = CountedFailovers.count();
+      T seen = look.get();
+      try {
+        client.setTimes(root, System.currentTimeMillis(), -1);
+      } catch (FileNotFoundException noStore) {
+        return seen;
+      } catch (IOException e) {
+        throw failure("confirm the state of", "", e);
+      }
+      if (CountedFailovers.count() == failovers) {
+        failoversAtBarrier.accumulateAndGet(failovers, Math::max);
+        return seen;
+      }
+    }
+  }
+
+  /**
+   * Returns whether a change that was answered is in the journal. A NameNode holds back its first
+   * answer until then, but answers a repeated call from memory, even while it is cut off from the
+   * journal. A call is repeated only after a failover, and then {@code isThere} has to tell.
+   */
+  boolean isJournalled(long failoversBefore, String path, Call<Boolean> isThere) {
+    return CountedFailovers.count() == failoversBefore
+        || confirm(() -> call("look for", path, false, isThere));
+  }
+
+  /** Renames, and returns once that is in the journal. */
+  void rename(String from, String to, Options.Rename ifTaken) throws IOException {
+    while (true) {
+      long failovers = CountedFailovers.count();
+      long id = status(from).getFileId();
+      client.rename(resolve(from), resolve(to), ifTaken);
+      if (isJournalled(failovers, to, () -> status(to).getFileId() == id)) {
+        return;
+      }
+    }
+  }
+
+  HdfsFileStatus status(String path) throws IOException {
+    return (HdfsFileStatus) client.getFileStatus(resolve(path));
+  }
+
+  /**
+   * Opens a finished file. A deposed NameNode may hold, in a log's slot, an entry that the journal
+   * never took. So an entry is opened only on a NameNode that has passed a barrier since this
+   * process turned to it. No other name is ever given to two files.
+   */
+  DFSInputStream open(String path) throws IOException {
+    while (true) {
+      long trusted = failoversAtBarrier.get();
+      DFSInputStream in = client.getClient().open(absolute(path));
+      if (!path.startsWith(Folders.LOGS + "/") || CountedFailovers.count() == trusted) {
+        return in;
+      }
+      in.close();
+      confirm(() -> null);
+    }
+  }
+
+  <T> T call(String action, String path, T ifMissing, Call<T> call) {
+    try {
+      return call.make();
+    } catch (FileNotFoundException missing) {
+      return ifMissing;
+    } catch (IOException e) {
+      throw failure(action, path, e);
+    }
+  }
+
+  DeltaForgeException failure(String action, String path, IOException cause) {
+    // An exception from a server carries that server's stack trace in its message.
+    String reason = cause.toString().lines().findFirst().orElse("");
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "Cannot %s %s (%s). Nothing that the store held was changed. Try again when HDFS is healthy."
+            .formatted(action, resolve(path), reason),
+        cause);
+  }
+}

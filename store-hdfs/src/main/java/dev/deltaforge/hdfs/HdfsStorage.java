@@ -1,0 +1,266 @@
+package dev.deltaforge.hdfs;
+
+import dev.deltaforge.hdfs.HedgedWrites.Then;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.FileStatus.Kind;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.OpenFile;
+import dev.deltaforge.store.io.Spot;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.util.Daemon;
+
+/** A directory on HDFS. A file or a rename is in the journal when its call returns. */
+final class HdfsStorage implements Storage {
+  private final Hdfs hdfs;
+  private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
+  private final Callers callers = new Callers(threads);
+  private final Pipelines pipelines;
+  private final HedgedReads reads;
+  private final HedgedWrites hedged;
+
+  HdfsStorage(String location, Configuration settings) {
+    hdfs = Hdfs.connect(location, settings);
+    pipelines = new Pipelines(hdfs.duration("hedge-write-after"));
+    reads = new HedgedReads(hdfs, threads);
+    hedged = new HedgedWrites(hdfs, threads, pipelines, reads);
+  }
+
+  @Override
+  public String location() {
+    return hdfs.root().toString();
+  }
+
+  @Override
+  public NewFile create(String path) {
+    return new HdfsWriter(hdfs, hedged, threads, path);
+  }
+
+  @Override
+  public OpenFile open(String path) {
+    return new HdfsReader(hdfs, reads, path);
+  }
+
+  @Override
+  public void makeRoot() {
+    hdfs.call("create", "", false, () -> hdfs.client().mkdirs(hdfs.root()));
+  }
+
+  @Override
+  public boolean makeFolder(String folder) {
+    FsPermission permission = FsPermission.getDirDefault();
+    return hdfs.call(
+        "create", folder, false, () -> hdfs.client().mkdir(hdfs.resolve(folder), permission));
+  }
+
+  @Override
+  public boolean putIfAbsent(String path, byte[] content) {
+    return hdfs.call(
+        "write",
+        path,
+        false,
+        () -> {
+          String staged =
+              hedged
+                  .write(HedgedWrites.stagingName(path), content, content.length, Then.FINISH)
+                  .path();
+          boolean put = rename(staged, path);
+          if (!put) {
+            hdfs.client().delete(hdfs.resolve(staged), false);
+          }
+          return put;
+        });
+  }
+
+  @Override
+  public boolean move(String from, String to) {
+    return hdfs.call("rename", from, false, () -> rename(from, to));
+  }
+
+  @Override
+  public OptionalLong stamp(String path) {
+    return hdfs.call(
+        "look for",
+        path,
+        OptionalLong.empty(),
+        () -> {
+          HdfsFileStatus file = hdfs.status(path);
+          // A NameNode that lost its last edits gives their ids out again, but at a later time.
+          return OptionalLong.of(file.getFileId() ^ file.getModificationTime() << Integer.SIZE);
+        });
+  }
+
+  @Override
+  public OptionalLong size(String path) {
+    return hdfs.call(
+        "look for",
+        path,
+        OptionalLong.empty(),
+        () -> {
+          var file = hdfs.client().getFileStatus(hdfs.resolve(path));
+          return file.isFile() ? OptionalLong.of(file.getLen()) : OptionalLong.empty();
+        });
+  }
+
+  @Override
+  public Optional<FileStatus> status(String path) {
+    return hdfs.call(
+        "look for",
+        path,
+        Optional.empty(),
+        () -> {
+          HdfsFileStatus file = hdfs.status(path);
+          Kind kind = file.isDirectory() ? Kind.FOLDER : file.isSymlink() ? Kind.LINK : Kind.FILE;
+          long modified = TimeUnit.MILLISECONDS.toNanos(file.getModificationTime());
+          return Optional.of(new FileStatus(kind, file.getLen(), file.getFileId(), modified));
+        });
+  }
+
+  /** A deposed NameNode may not know that the file was closed, so its word is not enough. */
+  @Override
+  public boolean isUnfinished(String path) {
+    Supplier<Boolean> isOpen =
+        () ->
+            hdfs.call(
+                "look at", path, false, () -> !hdfs.client().isFileClosed(hdfs.resolve(path)));
+    return isOpen.get() && confirm(isOpen);
+  }
+
+  /** No client can sync a closed file, so the DataNodes must be set to sync every file. */
+  @Override
+  public boolean secure(String path) {
+    return hdfs.client().getConf().getBoolean("dfs.datanode.synconclose", false)
+        && hdfs.call("look at", path, false, () -> SyncedFile.isSafe(hdfs, path));
+  }
+
+  @Override
+  public void expectReaders(List<String> paths, int machines) {
+    new PopularFiles(hdfs).expectReaders(paths, machines);
+  }
+
+  @Override
+  public void sendUploadsTo(Collection<String> hosts) {
+    Set<String> wanted = Set.copyOf(hosts);
+    try {
+      pipelines.sendUploadsTo(
+          Stream.of(hdfs.client().getDataNodeStats(DatanodeReportType.LIVE))
+              .filter(
+                  node -> wanted.contains(node.getHostName()) || wanted.contains(node.getIpAddr()))
+              .map(Pipeline::addressOf)
+              .toList());
+    } catch (IOException refusedOrUnreachable) {
+      // Some clusters list their DataNodes only to an administrator. Uploads then go anywhere.
+    }
+  }
+
+  @Override
+  public List<Set<String>> holders(List<Spot> spots) {
+    return callers.each(spots, this::holders);
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    return hdfs.call(
+        "list",
+        folder,
+        List.of(),
+        () ->
+            Arrays.stream(hdfs.client().listStatus(hdfs.resolve(folder)))
+                .map(child -> child.getPath().getName())
+                .toList());
+  }
+
+  @Override
+  public <T, R> List<R> each(List<T> items, Function<T, R> work) {
+    return callers.each(items, work);
+  }
+
+  @Override
+  public void delete(Collection<String> paths) {
+    // A deposed NameNode would say that there is nothing to delete.
+    if (!paths.isEmpty()) {
+      confirm(() -> callers.each(List.copyOf(paths), this::delete));
+    }
+  }
+
+  @Override
+  public void deleteIfEmpty(String folder) {
+    hdfs.call(
+        "delete",
+        folder,
+        false,
+        () -> {
+          try {
+            return hdfs.client().delete(hdfs.resolve(folder), false);
+          } catch (PathIsNotEmptyDirectoryException holdsSomething) {
+            return false;
+          }
+        });
+  }
+
+  @Override
+  public <T> T confirm(Supplier<T> look) {
+    return hdfs.confirm(look);
+  }
+
+  /** The journalled write that ends each look has done this for all folders. */
+  @Override
+  public void sync(String folder) {}
+
+  @Override
+  public void close() {
+    threads.shutdown();
+    try {
+      hdfs.client().close();
+    } catch (IOException e) {
+      throw hdfs.failure("close", "", e);
+    }
+  }
+
+  private boolean rename(String from, String to) throws IOException {
+    try {
+      hdfs.rename(from, to, Options.Rename.NONE);
+      return true;
+    } catch (FileAlreadyExistsException taken) {
+      return false;
+    }
+  }
+
+  private Set<String> holders(Spot spot) {
+    return hdfs
+        .call(
+            "locate",
+            spot.path(),
+            List.<LocatedBlock>of(),
+            () -> hdfs.blocks(spot.path(), spot.position(), 1))
+        .stream()
+        .flatMap(block -> Stream.of(block.getLocations()))
+        .flatMap(holder -> Stream.of(holder.getHostName(), holder.getIpAddr()))
+        .collect(Collectors.toSet());
+  }
+
+  private boolean delete(String path) {
+    return hdfs.call("delete", path, false, () -> hdfs.client().delete(hdfs.resolve(path), true));
+  }
+}

@@ -1,0 +1,142 @@
+package dev.deltaforge.hdfs;
+
+import dev.deltaforge.hdfs.HedgedWrites.Then;
+import dev.deltaforge.store.io.NewFile;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import org.apache.hadoop.fs.Options;
+
+/**
+ * A new file, which is written in pieces. Each piece is held until every DataNode has it, so that
+ * its write can be hedged. The caller fills the next piece meanwhile.
+ */
+final class HdfsWriter implements NewFile {
+  private static final int FIRST_PIECE_BYTES = 4 << 20;
+  private static final int LATER_PIECE_BYTES = 2 << 20;
+
+  private final Hdfs hdfs;
+  private final HedgedWrites hedged;
+  private final ExecutorService threads;
+  private final String path;
+  private byte[] held = {};
+  private int heldBytes;
+
+  /** The open file with all earlier pieces. It is null before the first, and after the last. */
+  private CompletableFuture<SyncedFile> sent;
+
+  /** The write of a one-piece file, if it goes on in the background. */
+  private Future<?> finishing;
+
+  HdfsWriter(Hdfs hdfs, HedgedWrites hedged, ExecutorService threads, String path) {
+    this.threads = threads;
+    this.hdfs = hdfs;
+    this.hedged = hedged;
+    this.path = path;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    for (int done = 0; done < length; ) {
+      int room = (sent == null ? FIRST_PIECE_BYTES : LATER_PIECE_BYTES) - heldBytes;
+      if (room == 0) {
+        sendPiece();
+      } else {
+        int more = Math.min(room, length - done);
+        hold(bytes, offset + done, more);
+        done += more;
+      }
+    }
+  }
+
+  /** A file of many pieces has mostly been sent by now, and is left to {@link #finish}. */
+  @Override
+  public void endWriting() {
+    if (sent == null && finishing == null) {
+      finishing = threads.submit(this::sendRest);
+    }
+  }
+
+  @Override
+  public void finish() {
+    if (finishing == null) {
+      sendRest();
+      return;
+    }
+    try {
+      finishing.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException failure
+          ? failure
+          : hdfs.failure("finish", path, Hdfs.causeOf(e));
+    } catch (InterruptedException e) {
+      throw hdfs.failure("finish", path, Hdfs.interrupted());
+    }
+  }
+
+  private void sendRest() {
+    try {
+      SyncedFile whole;
+      if (sent == null) {
+        whole = hedged.writeInTurn(path, held, heldBytes, Then.FINISH);
+      } else {
+        SyncedFile open = awaitSent();
+        sent = null;
+        whole = hedged.extend(path, open, held, heldBytes, Then.FINISH);
+      }
+      if (!whole.path().equals(path)) {
+        // The slow first attempt loses its file, or finds the name taken: it cannot harm this one.
+        hdfs.rename(whole.path(), path, Options.Rename.OVERWRITE);
+      }
+    } catch (IOException e) {
+      throw hdfs.failure("finish", path, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (finishing != null) {
+      finishing.cancel(true);
+    }
+    if (sent != null) {
+      sent.thenAccept(SyncedFile::abandon);
+    }
+  }
+
+  /** Most files are small, so the first piece's buffer grows as needed. */
+  private void hold(byte[] bytes, int offset, int length) {
+    if (length > held.length - heldBytes) {
+      held = Arrays.copyOf(held, Math.min(FIRST_PIECE_BYTES, 2 * heldBytes + length));
+    }
+    System.arraycopy(bytes, offset, held, heldBytes, length);
+    heldBytes += length;
+  }
+
+  private void sendPiece() {
+    try {
+      sent =
+          sent == null
+              ? CompletableFuture.completedFuture(
+                  hedged.writeInTurn(path, held, heldBytes, Then.WRITE_ON))
+              : hedged.extendInBackground(path, awaitSent(), held, heldBytes);
+    } catch (IOException e) {
+      throw hdfs.failure("write", path, e);
+    }
+    // An attempt that lost may still be reading the old buffer.
+    held = new byte[LATER_PIECE_BYTES];
+    heldBytes = 0;
+  }
+
+  private SyncedFile awaitSent() throws IOException {
+    try {
+      return sent.get();
+    } catch (ExecutionException e) {
+      throw Hdfs.causeOf(e);
+    } catch (InterruptedException e) {
+      throw Hdfs.interrupted();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.deltaforge.hdfs;
+
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads from whichever replica of a block answers. Each time that a read has waited for a while,
+ * one more replica is asked. A DataNode that was overtaken is then asked last for half a minute,
+ * for every file. Thread-safe.
+ *
+ * <p>Hadoop's own hedged reads fall short on a damaged network. They ask a third replica only after
+ * one of the first two has timed out, they forget a silent DataNode with each new stream, and they
+ * ignore interrupts, so that a cancelled task keeps its core.
+ */
+final class HedgedReads {
+  private static final Logger LOG = LoggerFactory.getLogger(HedgedReads.class);
+  private static final Duration SUSPICION = Duration.ofSeconds(30);
+
+  /** No replica could be read. */
+  static final class Unreadable extends IOException {
+    private static final long serialVersionUID = 1;
+
+    /** Whether there are replicas, and each one failed its checksum. */
+    final boolean isCorrupt;
+
+    /** Whether there are replicas, and each one's DataNode stayed silent. */
+    final boolean isOutOfReach;
+
+    private Unreadable(String path, LocatedBlock block, List<Throwable> failures) {
+      // A task that fails for this cause is retried on another machine.
+      super(
+          "no replica of the block at byte %d can be read: %s"
+              .formatted(block.getStartOffset(), failures),
+          new BlockMissingException(path, "no replica can be read", block.getStartOffset()));
+      isCorrupt = areAll(failures, ChecksumException.class);
+      isOutOfReach = areAll(failures, SocketTimeoutException.class);
+    }
+
+    private static boolean areAll(List<Throwable> failures, Class<?> type) {
+      return !failures.isEmpty() && failures.stream().allMatch(type::isInstance);
+    }
+  }
+
+  private final ReplicaReader replicas;
+  private final Executor threads;
+  private final Duration patience;
+
+  /** When each suspect was last overtaken, by its address. */
+  private final Map<String, Long> overtakenNanos = new ConcurrentHashMap<>();
+
+  HedgedReads(Hdfs hdfs, Executor threads) {
+    this.replicas = new ReplicaReader(hdfs);
+    this.threads = threads;
+    patience = hdfs.duration("hedge-read-after");
+  }
+
+  /** Returns how long a read waits before it asks one more replica. */
+  Duration patience() {
+    return patience;
+  }
+
+  /** Returns so many bytes, from a position within the block. */
+  byte[] read(String path, LocatedBlock block, long position, int length) throws IOException {
+    Queue<DatanodeInfo> waiting = suspectsLast(block.getLocations());
+    CompletionService<byte[]> attempts = new ExecutorCompletionService<>(threads);
+    Map<Future<byte[]>, DatanodeInfo> running = new HashMap<>();
+    List<DatanodeInfo> asked = new ArrayList<>();
+    List<DatanodeInfo> corrupt = new ArrayList<>();
+    List<Throwable> failures = new ArrayList<>();
+    try {
+      while (!waiting.isEmpty() || !running.isEmpty()) {
+        DatanodeInfo next = waiting.poll();
+        if (next != null) {
+          asked.add(next);
+          running.put(
+              attempts.submit(() -> replicas.read(path, block, next, position, length)), next);
+        }
+        Future<byte[]> ended = attempts.poll(patience.toNanos(), TimeUnit.NANOSECONDS);
+        if (ended == null) {
+          continue;
+        }
+        DatanodeInfo holder = running.remove(ended);
+        try {
+          byte[] bytes = ended.get();
+          noteWinner(holder, asked);
+          replicas.reportCorrupt(block, corrupt);
+          return bytes;
+        } catch (ExecutionException e) {
+          failures.add(e.getCause());
+          if (e.getCause() instanceof ChecksumException) {
+            corrupt.add(holder);
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      throw Hdfs.interrupted();
+    } catch (RejectedExecutionException e) {
+      throw new IOException("the storage is closed", e);
+    }
+    throw new Unreadable(path, block, failures);
+  }
+
+  /** Otherwise keeps the NameNode's order, which has the nearest first and silent ones last. */
+  private Queue<DatanodeInfo> suspectsLast(DatanodeInfo[] holders) {
+    Queue<DatanodeInfo> order = new ArrayDeque<>();
+    List<DatanodeInfo> suspects = new ArrayList<>();
+    for (DatanodeInfo holder : holders) {
+      (isSuspect(holder) ? suspects : order).add(holder);
+    }
+    order.addAll(suspects);
+    return order;
+  }
+
+  private boolean isSuspect(DatanodeInfo holder) {
+    Long overtaken = overtakenNanos.get(holder.getXferAddr());
+    return overtaken != null && System.nanoTime() - overtaken < SUSPICION.toNanos();
+  }
+
+  private void noteWinner(DatanodeInfo winner, List<DatanodeInfo> asked) {
+    overtakenNanos.remove(winner.getXferAddr());
+    for (DatanodeInfo overtaken : asked.subList(0, asked.indexOf(winner))) {
+      if (!isSuspect(overtaken)) {
+        LOG.info(
+            "DataNode {} failed or is slow. Reading from {} instead.",
+            overtaken.getXferAddr(),
+            winner.getXferAddr());
+      }
+      overtakenNanos.put(overtaken.getXferAddr(), System.nanoTime());
+    }
+  }
+}

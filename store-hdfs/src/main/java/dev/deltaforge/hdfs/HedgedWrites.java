@@ -1,0 +1,157 @@
+package dev.deltaforge.hdfs;
+
+import dev.deltaforge.hdfs.WriteRace.CatchUp;
+import dev.deltaforge.hdfs.WriteRace.Piece;
+import dev.deltaforge.store.io.Folders;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Writes small files and the pieces of large ones, and races a slow write against a twin under
+ * another name. HDFS adds five seconds for each DataNode to a pipeline's deadline, and no setting
+ * takes them away; a twin gets a new pipeline, and soon one without the DataNode that the NameNode
+ * no longer hears from. A pipeline across a missing link stalls in the same way, though each of its
+ * DataNodes is well.
+ *
+ * <p>The twin of a later piece first copies the earlier ones from the stalled file, so a writer
+ * never holds more than two pieces.
+ *
+ * <p>When HDFS is merely busy, twins would only make it busier. So few writes run at a time, and
+ * slow means slow against the recent ones.
+ */
+final class HedgedWrites {
+  private static final int WRITES_AT_ONCE = 32;
+  private static final int COPIES_AT_ONCE = 8;
+  private static final int COPIED_BYTES_A_MILLI = 64 << 10;
+  private static final Duration DETOUR = Duration.ofSeconds(30);
+
+  private record Detour(List<InetSocketAddress> nodes, long foundNanos) {}
+
+  private final Hdfs hdfs;
+  private final Executor threads;
+  private final Pipelines pipelines;
+  private final Semaphore turns = new Semaphore(WRITES_AT_ONCE, true);
+  private final AtomicLong usualMillis = new AtomicLong();
+  private final AtomicLong usualLaterMillis = new AtomicLong();
+  private final Semaphore copies = new Semaphore(COPIES_AT_ONCE, true);
+  private final HedgedReads reads;
+  private final long leastPatienceMillis;
+  private volatile Detour detour;
+
+  HedgedWrites(Hdfs hdfs, Executor threads, Pipelines pipelines, HedgedReads reads) {
+    leastPatienceMillis = hdfs.duration("hedge-write-after").toMillis();
+    this.reads = reads;
+    this.pipelines = pipelines;
+    this.hdfs = hdfs;
+    this.threads = threads;
+  }
+
+  /** Returns a name beside {@code path} that nobody else will use. */
+  static String stagingName(String path) {
+    return path.substring(0, path.lastIndexOf('/') + 1) + "." + Folders.uniqueName(0);
+  }
+
+  /** What follows the bytes that are raced. */
+  enum Then {
+    FINISH,
+    /** The file stays open, on a pipeline that has just proved itself. */
+    WRITE_ON
+  }
+
+  /** As {@link #write}, but waits its turn. Log entries do not, since many wait for each. */
+  SyncedFile writeInTurn(String path, byte[] bytes, int length, Then then) throws IOException {
+    try {
+      turns.acquire();
+    } catch (InterruptedException e) {
+      throw Hdfs.interrupted();
+    }
+    try {
+      return write(path, bytes, length, then);
+    } finally {
+      turns.release();
+    }
+  }
+
+  /** Returns the file that holds the bytes: {@code path}, or a twin in its folder. */
+  SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
+    if (then == Then.WRITE_ON) {
+      return beginLarge(path, bytes, length);
+    }
+    Pipeline pipeline = pipelines.take(path, length);
+    long start = System.nanoTime();
+    SyncedFile file = race(path, bytes, length, then, pipeline.nodes);
+    if (file.path().equals(path)) {
+      if (pipeline.nodes.isEmpty()) {
+        pipeline.nodes = file.holders();
+      }
+      pipelines.giveBack(path, pipeline, Duration.ofNanos(System.nanoTime() - start));
+    }
+    return file;
+  }
+
+  /**
+   * Adds a piece to an open file, which the caller must not use again. Returns the file that holds
+   * all its bytes and the piece: the same one, or a twin in the folder of {@code path}.
+   */
+  SyncedFile extend(String path, SyncedFile open, byte[] bytes, int length, Then then)
+      throws IOException {
+    Prefix prefix = open.written();
+    // Such a piece may wait for a whole block to be synced, and its twin has the prefix to copy.
+    long patience = 2 * leastPatienceMillis + prefix.length() / COPIED_BYTES_A_MILLI;
+    return new WriteRace(hdfs, threads, path, new Piece(bytes, length, then), usualLaterMillis)
+        .run(() -> open, (twin, wanted) -> copy(prefix, twin, wanted), patience);
+  }
+
+  /** As {@link #extend}, for a piece that is not the last. Returns at once. */
+  CompletableFuture<SyncedFile> extendInBackground(
+      String path, SyncedFile open, byte[] bytes, int length) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return extend(path, open, bytes, length, Then.WRITE_ON);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        threads);
+  }
+
+  /**
+   * Large files take new pipelines, so that disks fill evenly. But a writer whose first attempt has
+   * just lost may be missing many links, so for a while it keeps to the pipeline that won.
+   */
+  private SyncedFile beginLarge(String path, byte[] bytes, int length) throws IOException {
+    Detour last = detour;
+    boolean isRecent = last != null && System.nanoTime() - last.foundNanos() < DETOUR.toNanos();
+    SyncedFile file = race(path, bytes, length, Then.WRITE_ON, isRecent ? last.nodes() : List.of());
+    if (!file.path().equals(path)) {
+      detour = new Detour(file.pipeline(), System.nanoTime());
+    }
+    return file;
+  }
+
+  /** Only the first attempt asks for the {@code favoured} DataNodes. */
+  private SyncedFile race(
+      String path, byte[] bytes, int length, Then then, List<InetSocketAddress> favoured)
+      throws IOException {
+    return new WriteRace(hdfs, threads, path, new Piece(bytes, length, then), usualMillis)
+        .run(() -> new SyncedFile(hdfs, path, favoured), CatchUp.NOTHING, leastPatienceMillis);
+  }
+
+  private void copy(Prefix prefix, SyncedFile twin, BooleanSupplier wanted) throws IOException {
+    copies.acquireUninterruptibly();
+    try {
+      prefix.copyTo(twin, hdfs, reads, wanted);
+    } finally {
+      copies.release();
+    }
+  }
+}

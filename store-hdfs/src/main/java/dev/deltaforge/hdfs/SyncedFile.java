@@ -1,0 +1,136 @@
+package dev.deltaforge.hdfs;
+
+import dev.deltaforge.store.io.Folders;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+
+/**
+ * One write of one file, through one pipeline. Each DataNode syncs each block as it ends, which
+ * costs no call to the NameNode. A precious file is finished only once it has three replicas, or as
+ * many as {@code dfs.replication} asks for if that is fewer.
+ */
+final class SyncedFile {
+  private static final int REPLICAS = 3;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final long LONGEST_PAUSE_MILLIS = 200;
+
+  private final Hdfs hdfs;
+  private final String path;
+  private final long failoversBefore = CountedFailovers.count();
+  private final CRC32C checksum = new CRC32C();
+  private final FSDataOutputStream out;
+
+  /** Asks for the {@code favoured} DataNodes, if there are any. */
+  SyncedFile(Hdfs hdfs, String path, List<InetSocketAddress> favoured) throws IOException {
+    this.hdfs = hdfs;
+    this.path = path;
+    // The builder makes no missing folder, unless it is told to.
+    var builder = hdfs.client().createFile(hdfs.resolve(path));
+    if (!favoured.isEmpty()) {
+      builder.favoredNodes(favoured.toArray(InetSocketAddress[]::new));
+    }
+    out = builder.overwrite(false).syncBlock().bufferSize(BUFFER_BYTES).build();
+  }
+
+  void write(byte[] bytes, int offset, int length) throws IOException {
+    checksum.update(bytes, offset, length);
+    out.write(bytes, offset, length);
+  }
+
+  /** Describes all that has been written. Others can read it after a {@link #flush}. */
+  Prefix written() {
+    return new Prefix(path, out.getPos(), checksum.getValue());
+  }
+
+  /** Returns once every DataNode of the pipeline has all that was written. */
+  void flush() throws IOException {
+    out.hflush();
+  }
+
+  /** Returns the DataNodes of a finished file's first block, nearest first, or none. */
+  List<InetSocketAddress> holders() {
+    try {
+      return hdfs.blocks(path, 0, 1).stream()
+          .flatMap(block -> Stream.of(block.getLocations()))
+          .map(Pipeline::addressOf)
+          .toList();
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+
+  /** Returns the DataNodes that an open file is being written to, in order, or none. */
+  List<InetSocketAddress> pipeline() {
+    DatanodeInfo[] nodes =
+        out.getWrappedStream() instanceof DFSOutputStream plain ? plain.getPipeline() : null;
+    return nodes == null ? List.of() : Stream.of(nodes).map(Pipeline::addressOf).toList();
+  }
+
+  String path() {
+    return path;
+  }
+
+  void finish() throws IOException {
+    out.close();
+    if (!Folders.isDerived(path)) {
+      awaitReplicas(wantedReplicas(hdfs));
+    }
+    if (!hdfs.isJournalled(failoversBefore, path, this::isWhole)) {
+      throw new IOException("the NameNode that took the file could not journal it");
+    }
+  }
+
+  /** Gives back the lease and the pipeline. It may take as long as a pipeline's deadline. */
+  void abandon() {
+    try {
+      out.close();
+    } catch (IOException e) {
+      // Nobody will name the file, so it does not matter what became of it.
+    }
+  }
+
+  /** Returns whether a file is closed, and has as many replicas as a precious one needs. */
+  static boolean isSafe(Hdfs hdfs, String path) throws IOException {
+    return hdfs.client().isFileClosed(hdfs.resolve(path))
+        && fewestReplicas(hdfs, path, wantedReplicas(hdfs)) == wantedReplicas(hdfs);
+  }
+
+  private boolean isWhole() throws IOException {
+    return hdfs.client().isFileClosed(hdfs.resolve(path))
+        && hdfs.status(path).getLen() == out.getPos();
+  }
+
+  private static int wantedReplicas(Hdfs hdfs) {
+    return Math.min(REPLICAS, hdfs.client().getDefaultReplication());
+  }
+
+  static int fewestReplicas(Hdfs hdfs, String path, int atMost) throws IOException {
+    return hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
+        .mapToInt(block -> block.isCorrupt() ? 0 : block.getLocations().length)
+        .reduce(atMost, Math::min);
+  }
+
+  /**
+   * A DataNode reports a replica after it has synced it, and often just after the file closes. So
+   * any NameNode may count them, even a deposed one.
+   */
+  private void awaitReplicas(int wanted) throws IOException {
+    long deadline = System.nanoTime() + hdfs.duration("replicas-within").toNanos();
+    for (long pause = 1; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      int fewest = fewestReplicas(hdfs, path, wanted);
+      if (fewest == wanted) {
+        return;
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new IOException("only %d of %d replicas were written".formatted(fewest, wanted));
+      }
+      Hdfs.pause(pause);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.deltaforge.hdfs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.Fixtures;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.cache.SharedFiles;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.NewFile;
+import dev.deltaforge.store.io.Spot;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.io.StorageContract;
+import dev.deltaforge.store.read.ResumingCursor;
+import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Partitions;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SignedSegments;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.hadoop.hdfs.DFSTestUtil;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class HdfsStorageIT extends StorageContract {
+  private static MiniHdfs hdfs;
+
+  private final String directory = "stores/" + UUID.randomUUID();
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    hdfs = new MiniHdfs(folder, 3);
+  }
+
+  @AfterAll
+  static void stop() {
+    hdfs.close();
+  }
+
+  @Test
+  void namesTheHostsThatHoldASpotAndNoneForAMissingFile() {
+    try (Storage storage = connect()) {
+      storage.makeRoot();
+      storage.putIfAbsent("there", new byte[10]);
+
+      List<Set<String>> holders =
+          storage.holders(List.of(new Spot("missing", 0), new Spot("there", 9)));
+
+      assertThat(holders.get(0)).isEmpty();
+      assertThat(holders.get(1)).contains("127.0.0.1");
+    }
+  }
+
+  @Test
+  void aWriteThatFailsInTheBackgroundFailsItsFinish() {
+    try (Storage storage = connect();
+        NewFile file = storage.create("missing/file")) {
+      file.write(new byte[10], 0, 10);
+      file.endWriting();
+
+      Fixtures.assertFails(ErrorCode.UNAVAILABLE, file::finish);
+    }
+  }
+
+  /** Unlike a local file, one on HDFS cannot be read through an open stream once it is deleted. */
+  @Test
+  void anOldVersionIsReadThoughCleanUpDeletesTheBlocksOfItsOpenFiles() throws Exception {
+    try (Store store = Store.create(connect(), 1);
+        SharedFiles open = new SharedFiles(store.storage(), 100);
+        SegmentReader reader = new SegmentReader(open)) {
+      Fixtures.runWithTable(store);
+      Fixtures.advance(store, "b", 2);
+      SignedSegments own = store.kept().table(3, "words");
+      own.all().forEach(segment -> open.open(segment.file()).read(0, new byte[1], 0, 1));
+      Fixtures.advance(store, "c", 2);
+      var first = new org.apache.hadoop.fs.Path("/" + directory, own.added().get(0).file());
+      ExtendedBlock block = DFSTestUtil.getFirstBlock(hdfs.cluster.getFileSystem(0), first);
+
+      store.clean(48);
+      while (hdfs.cluster.getAllBlockFiles(block).length > 0) {
+        Thread.sleep(100);
+      }
+
+      Cursor rows =
+          new ResumingCursor(reader, own, () -> store.kept().table(3, "words"))
+              .select(new byte[Partitions.PREFIX], Partitions.PREFIX);
+      List<String> words = new ArrayList<>();
+      while (rows.next()) {
+        words.add(new String(rows.row(), 2, rows.length() - 2, UTF_8) + "*" + rows.weight());
+      }
+      assertThat(words).containsExactly("#2*1", "b0*1", "b1*1");
+    }
+  }
+
+  @Override
+  protected Storage connect() {
+    return hdfs.connect(directory);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.deltaforge.hdfs;
+
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.hdfs.MiniDFSNNTopology;
+import org.apache.hadoop.metrics2.AbstractMetric;
+import org.apache.hadoop.metrics2.MetricsRecord;
+import org.apache.hadoop.metrics2.impl.MetricsCollectorImpl;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+
+/** Two NameNodes and some DataNodes in this process, with short deadlines. */
+final class MiniHdfs implements AutoCloseable {
+  final MiniDFSCluster cluster;
+  final Configuration client = HdfsProvider.defaults();
+
+  MiniHdfs(Path folder, int dataNodes) throws IOException {
+    Configuration settings = new HdfsConfiguration();
+    settings.set("dfs.heartbeat.interval", "1s");
+    settings.set("dfs.ha.tail-edits.period", "1s");
+    settings.setBoolean("dfs.namenode.redundancy.considerLoad", false);
+    // The DataNodes share one connection, and starve each other while it retries a dead NameNode.
+    settings.setInt("ipc.client.connect.max.retries", 0);
+    cluster =
+        new MiniDFSCluster.Builder(settings, folder.toFile())
+            .nnTopology(MiniDFSNNTopology.simpleHATopology())
+            .numDataNodes(dataNodes)
+            .build();
+    cluster.transitionToActive(0);
+    client.set("dfs.nameservices", "mini");
+    client.set("dfs.ha.namenodes.mini", "n0,n1");
+    client.set("dfs.client.failover.proxy.provider.mini", "replaced.by.Ours");
+    for (int i = 0; i < 2; i++) {
+      client.set(
+          "dfs.namenode.rpc-address.mini.n" + i,
+          cluster.getNameNode(i).getNameNodeAddressHostPortString());
+    }
+    client.set("deltaforge.hdfs.replicas-within", "2s");
+    client.set("deltaforge.hdfs.lost-after", "5s");
+  }
+
+  Storage connect(String directory) {
+    return new HdfsStorage("hdfs://mini/" + directory, client);
+  }
+
+  void failOver() {
+    int active = cluster.getNameNode(0).isActiveState() ? 0 : 1;
+    try {
+      cluster.transitionToStandby(active);
+      cluster.transitionToActive(1 - active);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns how often the DataNodes have synced a replica. */
+  long syncs() {
+    return cluster.getDataNodes().stream()
+        .mapToLong(node -> counter(node.getMetrics().name(), "FsyncCount"))
+        .sum();
+  }
+
+  /** Returns how often the first NameNode was asked where a file's blocks are. */
+  long locateCalls() {
+    return counter("NameNodeActivity", "GetBlockLocations");
+  }
+
+  private static long counter(String source, String name) {
+    MetricsCollectorImpl collector = new MetricsCollectorImpl();
+    DefaultMetricsSystem.instance().getSource(source).getMetrics(collector, true);
+    long count = 0;
+    for (AbstractMetric metric : ((MetricsRecord) collector.getRecords().get(0)).metrics()) {
+      count += metric.name().equals(name) ? metric.value().longValue() : 0;
+    }
+    return count;
+  }
+
+  @Override
+  public void close() {
+    cluster.shutdown();
+  }
+}
