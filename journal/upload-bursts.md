@@ -36,6 +36,8 @@ After 74,924 batches, `verify` found all four tables equal to a run from scratch
 
 ## Where the files go
 
+This was removed later, since no gain was ever measured ([why](own-cluster.md#what-left-the-hdfs-client)). `e80d6dd2` has the code.
+
 HDFS sends each file through three random DataNodes. With 994 of them, nearly every write crosses links that have been idle, where a first packet could take seconds.
 That includes each log entry, for which a whole group of uploads waits. `Pipelines` therefore asks for the same triples again, and sends uploads to triples of homes.
 A burst to 125 homes then needs about 210 links between servers and DataNodes, where it needed up to 3,000, and the run finds each upload on a home's own disk.

@@ -23,7 +23,6 @@ import dev.deltaforge.server.schedule.Bell;
 import dev.deltaforge.server.schedule.EngineWork;
 import dev.deltaforge.server.schedule.Repairs;
 import dev.deltaforge.server.schedule.Scheduler;
-import dev.deltaforge.server.schedule.UploadPlacement;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FileSystem;
 import java.util.List;
@@ -50,7 +49,6 @@ public final class Server implements AutoCloseable {
   private final Council council;
   private final Head head;
   private final Repairs repairs;
-  private final UploadPlacement placement;
   private final TableRoutes tables;
   private final List<Route> routes;
   private final Listener listener;
@@ -99,7 +97,6 @@ public final class Server implements AutoCloseable {
                 settings.schedule(),
                 council,
                 news));
-    placement = new UploadPlacement(store, council);
   }
 
   public String url() {
@@ -115,7 +112,6 @@ public final class Server implements AutoCloseable {
     if (closed.getAndSet(true)) {
       return;
     }
-    placement.close();
     council.close();
     listener.close();
     repairs.close();

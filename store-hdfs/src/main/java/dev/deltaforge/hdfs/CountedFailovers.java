@@ -15,8 +15,6 @@ import org.apache.hadoop.hdfs.server.namenode.ha.HAProxyFactory;
 public final class CountedFailovers<T> extends ConfiguredFailoverProxyProvider<T> {
   private static final AtomicLong COUNT = new AtomicLong();
 
-  private final SamePipeline samePipeline = new SamePipeline();
-
   public CountedFailovers(
       Configuration settings, URI uri, Class<T> api, HAProxyFactory<T> factory) {
     super(settings, uri, api, factory);
@@ -30,9 +28,7 @@ public final class CountedFailovers<T> extends ConfiguredFailoverProxyProvider<T
   public synchronized ProxyInfo<T> getProxy() {
     ProxyInfo<T> plain = super.getProxy();
     return plain.proxy instanceof ClientProtocol nameNode
-        ? new ProxyInfo<>(
-            getInterface().cast(JournalledBlocks.before(samePipeline.before(nameNode))),
-            plain.proxyInfo)
+        ? new ProxyInfo<>(getInterface().cast(JournalledBlocks.before(nameNode)), plain.proxyInfo)
         : plain;
   }
 

@@ -26,7 +26,6 @@ import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.util.Daemon;
@@ -36,15 +35,13 @@ final class HdfsStorage implements Storage {
   private final Hdfs hdfs;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
   private final Callers callers = new Callers(threads);
-  private final Pipelines pipelines;
   private final HedgedReads reads;
   private final HedgedWrites hedged;
 
   HdfsStorage(String location, Configuration settings) {
     hdfs = Hdfs.connect(location, settings);
-    pipelines = new Pipelines(hdfs.duration("hedge-write-after"));
     reads = new HedgedReads(hdfs, threads);
-    hedged = new HedgedWrites(hdfs, threads, pipelines, reads);
+    hedged = new HedgedWrites(hdfs, threads, reads);
   }
 
   @Override
@@ -157,21 +154,6 @@ final class HdfsStorage implements Storage {
   @Override
   public void expectReaders(List<String> paths, int machines) {
     new PopularFiles(hdfs).expectReaders(paths, machines);
-  }
-
-  @Override
-  public void sendUploadsTo(Collection<String> hosts) {
-    Set<String> wanted = Set.copyOf(hosts);
-    try {
-      pipelines.sendUploadsTo(
-          Stream.of(hdfs.client().getDataNodeStats(DatanodeReportType.LIVE))
-              .filter(
-                  node -> wanted.contains(node.getHostName()) || wanted.contains(node.getIpAddr()))
-              .map(Pipeline::addressOf)
-              .toList());
-    } catch (IOException refusedOrUnreachable) {
-      // Some clusters list their DataNodes only to an administrator. Uploads then go anywhere.
-    }
   }
 
   @Override

@@ -4,9 +4,6 @@ import dev.deltaforge.hdfs.WriteRace.CatchUp;
 import dev.deltaforge.hdfs.WriteRace.Piece;
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -31,25 +28,19 @@ final class HedgedWrites {
   private static final int WRITES_AT_ONCE = 32;
   private static final int COPIES_AT_ONCE = 8;
   private static final int COPIED_BYTES_A_MILLI = 64 << 10;
-  private static final Duration DETOUR = Duration.ofSeconds(30);
-
-  private record Detour(List<InetSocketAddress> nodes, long foundNanos) {}
 
   private final Hdfs hdfs;
   private final Executor threads;
-  private final Pipelines pipelines;
   private final Semaphore turns = new Semaphore(WRITES_AT_ONCE, true);
   private final AtomicLong usualMillis = new AtomicLong();
   private final AtomicLong usualLaterMillis = new AtomicLong();
   private final Semaphore copies = new Semaphore(COPIES_AT_ONCE, true);
   private final HedgedReads reads;
   private final long leastPatienceMillis;
-  private volatile Detour detour;
 
-  HedgedWrites(Hdfs hdfs, Executor threads, Pipelines pipelines, HedgedReads reads) {
+  HedgedWrites(Hdfs hdfs, Executor threads, HedgedReads reads) {
     leastPatienceMillis = hdfs.duration("hedge-write-after").toMillis();
     this.reads = reads;
-    this.pipelines = pipelines;
     this.hdfs = hdfs;
     this.threads = threads;
   }
@@ -82,19 +73,8 @@ final class HedgedWrites {
 
   /** Returns the file that holds the bytes: {@code path}, or a twin in its folder. */
   SyncedFile write(String path, byte[] bytes, int length, Then then) throws IOException {
-    if (then == Then.WRITE_ON) {
-      return beginLarge(path, bytes, length);
-    }
-    Pipeline pipeline = pipelines.take(path, length);
-    long start = System.nanoTime();
-    SyncedFile file = race(path, bytes, length, then, pipeline.nodes);
-    if (file.path().equals(path)) {
-      if (pipeline.nodes.isEmpty()) {
-        pipeline.nodes = file.holders();
-      }
-      pipelines.giveBack(path, pipeline, Duration.ofNanos(System.nanoTime() - start));
-    }
-    return file;
+    return new WriteRace(hdfs, threads, path, new Piece(bytes, length, then), usualMillis)
+        .run(() -> new SyncedFile(hdfs, path), CatchUp.NOTHING, leastPatienceMillis);
   }
 
   /**
@@ -122,28 +102,6 @@ final class HedgedWrites {
           }
         },
         threads);
-  }
-
-  /**
-   * Large files take new pipelines, so that disks fill evenly. But a writer whose first attempt has
-   * just lost may be missing many links, so for a while it keeps to the pipeline that won.
-   */
-  private SyncedFile beginLarge(String path, byte[] bytes, int length) throws IOException {
-    Detour last = detour;
-    boolean isRecent = last != null && System.nanoTime() - last.foundNanos() < DETOUR.toNanos();
-    SyncedFile file = race(path, bytes, length, Then.WRITE_ON, isRecent ? last.nodes() : List.of());
-    if (!file.path().equals(path)) {
-      detour = new Detour(file.pipeline(), System.nanoTime());
-    }
-    return file;
-  }
-
-  /** Only the first attempt asks for the {@code favoured} DataNodes. */
-  private SyncedFile race(
-      String path, byte[] bytes, int length, Then then, List<InetSocketAddress> favoured)
-      throws IOException {
-    return new WriteRace(hdfs, threads, path, new Piece(bytes, length, then), usualMillis)
-        .run(() -> new SyncedFile(hdfs, path, favoured), CatchUp.NOTHING, leastPatienceMillis);
   }
 
   private void copy(Prefix prefix, SyncedFile twin, BooleanSupplier wanted) throws IOException {

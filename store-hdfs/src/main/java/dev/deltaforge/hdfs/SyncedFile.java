@@ -2,13 +2,8 @@ package dev.deltaforge.hdfs;
 
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
-import org.apache.hadoop.hdfs.DFSOutputStream;
-import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 
 /**
  * One write of one file, through one pipeline. Each DataNode syncs each block as it ends, which
@@ -26,15 +21,11 @@ final class SyncedFile {
   private final CRC32C checksum = new CRC32C();
   private final FSDataOutputStream out;
 
-  /** Asks for the {@code favoured} DataNodes, if there are any. */
-  SyncedFile(Hdfs hdfs, String path, List<InetSocketAddress> favoured) throws IOException {
+  SyncedFile(Hdfs hdfs, String path) throws IOException {
     this.hdfs = hdfs;
     this.path = path;
     // The builder makes no missing folder, unless it is told to.
     var builder = hdfs.client().createFile(hdfs.resolve(path));
-    if (!favoured.isEmpty()) {
-      builder.favoredNodes(favoured.toArray(InetSocketAddress[]::new));
-    }
     out = builder.overwrite(false).syncBlock().bufferSize(BUFFER_BYTES).build();
   }
 
@@ -51,25 +42,6 @@ final class SyncedFile {
   /** Returns once every DataNode of the pipeline has all that was written. */
   void flush() throws IOException {
     out.hflush();
-  }
-
-  /** Returns the DataNodes of a finished file's first block, nearest first, or none. */
-  List<InetSocketAddress> holders() {
-    try {
-      return hdfs.blocks(path, 0, 1).stream()
-          .flatMap(block -> Stream.of(block.getLocations()))
-          .map(Pipeline::addressOf)
-          .toList();
-    } catch (IOException e) {
-      return List.of();
-    }
-  }
-
-  /** Returns the DataNodes that an open file is being written to, in order, or none. */
-  List<InetSocketAddress> pipeline() {
-    DatanodeInfo[] nodes =
-        out.getWrappedStream() instanceof DFSOutputStream plain ? plain.getPipeline() : null;
-    return nodes == null ? List.of() : Stream.of(nodes).map(Pipeline::addressOf).toList();
   }
 
   String path() {

@@ -3,7 +3,6 @@ package dev.deltaforge.hdfs;
 import dev.deltaforge.hdfs.HedgedWrites.Then;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -93,7 +92,7 @@ final class WriteRace {
   }
 
   private SyncedFile newTwin() throws IOException {
-    return new SyncedFile(hdfs, HedgedWrites.stagingName(path), List.of());
+    return new SyncedFile(hdfs, HedgedWrites.stagingName(path));
   }
 
   /** Attempts that end later then abandon their own files. */

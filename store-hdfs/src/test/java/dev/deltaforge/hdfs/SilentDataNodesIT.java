@@ -15,7 +15,6 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -178,16 +177,13 @@ class SilentDataNodesIT {
     }
   }
 
-  /** The file is also longer than the ten blocks that the NameNode names when it is opened. */
   @Test
-  void allBlocksOfALargeFileTakeThePipelineOfItsFirst() throws IOException {
+  void readsAFileLongerThanTheTenBlocksThatTheNameNodeNamesAtFirst() throws IOException {
     reconnectWith("deltaforge.hdfs.hedge-write-after", "5m");
 
     byte[] bytes = write("input/file", 35 * MIB);
 
     assertThat(blocksOf("input/file")).hasSize(12);
-    assertThat(blocksOf("input/file").stream().map(it -> Set.of(it.getLocations())).distinct())
-        .hasSize(1);
     assertThat(read("input/file", bytes.length)).isEqualTo(bytes);
   }
 

@@ -135,12 +135,6 @@ public interface Storage extends FileSystem, AutoCloseable {
   default void expectReaders(List<String> paths, int machines) {}
 
   /**
-   * Asks for this process's next small uploads to be kept on these hosts, which will read them.
-   * Each host takes only a share, which every call renews. This is a hint, and never fails.
-   */
-  default void sendUploadsTo(Collection<String> hosts) {}
-
-  /**
    * Returns for each spot the names and addresses of the hosts that keep it, as far as known. This
    * is a hint.
    */
