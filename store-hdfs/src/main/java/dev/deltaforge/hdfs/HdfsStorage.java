@@ -37,11 +37,13 @@ final class HdfsStorage implements Storage {
   private final Callers callers = new Callers(threads);
   private final HedgedReads reads;
   private final HedgedWrites hedged;
+  private final boolean hedgesWrites;
 
   HdfsStorage(String location, Configuration settings) {
     hdfs = Hdfs.connect(location, settings);
     reads = new HedgedReads(hdfs, threads);
     hedged = new HedgedWrites(hdfs, threads, reads);
+    hedgesWrites = hdfs.isOn("hedged-writes");
   }
 
   @Override
@@ -51,7 +53,9 @@ final class HdfsStorage implements Storage {
 
   @Override
   public NewFile create(String path) {
-    return new HdfsWriter(hdfs, hedged, threads, path);
+    return hedgesWrites
+        ? new HdfsWriter(hdfs, hedged, threads, path)
+        : new StreamWriter(hdfs, threads, path);
   }
 
   @Override
@@ -78,10 +82,11 @@ final class HdfsStorage implements Storage {
         path,
         false,
         () -> {
+          String name = HedgedWrites.stagingName(path);
           String staged =
-              hedged
-                  .write(HedgedWrites.stagingName(path), content, content.length, Then.FINISH)
-                  .path();
+              hedgesWrites
+                  ? hedged.write(name, content, content.length, Then.FINISH).path()
+                  : StreamWriter.writeAll(hdfs, name, content).path();
           boolean put = rename(staged, path);
           if (!put) {
             hdfs.client().delete(hdfs.resolve(staged), false);

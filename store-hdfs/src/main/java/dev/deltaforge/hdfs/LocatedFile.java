@@ -51,6 +51,10 @@ final class LocatedFile {
     }
   }
 
+  void readThroughStream(long position, byte[] into, int offset, int length) throws IOException {
+    in.readFully(position, into, offset, length);
+  }
+
   void close() throws IOException {
     in.close();
   }
