@@ -11,12 +11,14 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three machines, each played by a loopback address and a folder. They share only the network. */
+@Tag("long")
 class NodeIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;

@@ -19,10 +19,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The checker can fail: each of these bugs gets past the product's own audit, and is caught. */
+@Tag("long")
 class PlantedBugsIT {
   private static final int ROUNDS = 15;
 

@@ -40,6 +40,7 @@ import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.LaunchedE
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,7 @@ import scala.reflect.ClassTag;
  * Tasks run where their state is cached, also after a fault. Each test has a cluster of its own.
  */
 @Timeout(300)
+@Tag("long")
 class HomesIT {
   private static final int WORKERS = 3;
   private static final int PARTITIONS = 6;

@@ -61,6 +61,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +70,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The runner on a real standalone cluster, to which it has to ship all of its own jars. */
 @Timeout(300)
+@Tag("long")
 class StandaloneIT {
   private static final int WORKERS = 4;
   private static final int PARTITIONS = 2000;
