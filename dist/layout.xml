@@ -26,6 +26,13 @@
     <publish folder="spark"/>
   </target>
 
+  <target name="shaded">
+    <delete dir="${staged}"/>
+    <copy file="${project.build.directory}/${project.artifactId}-${project.version}.jar" tofile="${staged}/deltaforge-shaded.jar"/>
+    <copy file="${dist}/spark/jvm.options" todir="${staged}" preservelastmodified="true"/>
+    <publish folder="shaded"/>
+  </target>
+
   <!-- A jar that another folder has already is named in a manifest, and not copied again. -->
   <target name="hdfs" depends="stage">
     <mkdir dir="${lib}/hdfs"/>

@@ -18,6 +18,7 @@
     <module>core</module>
     <module>jobs</module>
     <module>spark</module>
+    <module>shaded</module>
     <module>hdfs</module>
     <module>archive</module>
   </modules>

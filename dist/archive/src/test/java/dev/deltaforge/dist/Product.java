@@ -52,6 +52,11 @@ final class Product {
     return builder;
   }
 
+  /** Returns a folder of {@code lib/}. */
+  Path lib(String part) {
+    return folder.resolve("deltaforge/lib").resolve(part);
+  }
+
   /** Runs one of the system's programs, which must succeed. */
   static void system(Object... words) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(words(words)).redirectErrorStream(true).start();

@@ -1,0 +1,122 @@
+package dev.deltaforge.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.dist.Product.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** One distribution runs on standalone clusters of several releases, with their own jars. */
+@Tag("long")
+@Timeout(value = 15, unit = TimeUnit.MINUTES)
+class OwnSparkIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path folder;
+
+  private static Product product;
+  private static Crawl crawl;
+  private static TeamCluster hdfs;
+
+  static Stream<String> releases() {
+    return Stream.of("4.0.5", "4.1.4", "4.3.0");
+  }
+
+  @BeforeAll
+  static void start() throws Exception {
+    product = new Product(folder);
+    crawl = Crawl.generate(product, folder.resolve("crawl"));
+    hdfs = new TeamCluster(folder.resolve("hdfs"));
+    hdfs.startHdfs(product);
+    product.environment.put("HADOOP_CONF_DIR", hdfs.hadoopConf.toString());
+  }
+
+  @AfterAll
+  static void stop() {
+    hdfs.close();
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void buildsRefreshesAndVerifiesWithTheSameDigestsAsOneMachine(String release) throws Exception {
+    try (TeamCluster team = new TeamCluster(folder.resolve(release))) {
+      String url = team.startStandalone(useSpark(release), hdfs.hadoopConf);
+      use(team, "spark.deltaforge.exchange.driverBytes 0");
+      String store = "hdfs://team/stores/" + release;
+      Crawl.init(product, store);
+
+      product.run("submit", store, crawl.build()).json();
+      product.run("run", store, "--spark", url).json();
+      product.run("submit", store, crawl.changes()).json();
+      JsonNode refresh = product.run("run", store, "--spark", url, "--mode=incremental").json();
+      JsonNode verified = product.run("verify", store, "--spark", url).json();
+
+      assertThat(refresh.get("mode").asText()).isEqualTo("incremental");
+      assertThat(verified.get("tables")).isEqualTo(crawl.tables());
+      assertThat(team.log("master")).contains("version " + release, "Registered app deltaforge-");
+      // Executors write these with our Parquet, and not with the older one that they have.
+      product.run("export", store, "--spark", url, "--format=parquet", "--out", store + "-out").json();
+    }
+  }
+
+  /** Whichever of two such classes came first on a class path would replace the other. */
+  @ParameterizedTest
+  @MethodSource("releases")
+  void noClassOfOursHasTheNameOfOneOfTheirs(String release) throws Exception {
+    Set<String> both = classesIn(product.lib("shaded"));
+    assertThat(both).contains("dev/deltaforge/cli/Main.class");
+
+    both.retainAll(classesIn(TeamCluster.spark(release).resolve("jars")));
+
+    assertThat(both).as("Rename or leave out their libraries in dist/shaded/pom.xml").isEmpty();
+  }
+
+  @Test
+  void refusesASparkHomeWithoutSpark4() throws Exception {
+    product.environment.put("SPARK_HOME", folder.toString());
+
+    Outcome refused = product.run("run", folder.resolve("crawl/store"), "--spark=local");
+
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.err()).contains("has no Spark 4");
+  }
+
+  private static Path useSpark(String release) throws Exception {
+    Path home = TeamCluster.spark(release);
+    product.environment.put("SPARK_HOME", home.toString());
+    product.environment.put("SPARK_LOCAL_IP", TeamCluster.HOST);
+    return home;
+  }
+
+  private static void use(TeamCluster team, String setting) throws IOException {
+    product.environment.put("SPARK_CONF_DIR", team.sparkConf(setting).toString());
+  }
+
+  private static Set<String> classesIn(Path jars) throws IOException {
+    Set<String> classes = new HashSet<>();
+    try (var files = Files.newDirectoryStream(jars, "*.jar")) {
+      for (Path file : files) {
+        try (ZipFile jar = new ZipFile(file.toFile())) {
+          jar.stream().map(ZipEntry::getName).filter(n -> n.endsWith(".class")).forEach(classes::add);
+        }
+      }
+    }
+    return classes;
+  }
+}
