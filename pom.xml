@@ -18,6 +18,9 @@
     <module>client</module>
     <module>server</module>
     <module>spark</module>
+    <module>spark-standalone</module>
+    <module>spark-shuffle</module>
+    <module>spark-tests</module>
     <module>testkit</module>
     <module>corpus</module>
     <module>examples</module>

@@ -25,6 +25,8 @@ class ArchitectureTest {
           entry("store-hdfs", List.of("store")),
           entry("engine", List.of("api", "store")),
           entry("spark", List.of("api", "store", "engine")),
+          entry("spark-standalone", List.of("spark")),
+          entry("spark-shuffle", List.of("store", "spark")),
           entry("testkit", List.of("api", "store", "engine")),
           entry("client", List.of("store")),
           entry("server", List.of("api", "store", "engine")),
@@ -67,13 +69,18 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyTheSparkModuleKnowsSparkAndNothingKnowsIt() {
+  void onlyTheSparkModulesKnowSparkAndNothingKnowsThem() {
     noClasses()
         .that()
-        .resideOutsideOfPackage(packageOf("spark"))
+        .resideOutsideOfPackages(
+            packageOf("spark"), packageOf("spark-standalone"), packageOf("spark-shuffle"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage("org.apache.spark..", packageOf("spark"))
+        .resideInAnyPackage(
+            "org.apache.spark..",
+            packageOf("spark"),
+            packageOf("spark-standalone"),
+            packageOf("spark-shuffle"))
         .check(PRODUCT);
   }
 
@@ -110,6 +117,6 @@ class ArchitectureTest {
   }
 
   private static String packageOf(String module) {
-    return "dev.deltaforge." + module.replace("store-", "") + "..";
+    return "dev.deltaforge." + module.replaceAll(".*-", "") + "..";
   }
 }

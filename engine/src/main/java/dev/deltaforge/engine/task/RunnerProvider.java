@@ -18,12 +18,6 @@ public interface RunnerProvider {
    */
   Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget);
 
-  /**
-   * Loads and exercises the code that {@link #connect} needs, so that it is quicker later. It uses
-   * no cluster, and does nothing once this process has connected.
-   */
-  void rehearse(Store store);
-
   /** Returns the store's files through this machine's disk cache, unless they are local anyway. */
   FileSystem cached(Store store);
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.cache;
 
+import dev.deltaforge.spark.host.Daemons;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
@@ -13,7 +14,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.spark.util.ThreadUtils;
 
 /**
  * Reads hinted files into memory, many at a time. They stay there for later stages, until they are
@@ -22,7 +22,6 @@ import org.apache.spark.util.ThreadUtils;
  */
 final class PrefetchedFiles implements FileSystem {
   private static final int FILES_AT_ONCE = 32;
-  private static final int IDLE_THREAD_SECONDS = 60;
 
   /** A file is kept for so many times the patience, which outlasts the stages that read it. */
   private static final int LIFE_IN_PATIENCES = 8;
@@ -36,8 +35,7 @@ final class PrefetchedFiles implements FileSystem {
   private final FileSystem store;
   private final long budgetBytes;
   private final Duration patience;
-  private final ExecutorService threads =
-      ThreadUtils.newDaemonCachedThreadPool("prefetch", FILES_AT_ONCE, IDLE_THREAD_SECONDS);
+  private final ExecutorService threads = Daemons.pool("prefetch", FILES_AT_ONCE);
   private final Map<String, Prefetch> oldestFirst = new LinkedHashMap<>();
   private long heldBytes;
 

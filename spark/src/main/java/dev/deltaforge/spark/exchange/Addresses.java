@@ -1,66 +1,61 @@
 package dev.deltaforge.spark.exchange;
 
 import java.util.List;
-import org.apache.spark.Partitioner;
 
 /**
- * Lays a stage's output out in a shuffle. Each stage that it sends to has two <i>trays</i>, with a
- * partition for each lane: one for what leaves its lane, and one for what stays, and so should
- * cross no network whichever way the rest takes. A parcel is its own key.
+ * Lays a stage's output out in a shuffle. Each stage that it sends to has two <i>trays</i>: one for
+ * what leaves its lane, and one for what stays, and so should cross no network whichever way the
+ * rest takes.
+ *
+ * <p>The shuffle has ranges of partitions, with one for each lane. A tray has a range in which a
+ * parcel lies in the partition of its lane. What leaves its lane has a second range, for senders
+ * that choose two hops. There a parcel lies in the partition of the lane that will pass it on.
  */
-final class Addresses extends Partitioner {
-  private static final long serialVersionUID = 3;
+record Addresses(List<Integer> stages, int lanes) {
   private static final int TRAYS_A_STAGE = 2;
-
-  private final int[] stages;
-  private final int lanes;
-  private final int transitTrays;
-
-  Addresses(List<Integer> stages, int lanes) {
-    this(stages.stream().mapToInt(Integer::intValue).toArray(), lanes, 0);
-  }
-
-  private Addresses(int[] stages, int lanes, int transitTrays) {
-    this.stages = stages;
-    this.lanes = lanes;
-    this.transitTrays = transitTrays;
-  }
-
-  /** Returns this layout with one more tray at its end, for parcels in {@link Transit}. */
-  Addresses withTransitTray() {
-    return new Addresses(stages, lanes, 1);
-  }
-
-  int transitTray() {
-    return trays();
-  }
-
-  @Override
-  public int numPartitions() {
-    return Math.max(1, (trays() + transitTrays) * lanes);
-  }
-
-  @Override
-  public int getPartition(Object key) {
-    byte[] parcel = (byte[]) key;
-    return Parcels.tray(parcel) * lanes + Parcels.lane(parcel);
-  }
+  private static final int RANGES_A_STAGE = 3;
 
   int trays() {
-    return TRAYS_A_STAGE * stages.length;
+    return TRAYS_A_STAGE * stages.size();
+  }
+
+  int partitions() {
+    return RANGES_A_STAGE * stages.size() * lanes;
   }
 
   int stageOf(int tray) {
-    return stages[tray / TRAYS_A_STAGE];
+    return stages.get(tray / TRAYS_A_STAGE);
   }
 
-  int partition(int fromLane, int stage, int lane) {
-    for (int i = 0; i < stages.length; i++) {
-      if (stages[i] == stage && lane >= 0 && lane < lanes) {
-        return (TRAYS_A_STAGE * i + (lane == fromLane ? 1 : 0)) * lanes + lane;
-      }
+  static boolean leavesItsLane(int tray) {
+    return tray % TRAYS_A_STAGE == 0;
+  }
+
+  int tray(int fromLane, int stage, int lane) {
+    int index = stages.indexOf(stage);
+    if (index < 0 || lane < 0 || lane >= lanes) {
+      throw new IllegalArgumentException(
+          "This task may not send to lane %d of stage %d.".formatted(lane, stage));
     }
-    throw new IllegalArgumentException(
-        "This task may not send to lane %d of stage %d.".formatted(lane, stage));
+    return TRAYS_A_STAGE * index + (lane == fromLane ? 1 : 0);
+  }
+
+  /** Returns the partition of lane 0 in one of a tray's ranges. */
+  int offset(int tray, boolean takesTwoHops) {
+    int range = leavesItsLane(tray) ? (takesTwoHops ? 1 : 0) : 2;
+    return (tray / TRAYS_A_STAGE * RANGES_A_STAGE + range) * lanes;
+  }
+
+  /**
+   * Returns the lane that passes on what one lane sends to another. The n lanes are cut into about
+   * √n groups of neighbours, and each member of a group serves all of it for a share of the
+   * senders.
+   */
+  int relayFor(int fromLane, int lane) {
+    int groups = (int) Math.ceil(Math.sqrt(lanes));
+    int group = lane * groups / lanes;
+    int start = (group * lanes + groups - 1) / groups;
+    int end = ((group + 1) * lanes + groups - 1) / groups;
+    return start + fromLane % (end - start);
   }
 }

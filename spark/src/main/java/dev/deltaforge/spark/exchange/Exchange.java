@@ -3,13 +3,15 @@ package dev.deltaforge.spark.exchange;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.spark.exchange.LaneRdd.Piece;
-import dev.deltaforge.spark.placement.Shuffles;
+import dev.deltaforge.spark.exchange.Mail.Way;
+import dev.deltaforge.spark.placement.DiskSpace;
 import java.io.Serializable;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -32,22 +34,16 @@ public final class Exchange implements AutoCloseable {
       List<Output> relayed,
       Frames[] carried) {}
 
-  /** The output that holds mail after its first hop, and the route of the second. */
-  private record Halfway(Output output, Route secondHop) {}
-
   private final SparkContext spark;
   private final int lanes;
   private final int lanesPerHome;
-  private final Routing routing;
+
   private final IntFunction<List<String>> homes;
-  private final Shuffles shuffles;
+  private final DiskSpace disks;
   private final NavigableMap<Integer, List<Mail>> waiting = new TreeMap<>();
 
-  /** By the stage that it is for, the mail that an earlier stage's tasks took halfway. */
-  private final NavigableMap<Integer, List<Halfway>> halfway = new TreeMap<>();
-
   private final List<Output> outputs = new ArrayList<>();
-  private final long startNanos = System.nanoTime();
+
   private Delivery delivery;
   private long relayTasks;
 
@@ -55,15 +51,14 @@ public final class Exchange implements AutoCloseable {
       SparkContext spark,
       int lanes,
       int lanesPerHome,
-      Routing routing,
       IntFunction<List<String>> homes,
-      Shuffles shuffles) {
+      DiskSpace disks) {
     this.spark = spark;
     this.lanes = lanes;
     this.lanesPerHome = lanesPerHome;
-    this.routing = routing;
+
     this.homes = homes;
-    this.shuffles = shuffles;
+    this.disks = disks;
   }
 
   /** Returns the output of a stage whose tasks do {@code work} on what was sent to them. */
@@ -71,7 +66,7 @@ public final class Exchange implements AutoCloseable {
     if (delivery == null || delivery.stage() != stage.number()) {
       delivery = deliver(stage.number());
       waiting.headMap(stage.number(), true).clear();
-      halfway.headMap(stage.number(), true).clear();
+
       dropUnneeded();
     }
     List<Piece<Task<R>>> pieces = new ArrayList<>();
@@ -85,19 +80,33 @@ public final class Exchange implements AutoCloseable {
     }
     LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), Transit.NONE, pieces, homes);
     return keep(
-        new Output(
-            tasks, new Addresses(stage.sendsTo(), lanes), delivery.sources(), replication()));
+        new Output(tasks, new Addresses(stage.sendsTo(), lanes).partitions(), delivery.sources()));
   }
 
   /** Notes what each task of a finished stage sent to each of {@code stages}. */
-  public void sent(Output output, List<Integer> stages, List<List<Traffic>> byTask) {
+  public void sent(Output output, List<Integer> stages, List<Sent> byTask) {
     Addresses addresses = new Addresses(stages, lanes);
     for (int i = 0; i < addresses.trays(); i++) {
       int tray = i;
-      Mail mail =
-          new Mail(output, tray * lanes, byTask.stream().map(sent -> sent.get(tray)).toList());
-      output.bytes += mail.bytes();
-      waiting.computeIfAbsent(addresses.stageOf(tray), stage -> new ArrayList<>()).add(mail);
+      boolean isWithDriver =
+          byTask.stream().allMatch(sent -> sent.trays().get(tray).parcels != null);
+      Map<Way, List<Traffic>> byWay = new EnumMap<>(Way.class);
+      for (Sent sent : byTask) {
+        Traffic traffic = sent.trays().get(tray);
+        if (traffic.bytes > 0) {
+          Way shuffled = sent.twoHops().get(tray) ? Way.TWO_HOPS : Way.ONE_HOP;
+          byWay
+              .computeIfAbsent(isWithDriver ? Way.DRIVER : shuffled, way -> new ArrayList<>())
+              .add(traffic);
+          output.bytes += traffic.bytes;
+        }
+      }
+      byWay.forEach(
+          (way, traffic) ->
+              waiting
+                  .computeIfAbsent(addresses.stageOf(tray), stage -> new ArrayList<>())
+                  .add(
+                      new Mail(output, way, addresses.offset(tray, way == Way.TWO_HOPS), traffic)));
     }
   }
 
@@ -108,13 +117,11 @@ public final class Exchange implements AutoCloseable {
 
   @Override
   public void close() {
-    for (Output output : outputs) {
-      drop(output);
-      spark.env().mapOutputTracker().unregisterShuffle(output.shuffle().shuffleId());
-    }
+    // Even those that were dropped before, since Spark may have made them again.
+    outputs.forEach(Output::drop);
     outputs.clear();
     waiting.clear();
-    halfway.clear();
+
     delivery = null;
   }
 
@@ -129,39 +136,30 @@ public final class Exchange implements AutoCloseable {
 
   /**
    * Returns the next later stage for which mail waits to take two hops, if this stage can make the
-   * first. For that its tasks must be laid out as a relay's are, one for each lane in their order.
-   * A stage that sends nothing is left alone, since it may be a dry run.
+   * first. For that it must have a task in each lane. A stage that sends nothing is left alone,
+   * since it may be a dry run.
    */
   private Optional<Integer> stageToRelayFor(Stage<?> stage, List<? extends Piece<?>> pieces) {
-    boolean fits =
-        !stage.sendsTo().isEmpty()
-            && pieces.size() == lanes
-            && pieces.stream().allMatch(piece -> piece.index() == piece.lane());
+    boolean fits = !stage.sendsTo().isEmpty() && pieces.size() == lanes;
     return waiting.keySet().stream()
-        .filter(later -> fits && waiting.get(later).stream().anyMatch(this::takesTwoHops))
+        .filter(later -> fits && waiting.get(later).stream().anyMatch(Mail::takesTwoHops))
         .findFirst();
   }
 
   /** As {@link #plan}, for tasks that also make the first hop of the mail for a later stage. */
   private <R extends Serializable> Output planWithFirstHop(
       Stage<R> stage, Work<Task<R>> work, List<Piece<Task<R>>> pieces, int later) {
-    List<Mail> mails = waiting.get(later).stream().filter(this::takesTwoHops).toList();
-    waiting.get(later).removeIf(this::takesTwoHops);
-    Addresses addresses = new Addresses(stage.sendsTo(), lanes).withTransitTray();
-    Groups groups = new Groups(lanes);
-    Transit transit = new Transit(firstHops(mails, groups), addresses.transitTray());
+    List<Mail> mails = waiting.get(later).stream().filter(Mail::takesTwoHops).toList();
+    waiting.get(later).removeIf(Mail::takesTwoHops);
+    int offset = new Addresses(stage.sendsTo(), lanes).partitions();
+    Transit transit = new Transit(routesOf(mails), offset);
     LaneRdd<?> tasks = new LaneRdd<>(spark, work, delivery.routes(), transit, pieces, homes);
     List<Output> sources =
         Stream.concat(delivery.sources().stream(), mails.stream().map(Mail::output)).toList();
-    Output output = new Output(tasks, addresses, sources, replication());
+    Output output = new Output(tasks, offset + lanes, sources);
     output.bytes = mails.stream().mapToLong(Mail::bytes).sum();
-    Route secondHop = new Route.FromTransit(output.shuffle(), transit.tray() * lanes, groups);
-    halfway.computeIfAbsent(later, first -> new ArrayList<>()).add(new Halfway(output, secondHop));
+    waiting.get(later).add(new Mail(output, Way.ONE_HOP, offset, List.of()));
     return keep(output);
-  }
-
-  private boolean takesTwoHops(Mail mail) {
-    return !mail.isWithDriver() && routing.takesTwoHops(mail, lanes);
   }
 
   private Delivery deliver(int stage) {
@@ -170,25 +168,20 @@ public final class Exchange implements AutoCloseable {
     List<Output> sources = new ArrayList<>();
     List<Mail> relayed = new ArrayList<>();
     for (Mail mail : waiting.getOrDefault(stage, List.of())) {
-      if (mail.isWithDriver()) {
+      if (mail.way() == Way.DRIVER) {
         for (Traffic sent : mail.traffic()) {
           Frames.split(sent.parcels, 0, parcel -> carried[Parcels.lane(parcel)].add(parcel));
         }
-      } else if (takesTwoHops(mail)) {
+      } else if (mail.takesTwoHops()) {
         relayed.add(mail);
       } else {
-        routes.add(new Route.Direct(mail.output().shuffle(), mail.offset()));
+        routes.add(mail.route());
         sources.add(mail.output());
       }
     }
-    for (Halfway mail : halfway.getOrDefault(stage, List.of())) {
-      routes.add(mail.secondHop());
-      sources.add(mail.output());
-    }
     if (!relayed.isEmpty()) {
-      Groups groups = new Groups(lanes);
-      Output relay = relay(relayed, groups);
-      routes.add(new Route.SecondHop(relay.shuffle(), groups));
+      Output relay = relay(relayed);
+      routes.add(new Route(relay.shuffle(), 0));
       sources.add(relay);
     }
     return new Delivery(
@@ -196,27 +189,21 @@ public final class Exchange implements AutoCloseable {
   }
 
   /** Returns the output of a task in each lane, which gathers a share of its group's parcels. */
-  private Output relay(List<Mail> mails, Groups groups) {
+  private Output relay(List<Mail> mails) {
     List<Piece<Void>> pieces =
         IntStream.range(0, lanes)
             .mapToObj(lane -> new Piece<Void>(lane, lane, null, new byte[0]))
             .toList();
     LaneRdd<?> tasks =
-        new LaneRdd<>(spark, new Relay(), firstHops(mails, groups), Transit.NONE, pieces, homes);
-    Output relay =
-        new Output(tasks, groups, mails.stream().map(Mail::output).toList(), replication());
+        new LaneRdd<>(spark, new Relay(), routesOf(mails), Transit.NONE, pieces, homes);
+    Output relay = new Output(tasks, lanes, mails.stream().map(Mail::output).toList());
     relay.bytes = mails.stream().mapToLong(Mail::bytes).sum();
     relayTasks += lanes;
     return keep(relay);
   }
 
-  private static List<Route> firstHops(List<Mail> mails, Groups groups) {
-    List<Route> routes = new ArrayList<>();
-    for (Mail mail : mails) {
-      int senders = mail.traffic().size();
-      routes.add(new Route.FirstHop(mail.output().shuffle(), mail.offset(), senders, groups));
-    }
-    return routes;
+  private static List<Route> routesOf(List<Mail> mails) {
+    return mails.stream().map(Mail::route).toList();
   }
 
   /** Output that has been used is needed only to make again what a lost executor held. */
@@ -224,30 +211,22 @@ public final class Exchange implements AutoCloseable {
     Set<Output> unread = new HashSet<>(delivery.sources());
     waiting.values().stream()
         .flatMap(List::stream)
-        .filter(mail -> !mail.isWithDriver())
+        .filter(mail -> mail.way() != Way.DRIVER)
         .forEach(mail -> unread.add(mail.output()));
-    halfway.values().stream().flatMap(List::stream).forEach(mail -> unread.add(mail.output()));
+
     unread.addAll(delivery.relayed());
     Set<Output> lineage = new HashSet<>();
     unread.forEach(output -> output.addLineageTo(lineage));
     long bytes = lineage.stream().filter(Output::isKept).mapToLong(output -> output.bytes).sum();
-    Set<Output> needed = shuffles.haveRoomFor(ROOM_TO_KEEP * bytes) ? lineage : unread;
-    outputs.stream().filter(output -> !needed.contains(output)).forEach(this::drop);
-  }
-
-  private Replication replication() {
-    return routing.replication().forStageAt(Duration.ofNanos(System.nanoTime() - startNanos));
+    Set<Output> needed = disks.haveRoomFor(ROOM_TO_KEEP * bytes) ? lineage : unread;
+    outputs.stream()
+        .filter(output -> output.isKept() && !needed.contains(output))
+        .forEach(Output::drop);
   }
 
   private Output keep(Output output) {
     outputs.add(output);
-    shuffles.keep(output.shuffle().shuffleId());
-    return output;
-  }
 
-  /** Spark's scheduler still knows of it, and would die if it did not. */
-  private void drop(Output output) {
-    output.markDropped();
-    shuffles.drop(output.shuffle().shuffleId());
+    return output;
   }
 }

@@ -1,7 +1,5 @@
 package dev.deltaforge.spark.exchange;
 
-import dev.deltaforge.spark.fetch.Fetching;
-import dev.deltaforge.spark.fetch.Wanted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -11,7 +9,7 @@ import org.apache.spark.Partition;
 import org.apache.spark.SparkContext;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import scala.Product2;
+import org.apache.spark.storage.StorageLevel;
 import scala.Tuple2;
 import scala.collection.Iterator;
 import scala.collection.immutable.Seq;
@@ -22,7 +20,7 @@ import scala.reflect.ClassTag;
  * Tasks that turn parcels into parcels, at their lanes' homes if they can. Spark ships the work and
  * the routes to every task, and each piece only to its own.
  */
-final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
+final class LaneRdd<D> extends RDD<Tuple2<Integer, byte[]>> {
   private static final long serialVersionUID = 1;
 
   /**
@@ -37,6 +35,7 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
   private final Transit transit;
   private final transient List<Piece<D>> pieces;
   private final transient IntFunction<List<String>> homes;
+  private transient boolean posesAsPersisted;
 
   LaneRdd(
       SparkContext spark,
@@ -45,7 +44,7 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
       Transit transit,
       List<Piece<D>> pieces,
       IntFunction<List<String>> homes) {
-    super(spark, dependencies(routes, transit), ClassTag.apply(Product2.class));
+    super(spark, dependencies(routes, transit), ClassTag.apply(Tuple2.class));
     this.work = work;
     this.routes = List.copyOf(routes);
     this.transit = transit;
@@ -64,28 +63,42 @@ final class LaneRdd<D> extends RDD<Product2<byte[], Object>> {
   }
 
   @Override
-  public Iterator<Product2<byte[], Object>> compute(Partition partition, TaskContext context) {
+  public Iterator<Tuple2<Integer, byte[]>> compute(Partition partition, TaskContext context) {
     @SuppressWarnings("unchecked") // It is one of this RDD's own.
     Piece<D> piece = (Piece<D>) partition;
     List<byte[]> carried = new ArrayList<>();
     Frames.split(piece.carried(), 0, carried::add);
     // Before the work, so that a lost block does not waste it.
-    Iterator<byte[]> inTransit =
+    Iterator<Tuple2<Integer, byte[]>> inTransit =
         CollectionConverters.asScala(transit.gather(piece.lane(), context));
-    List<Wanted> blocks = Route.blocksOf(routes, piece.lane());
+
     Iterator<byte[]> parcels =
         CollectionConverters.asScala(carried.iterator())
-            .concat(() -> CollectionConverters.asScala(Fetching.current().read(blocks, context)));
+            .concat(() -> Route.read(routes, piece.lane(), context));
     return CollectionConverters.asScala(
             work.run(piece.description(), CollectionConverters.asJava(parcels), context))
-        .concat(() -> inTransit)
-        .map(parcel -> new Tuple2<>(parcel, null));
+        .concat(() -> inTransit);
+  }
+
+  /** Spark's clean-up of a shuffle goes on to its ancestors, until it meets a persisted RDD. */
+  void sparingSources(Runnable cleanUp) {
+    posesAsPersisted = true;
+    try {
+      cleanUp.run();
+    } finally {
+      posesAsPersisted = false;
+    }
+  }
+
+  @Override
+  public StorageLevel getStorageLevel() {
+    return posesAsPersisted ? StorageLevel.DISK_ONLY() : super.getStorageLevel();
   }
 
   private static Seq<Dependency<?>> dependencies(List<Route> routes, Transit transit) {
     return CollectionConverters.asScala(
             Stream.concat(routes.stream(), transit.routes().stream())
-                .<Dependency<?>>map(Route::shuffle)
+                .<Dependency<?>>map(route -> route.shuffle().dependencies().head())
                 .distinct()
                 .toList())
         .toList();

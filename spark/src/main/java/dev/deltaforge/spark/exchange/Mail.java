@@ -3,20 +3,25 @@ package dev.deltaforge.spark.exchange;
 import java.util.List;
 
 /**
- * What one stage sent to another in one tray.
+ * What some tasks of one stage sent to another stage, all by the same way.
  *
  * @param offset the partition of {@code output} that has lane 0
- * @param traffic of each sender
+ * @param traffic of each sender; none after a first hop
  */
-record Mail(Output output, int offset, List<Traffic> traffic) {
-  /** Returns whether the driver has a copy of it all, so that nobody need read the shuffle. */
-  boolean isWithDriver() {
-    return traffic.stream().allMatch(sent -> sent.parcels != null);
+record Mail(Output output, Way way, int offset, List<Traffic> traffic) {
+  enum Way {
+    /** The driver has a copy of it all, so that nobody need read the shuffle. */
+    DRIVER,
+    ONE_HOP,
+    TWO_HOPS
   }
 
-  /** Returns how many pieces a direct exchange would fetch: one for each sender and lane. */
-  long pieces() {
-    return traffic.stream().mapToLong(sent -> sent.lanes).sum();
+  Route route() {
+    return new Route(output.shuffle(), offset);
+  }
+
+  boolean takesTwoHops() {
+    return way == Way.TWO_HOPS;
   }
 
   long bytes() {

@@ -4,11 +4,12 @@ import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Spool;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import scala.Tuple2;
 
 /** Gathers the blocks that one attempt sends, so that small ones share a parcel. Thread-safe. */
 public final class Outbox {
@@ -28,11 +29,11 @@ public final class Outbox {
     this.lanes = lanes;
     this.spool = spool;
     addresses = new Addresses(stages, lanes);
-    open = new Frames[addresses.numPartitions()];
+    open = new Frames[addresses.trays() * lanes];
   }
 
   public synchronized void send(int stage, int lane, byte[] block) {
-    int address = addresses.partition(ownLane, stage, lane);
+    int address = addresses.tray(ownLane, stage, lane) * lanes + lane;
     if (open[address] == null) {
       open[address] = new Frames();
       reached.set(address);
@@ -58,27 +59,40 @@ public final class Outbox {
     reached.stream().filter(address -> open[address] != null).forEach(this::seal);
     List<Traffic> traffic = new ArrayList<>();
     for (int i = 0; i < addresses.trays(); i++) {
-      Collection<List<Block>> byLane = sealed.subMap(i * lanes, (i + 1) * lanes).values();
-      long bytes = byLane.stream().flatMap(List::stream).mapToLong(Block::size).sum();
+      Map<Integer, List<Block>> byLane = sealed.subMap(i * lanes, (i + 1) * lanes);
+      long bytes = byLane.values().stream().flatMap(List::stream).mapToLong(Block::size).sum();
       traffic.add(new Traffic(byLane.size(), bytes, bytes <= copiedBytes ? join(byLane) : null));
     }
     return traffic;
   }
 
-  /** Returns all parcels of a finished outbox, which last as long as its spool. */
-  public synchronized Iterator<byte[]> parcels() {
-    return Parcels.read(sealed.values());
+  /**
+   * Returns all parcels of a finished outbox, in the order of their partitions. They last as long
+   * as its spool.
+   *
+   * @param twoHops the trays that take two hops
+   */
+  public synchronized Iterator<Tuple2<Integer, byte[]>> parcels(BitSet twoHops) {
+    return Parcels.read(
+        sealed,
+        address -> {
+          int tray = address / lanes;
+          int lane = address % lanes;
+          return twoHops.get(tray)
+              ? addresses.offset(tray, true) + addresses.relayFor(ownLane, lane)
+              : addresses.offset(tray, false) + lane;
+        });
   }
 
   private void seal(int address) {
-    byte[] parcel = Parcels.pack(address / lanes, address % lanes, open[address]);
+    byte[] parcel = Parcels.pack(address % lanes, open[address]);
     sealed.computeIfAbsent(address, first -> new ArrayList<>()).add(spool.add(parcel));
     open[address] = null;
   }
 
-  private static byte[] join(Collection<List<Block>> parcels) {
+  private static byte[] join(Map<Integer, List<Block>> parcels) {
     Frames frames = new Frames();
-    Parcels.read(parcels).forEachRemaining(frames::add);
+    Parcels.read(parcels, address -> address).forEachRemaining(parcel -> frames.add(parcel._2()));
     return frames.toByteArray();
   }
 }

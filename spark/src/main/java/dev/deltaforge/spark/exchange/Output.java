@@ -2,59 +2,58 @@ package dev.deltaforge.spark.exchange;
 
 import java.util.List;
 import java.util.Set;
-import org.apache.spark.MapOutputTrackerMaster;
-import org.apache.spark.Partitioner;
-import org.apache.spark.ShuffleDependency;
-import scala.Option;
+import java.util.function.Supplier;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.rdd.ShuffledRDD;
+import scala.Tuple2;
 import scala.reflect.ClassTag;
 
-/** The shuffle that some tasks write. Submit it to run them. */
+/** Some tasks, and the shuffle that they write if they send anything. */
 public final class Output {
-  private final ShuffleDependency<byte[], Object, Object> shuffle;
+  private final LaneRdd<?> tasks;
   private final List<Output> sources;
+
+  /** Its records are parcels, keyed by their partitions. Null if it would have no partition. */
+  private final RDD<Tuple2<Integer, byte[]>> shuffle;
 
   /** How much its tasks sent, once that is known. */
   long bytes;
 
   private boolean kept = true;
 
-  Output(LaneRdd<?> tasks, Partitioner partitioner, List<Output> sources, Replication replication) {
+  Output(LaneRdd<?> tasks, int partitions, List<Output> sources) {
+    this.tasks = tasks;
     this.sources = sources;
-    shuffle =
-        new ShuffleDependency<>(
-            tasks,
-            partitioner,
-            // It is never used: parcels are written and read as they are.
-            tasks.context().env().closureSerializer(),
-            Option.empty(),
-            Option.empty(),
-            false,
-            new ParcelWriter(replication),
-            ClassTag.apply(byte[].class),
-            ClassTag.Object(),
-            ClassTag.Object());
+    shuffle = partitions == 0 ? null : shuffle(tasks, partitions);
   }
 
-  public ShuffleDependency<byte[], Object, Object> shuffle() {
+  /**
+   * Returns an RDD on which any action runs the tasks.
+   *
+   * @param freeHosts is asked, once they have ended, where a core is likely to be free
+   */
+  public RDD<?> job(Supplier<List<String>> freeHosts) {
+    return shuffle == null ? tasks : new StageEnd(shuffle, freeHosts);
+  }
+
+  RDD<Tuple2<Integer, byte[]>> shuffle() {
     return shuffle;
-  }
-
-  /** Returns whether all that its tasks read is there, or can be made again from what is. */
-  public boolean canBeMade(MapOutputTrackerMaster tracker) {
-    return sources.stream()
-        .allMatch(source -> source.kept && (source.isWhole(tracker) || source.canBeMade(tracker)));
   }
 
   boolean isKept() {
     return kept;
   }
 
-  void markDropped() {
+  /**
+   * Has the executors delete the shuffle. Should a later job need it after all, Spark makes it
+   * again. No job that depends on it may be running.
+   */
+  void drop() {
     kept = false;
-  }
-
-  private boolean isWhole(MapOutputTrackerMaster tracker) {
-    return tracker.getNumAvailableOutputs(shuffle.shuffleId()) == shuffle.rdd().getNumPartitions();
+    if (shuffle != null && !tasks.context().isStopped()) {
+      tasks.sparingSources(() -> shuffle.cleanShuffleDependencies(/* blocking= */ false));
+    }
   }
 
   /** Adds this shuffle, and all that Spark would read to make a lost part of it again. */
@@ -62,5 +61,11 @@ public final class Output {
     if (needed.add(this)) {
       sources.forEach(source -> source.addLineageTo(needed));
     }
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"}) // Java sees no Integer in Scala's Int.
+  private static RDD<Tuple2<Integer, byte[]>> shuffle(LaneRdd<?> tasks, int partitions) {
+    ClassTag<byte[]> parcel = ClassTag.apply(byte[].class);
+    return new ShuffledRDD(tasks, new HashPartitioner(partitions), ClassTag.Int(), parcel, parcel);
   }
 }

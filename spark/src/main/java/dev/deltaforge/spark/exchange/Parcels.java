@@ -2,30 +2,33 @@ package dev.deltaforge.spark.exchange;
 
 import dev.deltaforge.engine.task.Block;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
+import scala.Tuple2;
 
 /**
  * The bytes of a parcel: blocks for one lane of one stage.
  *
  * <pre>
- * parcel = tray (2), lane (2), size of the frames (4), the frames, in LZ4 if that is shorter
+ * parcel = lane (2), size of the frames (4), the frames, in LZ4 if that is shorter
  * frame  = size (4), a block
  * </pre>
  */
 public final class Parcels {
-  private static final int HEADER_BYTES = 8;
+  private static final int HEADER_BYTES = 6;
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
   private Parcels() {}
 
-  static byte[] pack(int tray, int lane, Frames frames) {
+  static byte[] pack(int lane, Frames frames) {
     int size = frames.size();
     byte[] parcel = null;
     if (size >= MIN_COMPRESSED_BYTES) {
@@ -38,29 +41,25 @@ public final class Parcels {
       parcel = new byte[HEADER_BYTES + size];
       System.arraycopy(frames.bytes(), 0, parcel, HEADER_BYTES, size);
     }
-    ByteBuffer.wrap(parcel).putShort((short) tray).putShort((short) lane).putInt(size);
-    return parcel;
-  }
-
-  static int tray(byte[] parcel) {
-    return ByteBuffer.wrap(parcel).getChar(0);
-  }
-
-  /** Moves a parcel to another tray, in place, and returns it. */
-  static byte[] moveTo(int tray, byte[] parcel) {
-    ByteBuffer.wrap(parcel).putShort((short) tray);
+    ByteBuffer.wrap(parcel).putShort((short) lane).putInt(size);
     return parcel;
   }
 
   static int lane(byte[] parcel) {
-    return ByteBuffer.wrap(parcel).getChar(2);
+    return ByteBuffer.wrap(parcel).getChar(0);
   }
 
-  /** Returns spooled parcels, each read only when it is asked for. */
-  static Iterator<byte[]> read(Collection<List<Block>> spooled) {
+  /** Returns spooled parcels with their partitions. Each is read only when it is asked for. */
+  static Iterator<Tuple2<Integer, byte[]>> read(
+      Map<Integer, List<Block>> spooled, IntUnaryOperator partitionOfKey) {
     // Flattened first, or the stream would read a whole list into memory at once.
-    List<Block> parcels = spooled.stream().flatMap(List::stream).toList();
-    return parcels.stream().map(Parcels::bytes).iterator();
+    List<Tuple2<Integer, Block>> parcels = new ArrayList<>();
+    spooled.forEach(
+        (key, blocks) -> {
+          Integer partition = partitionOfKey.applyAsInt(key);
+          blocks.forEach(block -> parcels.add(new Tuple2<>(partition, block)));
+        });
+    return parcels.stream().map(parcel -> new Tuple2<>(parcel._1(), bytes(parcel._2()))).iterator();
   }
 
   private static byte[] bytes(Block block) {
@@ -71,7 +70,7 @@ public final class Parcels {
 
   /** Hands over each block in the parcel. */
   public static void unpack(byte[] parcel, Consumer<byte[]> blocks) {
-    int size = ByteBuffer.wrap(parcel).getInt(4);
+    int size = ByteBuffer.wrap(parcel).getInt(2);
     int packed = parcel.length - HEADER_BYTES;
     if (packed == size) {
       Frames.split(parcel, HEADER_BYTES, blocks);

@@ -1,63 +1,22 @@
 package dev.deltaforge.spark.exchange;
 
-import dev.deltaforge.spark.fetch.Wanted;
-import dev.deltaforge.spark.fetch.Wanted.Range;
 import java.io.Serializable;
 import java.util.List;
-import org.apache.spark.ShuffleDependency;
+import org.apache.spark.Partition;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import scala.Tuple2;
+import scala.collection.Iterator;
+import scala.jdk.javaapi.CollectionConverters;
 
-/** Which part of a shuffle each lane reads: some senders' output, for some partitions. */
-sealed interface Route extends Serializable {
-  ShuffleDependency<byte[], Object, Object> shuffle();
+/** A range of a shuffle's partitions, one for each lane. Lane 0 has partition {@code offset}. */
+record Route(RDD<Tuple2<Integer, byte[]>> shuffle, int offset) implements Serializable {
+  private record Index(int index) implements Partition {}
 
-  /** Returns the blocks that hold a lane's parcels. */
-  List<Wanted> blocks(int lane);
-
-  static List<Wanted> blocksOf(List<Route> routes, int lane) {
-    return routes.stream().flatMap(route -> route.blocks(lane).stream()).toList();
-  }
-
-  /** A lane's own parcels, from every sender. Lane 0 has partition {@code offset}. */
-  record Direct(ShuffleDependency<byte[], Object, Object> shuffle, int offset) implements Route {
-    @Override
-    public List<Wanted> blocks(int lane) {
-      Range partitions = new Range(offset + lane, offset + lane + 1);
-      return Wanted.locate(shuffle.shuffleId(), new Range(0, Integer.MAX_VALUE), partitions);
-    }
-  }
-
-  /** The parcels of a lane's whole group, from that lane's share of the senders. */
-  record FirstHop(
-      ShuffleDependency<byte[], Object, Object> shuffle, int offset, int senders, Groups groups)
-      implements Route {
-    @Override
-    public List<Wanted> blocks(int lane) {
-      int start = groups.start(lane);
-      int size = groups.end(lane) - start;
-      Range share = new Range((lane - start) * senders / size, (lane - start + 1) * senders / size);
-      return Wanted.locate(
-          shuffle.shuffleId(), share, new Range(offset + start, offset + start + size));
-    }
-  }
-
-  /** As {@link SecondHop}, after a {@link Transit}. Lane 0 has partition {@code offset}. */
-  record FromTransit(ShuffleDependency<byte[], Object, Object> shuffle, int offset, Groups groups)
-      implements Route {
-    @Override
-    public List<Wanted> blocks(int lane) {
-      Range group = new Range(groups.start(lane), groups.end(lane));
-      return Wanted.locate(shuffle.shuffleId(), group, new Range(offset + lane, offset + lane + 1));
-    }
-  }
-
-  /** A lane's own parcels, from what its group gathered in the first hop. */
-  record SecondHop(ShuffleDependency<byte[], Object, Object> shuffle, Groups groups)
-      implements Route {
-    @Override
-    public List<Wanted> blocks(int lane) {
-      int start = groups.start(lane);
-      Range place = new Range(lane - start, lane - start + 1);
-      return Wanted.locate(shuffle.shuffleId(), new Range(start, groups.end(lane)), place);
-    }
+  /** Returns a lane's parcels. Each route is opened when the one before it has been read. */
+  static Iterator<byte[]> read(List<Route> routes, int lane, TaskContext context) {
+    return CollectionConverters.asScala(routes.iterator())
+        .flatMap(route -> route.shuffle.iterator(new Index(route.offset + lane), context))
+        .map(Tuple2::_2);
   }
 }

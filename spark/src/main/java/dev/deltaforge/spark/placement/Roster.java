@@ -1,34 +1,32 @@
 package dev.deltaforge.spark.placement;
 
+import dev.deltaforge.spark.spi.RunnerState;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.spark.FetchFailed;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorExcludedForStage;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
-import org.apache.spark.scheduler.SparkListenerTaskEnd;
-import org.apache.spark.scheduler.SparkListenerTaskStart;
 
 /**
  * What the driver hears of one application's workers, and where that puts each lane. Thread-safe.
  */
-public final class Roster extends SparkListener {
+public final class Roster extends SparkListener implements RunnerState {
   private final int partitions;
-  private final Silences silences = new Silences();
-  private final Stakes stakes = new Stakes();
+  private final InstantSource clock;
+  private final WorkInProgress workInProgress = new WorkInProgress();
   private final Stock stock = new Stock();
-  private final Shuffles shuffles = new Shuffles();
-  private final Ring ring = new Ring();
+  private final DiskSpace disks = new DiskSpace();
   private final Attendance attendance;
   private final Exclusions exclusions;
-  private final Bench bench;
-  private final Rests rests;
-  private long fetchFailures;
+  private final Map<String, Instant> excludedUntil = new HashMap<>();
   private int homeWorkers = Integer.MAX_VALUE;
   private long smallRunBytes = Long.MAX_VALUE;
 
@@ -43,8 +41,7 @@ public final class Roster extends SparkListener {
     this.partitions = partitions;
     attendance = new Attendance(clock);
     exclusions = new Exclusions(clock);
-    bench = new Bench(clock, exclusions);
-    rests = new Rests(clock);
+    this.clock = clock;
   }
 
   /**
@@ -63,7 +60,6 @@ public final class Roster extends SparkListener {
   /** Notes that an executor is ready, and has its cache in that folder of its host. */
   public synchronized void introduce(String executor, String cache) {
     attendance.introduce(executor, cache);
-    rests.busy(executor);
   }
 
   /**
@@ -79,37 +75,55 @@ public final class Roster extends SparkListener {
     return homes().turnout();
   }
 
-  /** Notes a sign of life, unless it comes from an executor that was given up. */
-  public synchronized void heard(String executor, long freeBytes) {
-    if (attendance.isIntroduced(executor)) {
-      silences.heard(executor);
-      shuffles.hasFree(executor, freeBytes);
+  /** Returns whether an executor has been introduced, and not removed since. */
+  public synchronized boolean isAlive(String executor) {
+    return attendance.isIntroduced(executor);
+  }
+
+  /** Notes the room on an executor's disk, unless that executor was given up. */
+  public synchronized void hasFree(String executor, long bytes) {
+    if (isAlive(executor)) {
+      disks.hasFree(executor, bytes);
     }
   }
 
-  /**
-   * Returns how long an executor that has just been heard may put off its next pulse. Only one that
-   * no small run depends on may do so. A task does not shorten that time, since the executor may
-   * hear of it late, or kill it before our code learns of it.
-   */
-  public synchronized Duration restFor(String executor, boolean isBusy) {
-    if (!attendance.isIntroduced(executor)) {
-      return Duration.ZERO;
-    } else if (isBusy) {
-      rests.busy(executor);
-    }
-    if (!rests.isEarnedBy(executor) || homes().dependOn(executor)) {
-      return Duration.ZERO;
-    }
-    silences.rests(executor, Rests.LENGTH);
-    return Rests.LENGTH;
+  /** Returns whether an executor caches state, or may have to before long. */
+  public synchronized boolean cachesState(String executor) {
+    return stock.isEmpty() || homes().dependOn(executor);
   }
 
   @Override
-  public synchronized void onTaskStart(SparkListenerTaskStart event) {
-    String executor = event.taskInfo().executorId();
-    if (attendance.isIntroduced(executor)) {
-      rests.busy(executor);
+  public Duration oldestWorkflow() {
+    return workInProgress.oldest();
+  }
+
+  @Override
+  public synchronized boolean needs(String executor) {
+    return workInProgress.leavesHomes() || homes().dependOn(executor);
+  }
+
+  @Override
+  public synchronized void exclude(String executor, String reason, Instant until) {
+    if (attendance.executors().contains(executor)) {
+      excludedUntil.put(executor, until);
+      // The only executor goes on getting tasks.
+      if (attendance.executors().size() > 1) {
+        exclusions.benched(executor, reason, until);
+      }
+    }
+  }
+
+  @Override
+  public synchronized Set<String> excluded() {
+    refresh();
+    return benched;
+  }
+
+  /** Spark's own exclusion lasts only as long as the stage, so it is reported but moves no lane. */
+  @Override
+  public synchronized void onExecutorExcludedForStage(SparkListenerExecutorExcludedForStage event) {
+    if (attendance.executors().contains(event.executorId())) {
+      exclusions.benched(event.executorId(), "several tasks of one stage failed", clock.instant());
     }
   }
 
@@ -122,67 +136,31 @@ public final class Roster extends SparkListener {
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
     attendance.remove(event.executorId());
-    ring.remove(event.executorId());
-    silences.forget(event.executorId());
-    shuffles.forget(event.executorId());
-    bench.forget(event.executorId());
-    rests.forget(event.executorId());
+    disks.forget(event.executorId());
+    excludedUntil.remove(event.executorId());
     exclusions.lost(event.executorId(), event.reason());
-  }
-
-  @Override
-  public synchronized void onTaskEnd(SparkListenerTaskEnd event) {
-    if (event.reason() instanceof FetchFailed) {
-      fetchFailures++;
-    }
-    if (attendance.executors().contains(event.taskInfo().executorId())) {
-      bench.judge(event.taskInfo(), event.reason(), attendance.executors());
-    }
-  }
-
-  public Silences silences() {
-    return silences;
-  }
-
-  public Rests rests() {
-    return rests;
   }
 
   public Exclusions exclusions() {
     return exclusions;
   }
 
-  public Stakes stakes() {
-    return stakes;
+  public WorkInProgress workInProgress() {
+    return workInProgress;
   }
 
-  public Shuffles shuffles() {
-    return shuffles;
-  }
-
-  public Ring ring() {
-    return ring;
+  public DiskSpace disks() {
+    return disks;
   }
 
   public Stock stock() {
     return stock;
   }
 
-  /** Returns the executors that are to get no tasks for now. */
-  public synchronized Set<String> benched() {
-    refresh();
-    return benched;
-  }
-
   /** Returns the files that an executor should hold, or none if it has been told already. */
   public synchronized Stock.Share newsFor(String executor) {
     // Or the homes would be worked out again for each executor that joins a new application.
     return stock.isEmpty() ? Stock.Share.NONE : stock.newsFor(executor, homes());
-  }
-
-  /** Returns how many attempts have found their input lost. */
-  public synchronized long fetchFailures() {
-    return fetchFailures;
   }
 
   /** Returns the cores of the executors that are here. */
@@ -227,12 +205,17 @@ public final class Roster extends SparkListener {
   /**
    * Returns the locations where Spark should run a lane's task now. Spark prefers an executor to a
    * host, so the understudy gets only twins, and tasks that cannot wait for their home.
+   *
+   * <p>Spark is set to wait for an executor, but not for a host. So while the homes are crowded,
+   * only a host is named, and any idle core takes the task at once.
    */
   public synchronized List<String> home(int lane, int lanes) {
     Homes places = placesFor(lanes);
+    List<String> understudy =
+        workInProgress.crowdsHomes() ? List.of() : places.understudy(lane, lanes);
     return Stream.concat(
             places.executors(lane, lanes).stream().map(this::locationOf),
-            places.understudy(lane, lanes).stream().map(attendance::hostOf))
+            understudy.stream().map(attendance::hostOf))
         .toList();
   }
 
@@ -256,7 +239,8 @@ public final class Roster extends SparkListener {
   }
 
   private String locationOf(String executor) {
-    return "executor_" + attendance.hostOf(executor) + "_" + executor;
+    String host = attendance.hostOf(executor);
+    return workInProgress.crowdsHomes() ? host : "executor_" + host + "_" + executor;
   }
 
   private Sidelines sidelines() {
@@ -294,7 +278,9 @@ public final class Roster extends SparkListener {
   }
 
   private void refresh() {
-    Set<String> seated = bench.executors();
+    Instant now = clock.instant();
+    excludedUntil.values().removeIf(until -> until.isBefore(now));
+    Set<String> seated = Set.copyOf(excludedUntil.keySet());
     // If there are no others, a poor executor is better than none.
     Set<String> benchedNow = seated.size() < attendance.executors().size() ? seated : Set.of();
     if (attendance.update() || !benchedNow.equals(benched)) {

@@ -1,17 +1,20 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.spark.exchange.HopChoices;
 import dev.deltaforge.spark.placement.Arrivals;
 import dev.deltaforge.spark.placement.Roster;
-import dev.deltaforge.spark.worker.WorkerPlugin;
+import dev.deltaforge.spark.spi.ClusterManager;
+import dev.deltaforge.spark.worker.DriverSide;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.ServiceLoader;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkContext$;
+import org.apache.spark.SparkEnv;
 
 /** One Spark application, from when it has its executors until it is stopped or killed. */
 final class Application implements AutoCloseable {
@@ -22,27 +25,28 @@ final class Application implements AutoCloseable {
   private static final Duration BETWEEN_TURNOUTS = Duration.ofMillis(200);
 
   private final SparkContext spark;
-  private final Roster roster;
-  private final Supervisor supervisor;
-  private final Roaming roaming;
+  private final SparkConf conf;
+  private final SparkEnv environment = SparkEnv.get();
+  private final Roster roster = DriverSide.current().roster();
+  private final HopChoices hopChoices = DriverSide.current().hopChoices();
   private final Semaphore backgroundTurn = new Semaphore(1, true);
 
   private Application(SparkContext spark) {
     this.spark = spark;
-    roster = WorkerPlugin.roster(spark);
-    supervisor = new Supervisor(spark, roster);
-    spark.addSparkListener(new NeedlessAttempts(spark, roster));
+    conf = spark.getConf();
     spark.addSparkListener(new FailureLog());
-    roaming = new Roaming(spark.conf());
   }
 
-  static Application start(SparkConf conf, int homeWorkers) {
-    boolean standalone = conf.get("spark.master").startsWith("spark://");
+  static Application start(SparkConf settings, int homeWorkers) {
+    SparkConf conf = settings.clone();
+    Optional<ClusterManager> manager =
+        ServiceLoader.load(ClusterManager.class).stream()
+            .map(ServiceLoader.Provider::get)
+            .filter(adapter -> adapter.manages(conf.get("spark.master")))
+            .findFirst();
     SparkContext spark;
     try {
-      if (standalone) {
-        Masters.awaitLeader(conf);
-      }
+      manager.ifPresent(adapter -> adapter.prepare(conf));
       spark = new SparkContext(conf);
     } catch (Exception e) {
       throw new DeltaForgeException(
@@ -51,16 +55,11 @@ final class Application implements AutoCloseable {
               .formatted(conf.get("spark.master"), e.getMessage()),
           e);
     }
-    InlineBroadcasts.install(spark);
-    HomeRetries.install(spark);
-    if (spark.ui().isEmpty() && spark.statusStore().listener().isDefined()) {
-      // It keeps a record of every task, which only the web pages show.
-      spark.removeSparkListener(spark.statusStore().listener().get());
-    }
     Application application = new Application(spark);
     application.roster.limitHomes(homeWorkers, Settings.smallRunBytes(conf));
-    application.awaitExecutors(
-        standalone ? Optional.of(Registration.watch(spark, application.roster)) : Optional.empty());
+    ClusterOffer offer = new ClusterOffer(application.roster);
+    manager.ifPresent(adapter -> adapter.watch(spark, offer));
+    application.awaitExecutors(offer);
     return application;
   }
 
@@ -72,8 +71,12 @@ final class Application implements AutoCloseable {
     return roster;
   }
 
-  Roaming roaming() {
-    return roaming;
+  SparkConf conf() {
+    return conf;
+  }
+
+  HopChoices hopChoices() {
+    return hopChoices;
   }
 
   /** Background workflows take turns stage by stage, or together they would fill every core. */
@@ -89,33 +92,33 @@ final class Application implements AutoCloseable {
         """
         Spark at %s gives no executor. Nothing was published. Check that workers are up, that \
         each offers %s of memory, and that no other application holds their cores."""
-            .formatted(spark.master(), spark.conf().get("spark.executor.memory")));
+            .formatted(spark.master(), conf.get("spark.executor.memory")));
   }
 
   /** Waits also if another thread began to stop it, since a process can have only one. */
   @Override
   public void close() {
-    supervisor.close();
+
     spark.stop();
     long deadline = System.nanoTime() + LONGEST_STOP.toNanos();
-    while (SparkContext$.MODULE$.getActive().contains(spark) && System.nanoTime() - deadline < 0) {
+    while (SparkEnv.get() == environment && System.nanoTime() - deadline < 0) {
       LockSupport.parkNanos(POLL.toNanos());
     }
   }
 
   /** A run that starts without the homes finds cold caches, so let them come. */
-  private void awaitExecutors(Optional<Registration> master) {
+  private void awaitExecutors(ClusterOffer offer) {
     Arrivals ofHomes = new Arrivals();
     Arrivals ofAll = new Arrivals();
     long start = System.nanoTime();
     while (!spark.isStopped() && !Thread.currentThread().isInterrupted()) {
       Duration waited = Duration.ofNanos(System.nanoTime() - start);
-      if (master.filter(Registration::knowsHomes).isPresent()) {
+      if (offer.namesWorkers()) {
         if (!ofHomes.areAwaited(waited, roster.turnout())) {
           break;
         }
         LockSupport.parkNanos(BETWEEN_TURNOUTS.toNanos());
-      } else if (ofAll.areAwaited(waited, roster.cores(), expectedCores(master))) {
+      } else if (ofAll.areAwaited(waited, roster.cores(), expectedCores(offer))) {
         LockSupport.parkNanos(POLL.toNanos());
       } else {
         break;
@@ -126,9 +129,8 @@ final class Application implements AutoCloseable {
     }
   }
 
-  private int expectedCores(Optional<Registration> master) {
-    int offered =
-        master.map(Registration::clusterCores).orElse(spark.isLocal() ? 1 : Integer.MAX_VALUE);
-    return Math.min(offered, spark.conf().getInt("spark.cores.max", Integer.MAX_VALUE));
+  private int expectedCores(ClusterOffer offer) {
+    int offered = spark.isLocal() ? 1 : offer.cores();
+    return Math.min(offered, conf.getInt("spark.cores.max", Integer.MAX_VALUE));
   }
 }

@@ -2,6 +2,7 @@ package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.WorkflowStatus;
+import dev.deltaforge.spark.exchange.StageEnd;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -16,6 +17,7 @@ import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.StageInfo;
 import org.apache.spark.scheduler.TaskInfo;
+import org.apache.spark.storage.RDDInfo;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Counts and times the attempts that Spark starts for one group of jobs. Thread-safe. */
@@ -33,7 +35,7 @@ final class Launches extends SparkListener {
   /** By Spark's stage ids, which are new when a later job makes lost output again. */
   private final Map<Integer, Launched> stages = new HashMap<>();
 
-  private final Map<Object, Launched> byShuffle = new HashMap<>();
+  private final Map<Integer, Launched> byRdd = new HashMap<>();
   private long repeats;
   private int jobsEnded;
   private long regular;
@@ -49,10 +51,12 @@ final class Launches extends SparkListener {
       jobs.add(job.jobId());
       String name = job.properties().getProperty("spark.job.description");
       for (StageInfo stage : CollectionConverters.asJava(job.stageInfos())) {
-        stages.put(
-            stage.stageId(),
-            byShuffle.computeIfAbsent(
-                stage.shuffleDepId(), first -> new Launched(name, new BitSet())));
+        RDDInfo tasks = stage.rddInfos().head();
+        if (!tasks.name().equals(StageEnd.NAME)) {
+          stages.put(
+              stage.stageId(),
+              byRdd.computeIfAbsent(tasks.id(), first -> new Launched(name, new BitSet())));
+        }
       }
     }
   }

@@ -4,10 +4,9 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.spark.cache.CacheSettings;
-import dev.deltaforge.spark.exchange.ParcelShuffle;
-import dev.deltaforge.spark.exchange.Replication;
 import dev.deltaforge.spark.exchange.Routing;
 import dev.deltaforge.spark.placement.HomeCount;
+import dev.deltaforge.spark.spi.ShufflePlugin;
 import dev.deltaforge.spark.worker.Faults;
 import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
@@ -16,52 +15,72 @@ import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Properties;
+import java.util.ServiceLoader;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
 
-/** Spark's settings: ours, then those in {@code spark-defaults.conf}, then system properties. */
+/**
+ * Spark's settings: ours, then the shuffle plug-in's, then those in {@code spark-defaults.conf},
+ * then system properties.
+ */
 final class Settings {
+  private static final String SHUFFLE_PLUGIN = "spark.deltaforge.shufflePlugin";
+
   private Settings() {}
 
+  /** Returns the user's settings. */
   static SparkConf load() {
     SparkConf conf = new SparkConf(true);
-    Properties settings = new Properties();
     String folder = System.getenv("SPARK_CONF_DIR");
     Path file = folder == null ? null : Path.of(folder, "spark-defaults.conf");
-    try (InputStream ours = Settings.class.getResourceAsStream("defaults.conf")) {
-      settings.load(ours);
-      if (file != null && Files.exists(file)) {
-        settings.load(new StringReader(Files.readString(file)));
+    if (file != null && Files.exists(file)) {
+      try {
+        fillGaps(conf, Files.readString(file));
+      } catch (IOException e) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE, "Cannot read Spark's settings in %s: %s.".formatted(file, e), e);
       }
-    } catch (IOException e) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "Cannot read Spark's settings in %s: %s.".formatted(file, e), e);
     }
-    settings.forEach((key, value) -> conf.setIfMissing((String) key, ((String) value).strip()));
     return conf;
+  }
+
+  /** Adds our defaults to {@code conf}, and returns it. */
+  static SparkConf withDefaults(SparkConf conf) {
+    try (InputStream ours = Settings.class.getResourceAsStream("defaults.conf")) {
+      fillGaps(conf, new String(ours.readAllBytes(), StandardCharsets.UTF_8));
+      return conf;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns {@code settings}, completed for an application that works on {@code store}. */
   static SparkConf forApplication(SparkConf settings, String masterUrl, Store store) {
     SparkConf conf = settings.clone().setAppName("deltaforge-" + store.id());
     WorkerPlugin.install(conf, store.storage().location(), store.id(), store.partitions());
-    ParcelShuffle.install(conf);
+    Optional<ShufflePlugin> plugin = shufflePlugin(conf);
+    plugin.ifPresent(chosen -> chosen.install(conf));
+    withDefaults(conf);
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.
       String threads = masterUrl.equals("local") ? "1" : masterUrl.replaceAll("local\\[|]", "");
       conf.setIfMissing("spark.driver.host", "127.0.0.1");
+      // There is no other executor to retry on.
+      conf.set("spark.excludeOnFailure.taskAndStage.enabled", "false");
       return conf.setMaster("local[%s,%s]".formatted(threads, conf.get("spark.task.maxFailures")));
     }
     if (conf.getBoolean("spark.deltaforge.ship", true)) {
-      conf.set("spark.jars", ownJars() + "," + conf.get("spark.jars", ""));
+      conf.set("spark.jars", ownJars(plugin) + "," + conf.get("spark.jars", ""));
     }
     return conf.setMaster(masterUrl);
   }
@@ -69,10 +88,7 @@ final class Settings {
   static Routing routing(SparkConf conf) {
     return new Routing(
         conf.getSizeAsBytes("spark.deltaforge.exchange.driverBytes"),
-        Integer.parseInt(conf.get("spark.deltaforge.exchange.directPeers")),
-        new Replication(
-            Duration.ofMillis(conf.getTimeAsMs("spark.deltaforge.exchange.replicateAfter")),
-            conf.getSizeAsBytes("spark.deltaforge.exchange.replicateAbove")));
+        Integer.parseInt(conf.get("spark.deltaforge.exchange.directPeers")));
   }
 
   static HomeCount homeCount(SparkConf conf) {
@@ -98,16 +114,38 @@ final class Settings {
         conf.getDouble("spark.deltaforge.faults.twin", 0));
   }
 
+  private static void fillGaps(SparkConf conf, String properties) throws IOException {
+    Properties settings = new Properties();
+    settings.load(new StringReader(properties));
+    settings.forEach((key, value) -> conf.setIfMissing((String) key, ((String) value).strip()));
+  }
+
+  private static Optional<ShufflePlugin> shufflePlugin(SparkConf conf) {
+    if (!conf.getBoolean(SHUFFLE_PLUGIN, false)) {
+      return Optional.empty();
+    }
+    Optional<ShufflePlugin> plugin = ServiceLoader.load(ShufflePlugin.class).findFirst();
+    if (plugin.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "%s is on, but deltaforge-spark-shuffle is not on the class path. Add it, or set that to false."
+              .formatted(SHUFFLE_PLUGIN));
+    }
+    return plugin;
+  }
+
   /** Returns the jars that tasks need, and that a plain installation of Spark lacks. */
-  private static String ownJars() {
-    return Stream.of(
+  private static String ownJars(Optional<ShufflePlugin> plugin) {
+    Stream<Class<?>> always =
+        Stream.of(
             Job.class,
             Store.class,
             Task.class,
             Settings.class,
             Hashing.class,
             ClassReader.class,
-            ClassNode.class)
+            ClassNode.class);
+    return Stream.concat(always, plugin.map(Object::getClass).stream())
         .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString())
         .collect(Collectors.joining(","));
   }

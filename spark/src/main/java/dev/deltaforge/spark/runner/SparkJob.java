@@ -1,19 +1,22 @@
 package dev.deltaforge.spark.runner;
 
-import dev.deltaforge.spark.exchange.Output;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.io.Serializable;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.apache.spark.MapOutputTracker;
-import org.apache.spark.MapOutputTrackerMaster;
+import java.util.stream.IntStream;
 import org.apache.spark.SimpleFutureAction;
-import org.apache.spark.SparkContext;
+import org.apache.spark.rdd.RDD;
 import org.slf4j.LoggerFactory;
+import scala.Function1;
+import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.FutureConverters;
+import scala.runtime.BoxedUnit;
 
 /**
  * The Spark job that makes one stage's output.
@@ -28,24 +31,26 @@ final class SparkJob {
 
   private final Application application;
   private final String stage;
-  private final Output output;
-  private final long fetchFailuresBefore;
+
   private final SimpleFutureAction<?> action;
   private final CompletableFuture<?> end;
 
-  /** Submits it. */
-  SparkJob(Application application, String group, String stage, Output output) {
+  /** A task has done all its work by the time that its iterator exists. */
+  private record Ignore<T>()
+      implements Function1<scala.collection.Iterator<T>, Object>, Serializable {
+    @Override
+    public Object apply(scala.collection.Iterator<T> nothing) {
+      return null;
+    }
+  }
+
+  /** Submits it, with the local properties of this thread. */
+  SparkJob(Application application, String group, String stage, RDD<?> tasks) {
     this.application = application;
     this.stage = stage;
-    this.output = output;
-    SparkContext spark = application.spark();
-    spark.setJobGroup(group, stage, true);
-    // Or Spark walks the stack to name the job.
-    spark.setCallSite(stage);
-    fetchFailuresBefore = application.roster().fetchFailures();
-    checkInputCanBeMade();
+    application.spark().setJobGroup(group, stage, true);
     try {
-      action = spark.submitMapStage(output.shuffle());
+      action = submit(tasks);
     } catch (IllegalStateException e) {
       throw failure(e);
     }
@@ -62,9 +67,7 @@ final class SparkJob {
     try {
       while (!endsWithin(POLL)) {
         check.run();
-        if (application.roster().fetchFailures() > fetchFailuresBefore) {
-          checkInputCanBeMade();
-        }
+
         if (application.roster().cores() > 0) {
           lastStaffed = System.nanoTime();
         } else if (System.nanoTime() - lastStaffed > LONGEST_WITHOUT_EXECUTORS.toNanos()) {
@@ -83,16 +86,17 @@ final class SparkJob {
     }
   }
 
-  private void checkInputCanBeMade() {
-    MapOutputTracker tracker = application.spark().env().mapOutputTracker();
-    if (!output.canBeMade((MapOutputTrackerMaster) tracker)) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          """
-          Stage '%s' lost its input with a worker, and there was too little disk to keep what \
-          it was made from. Nothing was published; run again."""
-              .formatted(stage));
-    }
+  private static <T> SimpleFutureAction<?> submit(RDD<T> tasks) {
+    List<Object> all =
+        IntStream.range(0, tasks.getNumPartitions()).<Object>mapToObj(i -> i).toList();
+    return tasks
+        .context()
+        .submitJob(
+            tasks,
+            new Ignore<T>(),
+            CollectionConverters.asScala(all).toList(),
+            (task, result) -> BoxedUnit.UNIT,
+            () -> null);
   }
 
   private boolean endsWithin(Duration time) throws ExecutionException, InterruptedException {

@@ -12,26 +12,9 @@ import org.apache.spark.SparkConf;
 
 /** Offers Spark to the rest of DeltaForge. */
 public final class SparkProvider implements RunnerProvider {
-  /** A process can have only one Spark context, so a connection waits for a rehearsal to end. */
-  private static final Object REHEARSAL = new Object();
-
-  private static boolean isWarm;
-
-  @Override
-  public void rehearse(Store store) {
-    synchronized (REHEARSAL) {
-      if (!isWarm) {
-        isWarm = true;
-        Rehearsal.run(store, Settings.load());
-      }
-    }
-  }
-
   @Override
   public Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget) {
-    synchronized (REHEARSAL) {
-      isWarm = true;
-    }
+
     SparkConf settings = Settings.load();
     recordBudget.ifPresent(
         time -> settings.set(WorkerPlugin.RECORD_BUDGET, time.toMillis() + "ms"));
@@ -40,6 +23,7 @@ public final class SparkProvider implements RunnerProvider {
 
   @Override
   public FileSystem cached(Store store) {
-    return CacheSettings.of(Settings.load()).wrap(store.storage(), store.id());
+    return CacheSettings.of(Settings.withDefaults(Settings.load()))
+        .wrap(store.storage(), store.id());
   }
 }

@@ -10,6 +10,7 @@ import dev.deltaforge.spark.exchange.Exchange;
 import dev.deltaforge.spark.exchange.Output;
 import dev.deltaforge.spark.exchange.Routing;
 import dev.deltaforge.spark.placement.Roster;
+import dev.deltaforge.spark.spi.RunnerState;
 import dev.deltaforge.spark.worker.Outcome;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.spark.worker.StageWork;
@@ -17,6 +18,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.PoisonRecordException;
 import java.io.Serializable;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +32,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.util.CollectionAccumulator;
 
 /**
- * Runs each stage as a Spark job that ends in a shuffle, and gets the results by an accumulator.
+ * Runs each stage as a Spark job, and gets the results by an accumulator.
  *
  * <p>An accumulator hears from every attempt that finishes, so only each task's first outcome
  * counts. Spark may later rerun a task to remake lost output: its files are then named by nobody,
@@ -45,11 +47,13 @@ final class SparkWorkflow implements Workflow {
   private final int lanes;
   private final Reads reads;
   private final boolean isBackground;
+  private final boolean isLarge;
   private final Routing routing;
   private final Exchange exchange;
   private final String group = UUID.randomUUID().toString();
   private final Launches launches = new Launches(group);
   private final Instant opened = Instant.now();
+  private final List<Long> stageIds = new ArrayList<>();
 
   /** The outcomes of the finished stages, to which reruns still add. */
   private final List<CollectionAccumulator<? extends Outcome<?>>> finished = new ArrayList<>();
@@ -70,27 +74,21 @@ final class SparkWorkflow implements Workflow {
     this.reads = reads;
     spark = application.spark();
     Roster roster = application.roster();
-    boolean isLarge = roster.roams(lanes);
-    Routing usual = Settings.routing(spark.conf());
-    routing = isLarge ? usual.forLargeRun() : usual;
+    isLarge = roster.roams(lanes);
+    routing = Settings.routing(application.conf());
     int lanesPerHome = isBackground ? 1 : roster.lanesPerHome(lanes);
     exchange =
         new Exchange(
             spark,
             lanes,
             lanesPerHome,
-            routing,
             isBackground ? roster::sideline : lane -> roster.home(lane, lanes),
-            application.roster().shuffles());
+            roster.disks());
     spark.addSparkListener(launches);
-    application.roster().stakes().began(this);
     // A run must not wait for a home that background work holds.
-    if (isBackground ? roster.crowdsHomes(lanes) : isLarge) {
-      application.roaming().began(this);
-    }
-    if (isBackground || isLarge) {
-      application.roster().rests().largeRunBegan(this);
-    }
+    roster
+        .workInProgress()
+        .began(this, isBackground || isLarge, isBackground ? roster.crowdsHomes(lanes) : isLarge);
   }
 
   @Override
@@ -131,8 +129,12 @@ final class SparkWorkflow implements Workflow {
     SparkJob running;
     try {
       spark.register(outcomes);
+      stageIds.add(outcomes.id());
+      application.hopChoices().open(outcomes.id());
+      describeJob(stage.name());
       output = exchange.plan(stage, work(stage, outcomes));
-      running = new SparkJob(application, group, stage.name(), output);
+      running =
+          new SparkJob(application, group, stage.name(), output.job(() -> lastHostOf(outcomes)));
     } catch (IllegalStateException e) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
@@ -162,7 +164,7 @@ final class SparkWorkflow implements Workflow {
     }
     blocks += firsts.values().stream().mapToLong(Outcome.Done::blocks).sum();
     exchange.sent(
-        output, stage.sendsTo(), firsts.values().stream().map(Outcome.Done::traffic).toList());
+        output, stage.sendsTo(), firsts.values().stream().map(Outcome.Done::sent).toList());
     return stage.tasks().stream().map(task -> firsts.get(task.lane()).result()).toList();
   }
 
@@ -189,11 +191,27 @@ final class SparkWorkflow implements Workflow {
   @Override
   public void close() {
     statusAtClose = status();
-    application.roster().stakes().ended(this);
-    application.roaming().ended(this);
-    application.roster().rests().runEnded(this);
+    application.roster().workInProgress().ended(this);
+    stageIds.forEach(application.hopChoices()::close);
     spark.removeSparkListener(launches);
     exchange.close();
+  }
+
+  private void describeJob(String stage) {
+    // Or Spark walks the stack to name each RDD and job.
+    spark.setCallSite(stage);
+    spark.setLocalProperty("callSite.long", stage);
+    spark.setLocalProperty(
+        RunnerState.WORKFLOW_MILLIS, "" + Duration.between(opened, Instant.now()).toMillis());
+    spark.setLocalProperty(RunnerState.WORKFLOW_IS_LARGE, "" + isLarge);
+  }
+
+  /** The executor that finished last has a free core, and was alive a moment ago. */
+  private static <R> List<String> lastHostOf(CollectionAccumulator<Outcome<R>> outcomes) {
+    List<Outcome<R>> all = outcomes.value();
+    return !all.isEmpty() && all.get(all.size() - 1) instanceof Outcome.Done<R> done
+        ? List.of(done.host())
+        : List.of();
   }
 
   private <R extends Serializable> StageWork<R> work(
@@ -202,10 +220,11 @@ final class SparkWorkflow implements Workflow {
         job,
         lanes,
         List.copyOf(stage.sendsTo()),
-        routing.driverBytesOfEach(stage.tasks().size()),
+        stage.tasks().size(),
+        routing,
         application.roster().tasksPerHeap(),
         reads,
-        Settings.faults(spark.conf()),
+        Settings.faults(application.conf()),
         outcomes);
   }
 

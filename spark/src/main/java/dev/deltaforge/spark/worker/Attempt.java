@@ -5,6 +5,7 @@ import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.spark.exchange.Outbox;
+import dev.deltaforge.spark.host.Scratch;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
@@ -43,12 +44,12 @@ record Attempt(
 
   @Override
   public Path scratch() {
-    return site.scratch();
+    return Scratch.current();
   }
 
   @Override
   public void checkWanted() {
-    spark.killTaskIfInterrupted();
+    SparkCalls.endIfKilled(spark);
   }
 
   @Override

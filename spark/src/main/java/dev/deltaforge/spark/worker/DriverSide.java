@@ -1,70 +1,82 @@
 package dev.deltaforge.spark.worker;
 
-import dev.deltaforge.spark.fetch.Peer;
+import dev.deltaforge.spark.exchange.HopChoices;
 import dev.deltaforge.spark.placement.Roster;
-import dev.deltaforge.spark.placement.Silences;
-import java.time.Duration;
+import java.io.Serializable;
 import java.time.InstantSource;
 import java.util.Map;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.scheduler.TaskSchedulerImpl;
-import org.apache.spark.util.Utils;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
 
-/** The other end of every executor's {@link Pulse}: tells the roster, and answers from it. */
-final class DriverSide implements DriverPlugin {
+/** Answers the executors' questions, and keeps what the driver knows of them. */
+public final class DriverSide implements DriverPlugin {
+  private static volatile DriverSide current;
+
+  private final HopChoices hopChoices = new HopChoices();
   private Roster roster;
   private MapAttempts mapAttempts;
   private Turns turns;
+
+  DriverSide() {}
+
+  /** Returns that of the newest application, of which a process has one at a time. */
+  public static DriverSide current() {
+    return current;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public HopChoices hopChoices() {
+    return hopChoices;
+  }
 
   @Override
   public Map<String, String> init(SparkContext spark, PluginContext context) {
     roster =
         new Roster(
             InstantSource.system(), Integer.parseInt(context.conf().get(WorkerPlugin.PARTITIONS)));
+    // The roster may hear of a death only after the retry has begun, which then waits for the news.
+    mapAttempts = new MapAttempts(roster::isAlive);
+    turns = new Turns(roster::isAlive);
     spark.addSparkListener(roster);
-    // Unlike the roster, the scheduler knows of a loss before it starts the retry.
-    mapAttempts =
-        new MapAttempts(id -> ((TaskSchedulerImpl) spark.taskScheduler()).isExecutorAlive(id));
-    turns =
-        new Turns(
-            id ->
-                ((TaskSchedulerImpl) spark.taskScheduler())
-                    .taskIdToTaskSetManager()
-                    .containsKey(id));
+    spark.addSparkListener(
+        new SparkListener() {
+          @Override
+          public void onTaskEnd(SparkListenerTaskEnd end) {
+            turns.ended(end.taskInfo().taskId());
+          }
+        });
+    current = this;
     return Map.of();
   }
 
   @Override
   public Object receive(Object message) {
-    if (message instanceof Pulse.Introduction first) {
+    Serializable answer = answer(message);
+    return answer == null ? null : SparkCalls.serialize(answer);
+  }
+
+  private Serializable answer(Object message) {
+    if (message instanceof Upkeep.Introduction first) {
       roster.introduce(first.executor(), first.cache());
       return null;
-    }
-    if (message instanceof Peer peer) {
-      roster.ring().add(peer);
-      return null;
-    }
-    if (message instanceof MapAttempts.Report report) {
-      MapAttempts.Briefing briefing = mapAttempts.receive(report);
-      return briefing == null ? null : Utils.serialize(briefing);
-    }
-    if (message instanceof Turns.Request request) {
+    } else if (message instanceof MapAttempts.Report report) {
+      return mapAttempts.receive(report);
+    } else if (message instanceof Turns.Request request) {
       return turns.grant(request);
+    } else if (message instanceof HopChoices.Proposal proposal) {
+      return hopChoices.decide(proposal);
     }
-    Pulse.Beat beat = (Pulse.Beat) message;
-    String executor = beat.executor();
-    roster.heard(executor, beat.freeBytes());
-    // Twice the driver's, whose verdict on a frozen peer should come first.
-    Duration patience = Silences.patience(roster.stakes().oldest()).multipliedBy(2);
-    return Utils.serialize(
-        new Pulse.Answer(
-            patience,
-            roster.restFor(executor, beat.isBusy()),
-            roster.newsFor(executor),
-            roster.shuffles().dropped(beat.shuffles()),
-            roster.ring().helpersOf(executor, roster.benched()),
-            roster.ring().departed(beat.awaited())));
+    Upkeep.Question question = (Upkeep.Question) message;
+    String executor = question.executor();
+    roster.hasFree(executor, question.freeBytes());
+    return new Upkeep.Answer(
+        roster.newsFor(executor),
+        roster.cachesState(executor) ? Upkeep.PERIOD : Upkeep.IDLE_PERIOD);
   }
 }

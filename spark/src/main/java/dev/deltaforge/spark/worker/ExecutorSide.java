@@ -1,10 +1,11 @@
 package dev.deltaforge.spark.worker;
 
 import dev.deltaforge.spark.cache.CacheSettings;
-import dev.deltaforge.spark.fetch.Fetching;
+import dev.deltaforge.spark.host.Scratch;
 import dev.deltaforge.store.sorted.NativeCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.SparkConf;
@@ -16,17 +17,15 @@ import org.apache.spark.api.plugin.PluginContext;
 final class ExecutorSide implements ExecutorPlugin {
   private Site site;
   private Warmer warmer;
-  private Fetching fetching;
-  private Pulse pulse;
+  private Upkeep upkeep;
+  private Path scratch;
 
   @Override
   public void init(PluginContext context, Map<String, String> fromDriver) {
     NativeCode.load();
     WorkerPlugin.loadLogContext();
     SparkConf conf = context.conf();
-    fetching = Fetching.open();
-    boolean isLocalMode = context.executorID().equals("driver");
-    if (!isLocalMode) {
+    if (!context.executorID().equals("driver")) {
       OptimizingCompiler.skip(conf.get("spark.deltaforge.unoptimized"));
     }
     CacheSettings cache = CacheSettings.of(conf);
@@ -34,21 +33,19 @@ final class ExecutorSide implements ExecutorPlugin {
     // A storage's client takes seconds to load. If this fails, the first task says why.
     CompletableFuture.runAsync(site::files);
     try {
-      context.send(new Pulse.Introduction(context.executorID(), cache.folder().toString()));
-      if (!isLocalMode) {
-        context.send(fetching.self());
-      }
+      scratch = Scratch.create(conf);
+      context.send(new Upkeep.Introduction(context.executorID(), cache.folder().toString()));
+
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     warmer = new Warmer(site);
-    pulse = new Pulse(context, site, warmer, fetching);
+    upkeep = new Upkeep(site, warmer, scratch);
   }
 
   @Override
   public void onTaskStart() {
     warmer.taskStarted();
-    pulse.taskStarted();
   }
 
   @Override
@@ -63,9 +60,9 @@ final class ExecutorSide implements ExecutorPlugin {
 
   @Override
   public void shutdown() {
-    pulse.close();
-    fetching.close();
+    upkeep.close();
     warmer.close();
     site.close();
+    Scratch.delete(scratch.toFile());
   }
 }

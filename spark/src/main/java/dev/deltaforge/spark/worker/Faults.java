@@ -47,7 +47,7 @@ public record Faults(double failShare, double twinShare) implements Serializable
       while (!attempt.isInterrupted() && System.nanoTime() < end) {
         LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
       }
-      attempt.killTaskIfInterrupted();
+      SparkCalls.endIfKilled(attempt);
     }
   }
 }

@@ -3,13 +3,12 @@ package dev.deltaforge.spark.worker;
 import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.cache.CachedFiles;
+import dev.deltaforge.spark.host.Scratch;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.sorted.LookupCache;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.api.plugin.PluginContext;
 
 /** What the tasks in one executor share, for as long as it lives. Thread-safe. */
@@ -77,13 +76,8 @@ final class Site {
     return storage;
   }
 
-  /** Returns a folder that Spark deletes when the executor ends. */
-  Path scratch() {
-    return SparkEnv.get().blockManager().diskBlockManager().localDirs()[0].toPath();
-  }
-
   Spool spool() {
-    return new Spool(scratch(), spoolBudget);
+    return new Spool(Scratch.current(), spoolBudget);
   }
 
   synchronized void close() {

@@ -6,19 +6,15 @@ import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.engine.watch.Witness;
 import dev.deltaforge.spark.worker.MapAttempts.Briefing;
 import dev.deltaforge.spark.worker.MapAttempts.Range;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.FailedRecord;
 import dev.deltaforge.store.error.PoisonRecordException;
 import java.io.IOException;
-import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.util.Utils;
 import org.slf4j.LoggerFactory;
 
 /** Runs one attempt under {@link Supervision}. It is the executor's end of {@link MapAttempts}. */
@@ -93,12 +89,13 @@ final class SupervisedAttempt implements Witness {
             .conf()
             .getTimeAsMs(
                 WorkerPlugin.RECORD_BUDGET, Supervision.DEFAULT_RECORD_BUDGET.toMillis() + "ms");
-    return new Supervision(Duration.ofMillis(budgetMillis), spark::killTaskIfInterrupted, witness);
+    return new Supervision(
+        Duration.ofMillis(budgetMillis), () -> SparkCalls.endIfKilled(spark), witness);
   }
 
   private void awaitTurn() {
     boolean stoodBy = false;
-    while (!(Boolean) ask(new Turns.Request(id))) {
+    while (!SparkCalls.ask(driver, new Turns.Request(id), Boolean.class)) {
       stoodBy = true;
       pause();
     }
@@ -110,13 +107,12 @@ final class SupervisedAttempt implements Witness {
 
   private void pause() {
     LockSupport.parkNanos(PAUSE.toNanos());
-    spark.killTaskIfInterrupted();
+    SparkCalls.endIfKilled(spark);
   }
 
   private Briefing awaitBriefing() {
     for (int pauses = 0; ; pauses++) {
-      byte[] answer = (byte[]) ask(new MapAttempts.Begins(id));
-      Briefing briefing = Utils.deserialize(answer, Briefing.class.getClassLoader());
+      Briefing briefing = ask(new MapAttempts.Begins(id));
       if (!briefing.waits() || pauses == MOST_PAUSES) {
         return briefing;
       }
@@ -131,15 +127,9 @@ final class SupervisedAttempt implements Witness {
     return range.to();
   }
 
-  private Object ask(Serializable message) {
-    try {
-      return driver.ask(message);
-    } catch (Exception e) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          "A task cannot reach the driver. Nothing was published; run again.",
-          e);
-    }
+  /** Returns once the driver has it. Only {@code Begins} has an answer. */
+  private Briefing ask(MapAttempts.Report report) {
+    return SparkCalls.ask(driver, report, Briefing.class);
   }
 
   private void end(boolean succeeded) {

@@ -3,6 +3,7 @@ package dev.deltaforge.spark.worker;
 import static java.util.stream.Collectors.toSet;
 
 import dev.deltaforge.spark.cache.CachedFiles;
+import dev.deltaforge.spark.host.Daemons;
 import dev.deltaforge.spark.placement.HomeFile;
 import dev.deltaforge.spark.placement.Stock;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -18,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.apache.spark.util.ThreadUtils;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -39,8 +39,7 @@ final class Warmer implements AutoCloseable {
   private static final int RESERVE_REST = 2;
 
   private final Site site;
-  private final ExecutorService threads =
-      ThreadUtils.newDaemonFixedThreadPool(FILES_AT_ONCE, "warmer");
+  private final ExecutorService threads = Daemons.pool("warmer", FILES_AT_ONCE);
   private final AtomicInteger runningTasks = new AtomicInteger();
   private final AtomicInteger newestList = new AtomicInteger();
 
@@ -67,10 +66,6 @@ final class Warmer implements AutoCloseable {
 
   void taskStarted() {
     runningTasks.incrementAndGet();
-  }
-
-  boolean seesTasks() {
-    return runningTasks.get() > 0;
   }
 
   void taskEnded() {

@@ -1,13 +1,10 @@
 package dev.deltaforge.spark.worker;
 
-import dev.deltaforge.spark.placement.Roster;
 import org.apache.logging.log4j.ThreadContext;
 import org.apache.spark.SparkConf;
-import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.SparkPlugin;
-import scala.reflect.ClassTag;
 
 /**
  * Has Spark start our code with its processes: a {@link DriverSide}, and each {@link ExecutorSide}.
@@ -25,11 +22,6 @@ public final class WorkerPlugin implements SparkPlugin {
     String others = conf.contains("spark.plugins") ? "," + conf.get("spark.plugins") : "";
     conf.set("spark.plugins", WorkerPlugin.class.getName() + others);
     conf.set(STORE, location).set(STORE_ID, storeId).set(PARTITIONS, partitions + "");
-  }
-
-  /** Returns the roster of an application in which this is installed. */
-  public static Roster roster(SparkContext spark) {
-    return spark.listenerBus().findListenersByClass(ClassTag.<Roster>apply(Roster.class)).head();
   }
 
   @Override

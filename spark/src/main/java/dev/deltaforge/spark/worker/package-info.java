@@ -1,5 +1,4 @@
 /**
- * What runs in an executor: its lasting resources, its pulse and upkeep, and one attempt of an
- * engine's task.
+ * What runs in an executor: its lasting resources, its upkeep, and one attempt of an engine's task.
  */
 package dev.deltaforge.spark.worker;

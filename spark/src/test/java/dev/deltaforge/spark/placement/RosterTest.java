@@ -2,13 +2,6 @@ package dev.deltaforge.spark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.engine.task.Machines.Excluded;
-import dev.deltaforge.spark.fetch.CutOff;
-import dev.deltaforge.spark.fetch.Holders;
-import dev.deltaforge.spark.fetch.Peer;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -17,22 +10,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.hadoop.hdfs.BlockMissingException;
-import org.apache.spark.ExceptionFailure;
-import org.apache.spark.FetchFailed;
-import org.apache.spark.Success$;
-import org.apache.spark.TaskEndReason;
-import org.apache.spark.TaskState;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
-import org.apache.spark.scheduler.SparkListenerTaskEnd;
-import org.apache.spark.scheduler.SparkListenerTaskStart;
-import org.apache.spark.scheduler.TaskInfo;
-import org.apache.spark.scheduler.TaskLocality;
 import org.apache.spark.scheduler.cluster.ExecutorInfo;
-import org.apache.spark.storage.BlockManagerId;
 import org.junit.jupiter.api.Test;
-import scala.collection.immutable.List$;
 import scala.collection.immutable.Map$;
 
 class RosterTest {
@@ -212,89 +193,6 @@ class RosterTest {
   }
 
   @Test
-  void anExecutorThatIsCutOffIsBenchedAndSoIsOneThatNobodyReaches() {
-    join(40);
-
-    end("1", failure(new CutOff("no helper answered")));
-    assertThat(roster.benched()).containsExactly("1");
-
-    end("3", lostOn("2"));
-    assertThat(roster.benched()).containsExactlyInAnyOrder("1", "2");
-    assertThat(homes(40)).contains("host3").doesNotContain("host1", "host2");
-
-    now = now.plus(Bench.FIRST_TERM).plusSeconds(1);
-    assertThat(homes(40)).contains("host1", "host2");
-  }
-
-  @Test
-  void anExecutorThatReachesNoReplicaOfABlockIsBenchedAtOnce() {
-    join(40);
-
-    end("1", failure(new UncheckedIOException(new BlockMissingException("file", "no node", 0))));
-
-    assertThat(roster.benched()).containsExactly("1");
-  }
-
-  @Test
-  void exclusionsNameTheMachineAndTheReasonForAsLongAsTheyTouchARun() {
-    join(40);
-    Instant start = now;
-    end("1", failure(new CutOff("no helper answered")));
-    leave("2");
-    leave("3");
-    now = now.plusSeconds(1);
-    join("40", "host3", 1);
-
-    assertThat(roster.exclusions().since(start))
-        .containsExactlyInAnyOrder(
-            new Excluded("host1", "could not reach the machines that hold its input", true),
-            new Excluded("host2", "lost its executor: killed", true),
-            new Excluded("host3", "lost its executor: killed", false));
-
-    now = now.plus(Bench.FIRST_TERM);
-    assertThat(roster.exclusions().since(now)).extracting(Excluded::host).containsExactly("host2");
-  }
-
-  @Test
-  void nobodyIsBlamedForNotReachingAnExecutorThatHasLeft() {
-    join(40);
-
-    end("0", lostOn("2"));
-    leave("2");
-    end("1", lostOn("2"));
-
-    assertThat(roster.benched()).isEmpty();
-  }
-
-  @Test
-  void everyExecutorHelpsAsManyAsHelpItAndNoneThatIsBenchedOrGoneHelps() {
-    join(1000);
-    IntStream.range(0, 1000).forEach(i -> roster.ring().add(new Peer("" + i, "host" + i, 7)));
-    leave("0");
-
-    Map<String, Integer> helped = new HashMap<>();
-    for (int i = 1; i < 1000; i++) {
-      List<Peer> helpers = roster.ring().helpersOf("" + i, Set.of("1"));
-      assertThat(helpers).hasSize(8).extracting(Peer::executor).doesNotContain("" + i, "0", "1");
-      helpers.forEach(helper -> helped.merge(helper.executor(), 1, Integer::sum));
-    }
-    assertThat(helped.values()).allMatch(count -> count == 8 || count == 9);
-    assertThat(roster.ring().departed(List.of("0", "1"))).containsExactly("0");
-  }
-
-  @Test
-  void failuresInARowBenchAnExecutorButNeverMany() {
-    join(20);
-    TaskEndReason failure = failure(new IOException("disk full"));
-
-    Stream.of(failure, failure, Success$.MODULE$, failure, failure).forEach(end -> end("0", end));
-    assertThat(roster.benched()).isEmpty();
-
-    IntStream.range(0, 60).forEach(i -> end("" + i % 20, failure));
-    assertThat(roster.benched()).contains("0").hasSize(3);
-  }
-
-  @Test
   void aHomeIsToldOfItsFilesOnceAndSoIsItsStandIn() {
     join(4);
     HomeFile file = new HomeFile("state/a", 1 << 30, 500, 749);
@@ -382,22 +280,6 @@ class RosterTest {
   }
 
   @Test
-  void onlyIdleWorkersRestThatAreNeitherHomesNorUnderstudies() {
-    join(994);
-    roster.limitHomes(128, SMALL_RUN);
-    assertThat(resting(994)).isEmpty();
-
-    now = now.plus(Rests.IDLE_BEFORE).plusSeconds(1);
-    List<String> resting = resting(994);
-    assertThat(resting).hasSize(994 - 2 * 125);
-    assertThat(homes(125)).noneMatch(host -> resting.contains(host.replace("host", "")));
-    assertThat(roster.restFor(resting.get(0), true)).isZero();
-
-    roster.rests().largeRunBegan(this);
-    assertThat(resting(994)).isEmpty();
-  }
-
-  @Test
   void aLargeRunThatStartsWhenOnlyTheHomesHaveComeIsCutForTheWholeCluster() {
     roster.limitHomes(128, SMALL_RUN);
     roster.expect(
@@ -412,36 +294,16 @@ class RosterTest {
     assertThat(roster.capacity().lanes(16L << 30, PARTITIONS)).isEqualTo(125);
   }
 
-  /** Spark tells an executor's plug-in nothing of an attempt that is killed before it starts. */
   @Test
-  void aRestingExecutorThatIsSentATaskIsGivenUpOnlyOnceItsPulseIsOverdue() {
-    join(10);
-    roster.limitHomes(2, SMALL_RUN);
-    now = now.plus(Rests.IDLE_BEFORE).plusSeconds(1);
-    String silent = resting(10).get(0);
-    TaskInfo twin = new TaskInfo(0, 0, 0, 0, 0, silent, "", TaskLocality.ANY(), true);
-    roster.onTaskStart(new SparkListenerTaskStart(0, 0, twin));
+  void whileTheHomesAreCrowdedATaskNamesOnlyItsHostAndSoWaitsForNone() {
+    join(4);
+    String host = homes(4).get(0);
 
-    hearAllBut(silent, 10, Rests.LENGTH.plusSeconds(1));
-    assertThat(roster.silences().overdue(Duration.ofSeconds(1))).isEmpty();
+    roster.workInProgress().began(this, true, true);
+    assertThat(roster.home(0, 4)).containsExactly(host);
 
-    hearAllBut(silent, 10, Duration.ofSeconds(5));
-    assertThat(roster.silences().overdue(Duration.ofSeconds(1))).containsExactly(silent);
-  }
-
-  private void hearAllBut(String silent, int workers, Duration after) {
-    roster.silences().listened(after);
-    IntStream.range(0, workers)
-        .mapToObj(String::valueOf)
-        .filter(executor -> !executor.equals(silent))
-        .forEach(executor -> roster.heard(executor, 0));
-  }
-
-  /** Has each executor send a pulse while it is idle, and returns those that may then rest. */
-  private List<String> resting(int workers) {
-    List<String> all = IntStream.range(0, workers).mapToObj(String::valueOf).toList();
-    all.forEach(executor -> roster.heard(executor, 0));
-    return all.stream().filter(executor -> !roster.restFor(executor, false).isZero()).toList();
+    roster.workInProgress().ended(this);
+    assertThat(roster.home(0, 4).get(0)).startsWith("executor_" + host);
   }
 
   /** Returns the reserves that are not empty, by host. */
@@ -451,21 +313,6 @@ class RosterTest {
         .forEach(i -> byHost.put("host" + i, roster.newsFor("" + i).reserve()));
     byHost.values().removeIf(List::isEmpty);
     return byHost;
-  }
-
-  private static TaskEndReason lostOn(String executor) {
-    BlockManagerId holders = Holders.encode(List.of(new Peer(executor, "host" + executor, 7)));
-    return new FetchFailed(holders, 0, 0, 0, 0, "no route");
-  }
-
-  private static TaskEndReason failure(Exception cause) {
-    return new ExceptionFailure(cause, List$.MODULE$.empty());
-  }
-
-  private void end(String executor, TaskEndReason reason) {
-    TaskInfo attempt = new TaskInfo(0, 0, 0, 0, 0, executor, "", TaskLocality.ANY(), false);
-    attempt.markFinished(reason instanceof Success$ ? TaskState.FINISHED() : TaskState.FAILED(), 1);
-    roster.onTaskEnd(new SparkListenerTaskEnd(0, 0, "", reason, attempt, null, null));
   }
 
   private void join(int workers) {

@@ -28,10 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,8 +48,6 @@ import sun.misc.Signal;
       "  DELTAFORGE_ZOOKEEPER_SECRET   Shuts others out of the election."
     })
 public final class ServeCommand extends Subcommand {
-  /** Long enough for the first election, whose winner has no time to rehearse. */
-  private static final int SECONDS_BEFORE_REHEARSAL = 3;
 
   @Parameters(paramLabel = "STORE", description = "A directory, or hdfs://….")
   String location;
@@ -138,14 +133,10 @@ public final class ServeCommand extends Subcommand {
     var stop = new CountDownLatch(1);
     List.of("TERM", "INT")
         .forEach(name -> Signal.handle(new Signal(name), any -> stop.countDown()));
-    Council council = council(store);
-    try (var server = new Server(backend, council, settings)) {
+    try (var server = new Server(backend, council(store), settings)) {
       report(
           Map.of("url", server.url()), () -> "Serving %s at %s".formatted(location, server.url()));
-      if (spark.isPresent() && zookeeper.isPresent()) {
-        CompletableFuture.delayedExecutor(SECONDS_BEFORE_REHEARSAL, TimeUnit.SECONDS)
-            .execute(() -> rehearseUnlessLeading(store, council));
-      }
+
       stop.await();
     }
     return DONE;
@@ -171,20 +162,6 @@ public final class ServeCommand extends Subcommand {
         ? RunnerProvider.find().connect(spark.get(), store, budget)
         : new ThreadRunner(store.storage(), threads, cache)
             .withRecordBudget(budget.orElse(Supervision.DEFAULT_RECORD_BUDGET));
-  }
-
-  /** Prepares a follower to take over quickly. */
-  private static void rehearseUnlessLeading(Store store, Council council) {
-    if (council.leads()) {
-      return;
-    }
-    try {
-      RunnerProvider.find().rehearse(store);
-      Jobs.current(store);
-    } catch (RuntimeException e) {
-      LoggerFactory.getLogger(ServeCommand.class)
-          .info("This server could not warm up, and will be slower to take over: {}", e.toString());
-    }
   }
 
   private Council council(Store store) {

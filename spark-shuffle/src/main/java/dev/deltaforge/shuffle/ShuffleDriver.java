@@ -1,0 +1,72 @@
+package dev.deltaforge.shuffle;
+
+import dev.deltaforge.shuffle.fetch.Peer;
+import dev.deltaforge.shuffle.health.ExecutorHealth;
+import dev.deltaforge.shuffle.health.FailureDetector;
+import dev.deltaforge.shuffle.health.RedundantAttempts;
+import dev.deltaforge.shuffle.health.Supervisor;
+import dev.deltaforge.spark.spi.RunnerState;
+import dev.deltaforge.spark.worker.DriverSide;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.util.Utils;
+
+/** The other end of every executor's {@link Heartbeat}. */
+final class ShuffleDriver implements DriverPlugin {
+  private SparkContext spark;
+  private RunnerState runner;
+  private ExecutorHealth health;
+  private Supervisor supervisor;
+  private volatile KeptShuffles shuffles;
+
+  @Override
+  public Map<String, String> init(SparkContext spark, PluginContext context) {
+    this.spark = spark;
+    runner = DriverSide.current().roster();
+    health = new ExecutorHealth(InstantSource.system(), runner);
+    spark.addSparkListener(health);
+    spark.addSparkListener(new RedundantAttempts(spark, runner));
+    return Map.of();
+  }
+
+  /** Spark calls it once the scheduler and the shuffle have started. */
+  @Override
+  public void registerMetrics(String application, PluginContext context) {
+    supervisor = new Supervisor(spark, health.detector(), runner);
+    if (spark.shuffleDriverComponents() instanceof KeptShuffles kept) {
+      kept.follow(spark);
+      shuffles = kept;
+    }
+  }
+
+  @Override
+  public Object receive(Object message) {
+    if (message instanceof Peer peer) {
+      health.introduce(peer);
+      return null;
+    }
+    Heartbeat.Beat beat = (Heartbeat.Beat) message;
+    Duration rest = health.heard(beat.executor(), beat.isBusy());
+    // Twice the driver's, whose verdict on a frozen peer should come first.
+    Duration patience = FailureDetector.patience(runner.oldestWorkflow()).multipliedBy(2);
+    return Utils.serialize(
+        new Heartbeat.Answer(
+            patience,
+            rest,
+            shuffles == null ? List.of() : shuffles.dropped(beat.shuffles()),
+            health.ring().relaysOf(beat.executor(), runner.excluded()),
+            health.ring().departed(beat.awaited())));
+  }
+
+  @Override
+  public void shutdown() {
+    if (supervisor != null) {
+      supervisor.close();
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package dev.deltaforge.shuffle.fetch;
+
+import dev.deltaforge.shuffle.fetch.Hedged.End;
+import dev.deltaforge.shuffle.fetch.Hedged.Patience;
+import java.io.File;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.spark.storage.ShuffleBlockBatchId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves map output to and from one executor by whichever way works. Thread-safe.
+ *
+ * <p>Say that A cannot reach B. After a second of silence A also asks B's replica, if there is one,
+ * and then its relays, one after another, to fetch from B on its behalf. Nobody is blamed if any of
+ * that works. Otherwise the relays are the witnesses. If most of them answered, and could not reach
+ * B either, then B's output is {@link Lost}. If they did not, then A is {@link
+ * ExecutorIsolatedException}.
+ */
+final class Transfers {
+  private static final Logger LOG = LoggerFactory.getLogger(Transfers.class);
+
+  private static final Duration LEAST_PATIENCE = Duration.ofSeconds(1);
+  private static final Duration MOST_PATIENCE_WITH_SILENCE = Duration.ofSeconds(5);
+
+  /** A fetch is slow when it takes so many times as long as recent ones, and more if it is big. */
+  private static final int SLOW_FACTOR = 4;
+
+  /** At most so many of an executor's transfers are hedged before that longest patience is over. */
+  private static final int EARLY_HEDGES = 8;
+
+  private static final long SLOW_BYTES_A_SECOND = 8 << 20;
+  private static final long MOST_BYTES_IN_MEMORY = 24 << 20;
+
+  /** Long enough for the driver to say that peers which refuse connections have died. */
+  private static final Duration TIME_FOR_NEWS = Duration.ofSeconds(2);
+
+  /** No holder of a map output can serve it, so it has to be made again. */
+  static final class Lost extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Lost(String message) {
+      super(message);
+    }
+  }
+
+  private final Supplier<Peer> self;
+  private final Transport transport;
+  private final Peers peers;
+  private final Executor threads;
+  private final Semaphore earlyHedges = new Semaphore(EARLY_HEDGES);
+
+  /** In local mode an executor has no address yet when this is made. */
+  Transfers(Supplier<Peer> self, Transport transport, Peers peers, Executor threads) {
+    this.self = self;
+    this.transport = transport;
+    this.peers = peers;
+    this.threads = threads;
+  }
+
+  Download fetch(BlockRequest wanted) throws Lost, InterruptedException {
+    List<Peer> holders = ReplicaLocations.decode(wanted.location());
+    BooleanSupplier isHeld = () -> !peers.present(holders).isEmpty();
+    Hedged race = newRace(wanted.bytes());
+    peers.await(race, holders);
+    try {
+      List<Attempt> ways = ways(wanted, peers.present(holders));
+      Optional<End> winner = race.run(ways, isHeld);
+      if (winner.isEmpty()) {
+        // The first connection may merely have been stale, or the network down for a moment.
+        winner = newRace(wanted.bytes()).run(direct(wanted, peers.present(holders)), isHeld);
+      }
+      if (winner.isPresent()) {
+        // A relay that answered may have been silent only because the holder is.
+        suspectOvertaken(
+            ways,
+            winner.get().way(),
+            way -> way instanceof RelayedAttempt && transport.isReceivingFrom(way.peer()));
+        return winner.get().download();
+      }
+      throw verdict(wanted, holders, race.failures());
+    } finally {
+      peers.ended(race);
+    }
+  }
+
+  /** Has a relay keep a replica of an output of this executor, and returns it if one did. */
+  Optional<Peer> replicate(int shuffle, long attempt, long[] partitionBytes)
+      throws InterruptedException {
+    long bytes = LongStream.of(partitionBytes).sum();
+    if (bytes > SLOW_BYTES_A_SECOND) {
+      probeRelays(shuffle, attempt, partitionBytes, bytes);
+    }
+    var all = new ShuffleBlockBatchId(shuffle, attempt, 0, partitionBytes.length);
+    RelayRequest request =
+        new RelayRequest(self.get(), all, LongStream.of(partitionBytes).boxed().toList());
+    return askRelays(request, bytes).map(end -> end.way().peer());
+  }
+
+  /**
+   * Has a relay fetch the smallest block of an output, so that one with both links whole is asked
+   * first for the replica. A needless hedge of the probe costs little, so it need not wait long.
+   */
+  private void probeRelays(int shuffle, long attempt, long[] partitionBytes, long bytes)
+      throws InterruptedException {
+    int smallest =
+        IntStream.range(0, partitionBytes.length)
+            .filter(partition -> partitionBytes[partition] > 0)
+            .boxed()
+            .min(Comparator.comparingLong(partition -> partitionBytes[partition]))
+            .orElseThrow();
+    if (partitionBytes[smallest] <= Math.min(SLOW_BYTES_A_SECOND, bytes / 8)) {
+      var block = new ShuffleBlockBatchId(shuffle, attempt, smallest, smallest + 1);
+      askRelays(new RelayRequest(self.get(), block, List.of()), partitionBytes[smallest])
+          .ifPresent(end -> end.download().discard());
+    }
+  }
+
+  private Optional<End> askRelays(RelayRequest request, long bytes) throws InterruptedException {
+    List<Attempt> ways = new ArrayList<>();
+    peers.relays().forEach(relay -> ways.add(new RelayedAttempt(transport, relay, request, null)));
+    Optional<End> winner = newRace(bytes).run(ways, () -> true);
+    winner.ifPresent(end -> suspectOvertaken(ways, end.way(), overtaken -> false));
+    return winner;
+  }
+
+  /** Returns the direct ways and then the relayed fetches, but those through suspects last. */
+  private List<Attempt> ways(BlockRequest wanted, List<Peer> holders) {
+    List<Attempt> ways = new ArrayList<>(direct(wanted, holders));
+    for (Peer relay : peers.relays()) {
+      if (!holders.isEmpty() && !holders.contains(relay)) {
+        RelayRequest request =
+            new RelayRequest(holders.get(ways.size() % holders.size()), wanted.block(), List.of());
+        ways.add(new RelayedAttempt(transport, relay, request, fileFor(wanted)));
+      }
+    }
+    List<Attempt> suspects = ways.stream().filter(way -> peers.isSuspect(way.peer())).toList();
+    ways.removeAll(suspects);
+    ways.addAll(suspects);
+    return ways;
+  }
+
+  private List<Direct> direct(BlockRequest wanted, List<Peer> holders) {
+    return holders.stream()
+        .sorted(Comparator.comparing(holder -> !holder.equals(self.get())))
+        .map(holder -> new Direct(holder, wanted))
+        .toList();
+  }
+
+  private File fileFor(BlockRequest wanted) {
+    return wanted.bytes() > MOST_BYTES_IN_MEMORY ? transport.newFile() : null;
+  }
+
+  /** A needless hedge costs as much as the block is big, so a big one waits longer. */
+  private Hedged newRace(long bytes) {
+    Duration usual =
+        Collections.max(List.of(LEAST_PATIENCE, peers.usualFetch().multipliedBy(SLOW_FACTOR)));
+    Duration slow = usual.plusMillis(1000 * bytes / SLOW_BYTES_A_SECOND);
+    return new Hedged(threads, new Patience(slow, MOST_PATIENCE_WITH_SILENCE), earlyHedges);
+  }
+
+  /** Later transfers then skip the wait. */
+  private void suspectOvertaken(List<Attempt> ways, Attempt winner, Predicate<Attempt> isExcused) {
+    for (Attempt way : ways.subList(0, Math.max(0, ways.indexOf(winner)))) {
+      if (!isExcused.test(way) && peers.suspect(way.peer())) {
+        LOG.warn("The link to {} is missing or slow. Using {} instead.", way.peer(), winner.peer());
+      }
+    }
+  }
+
+  private Lost verdict(BlockRequest wanted, List<Peer> holders, List<End> failures)
+      throws InterruptedException {
+    List<End> relayed =
+        failures.stream().filter(end -> end.way() instanceof RelayedAttempt).toList();
+    long witnesses =
+        relayed.stream().filter(end -> end.failure() instanceof RelayedAttempt.RelayFailed).count();
+    String account =
+        "Cannot fetch %s from %s. Of %d relays, %d answered, and could not fetch it either. %s"
+            .formatted(
+                wanted.block(),
+                holders,
+                relayed.size(),
+                witnesses,
+                failures.isEmpty() ? "" : failures.get(0).failure().getMessage());
+    if (!peers.present(holders).isEmpty()
+        && !relayed.isEmpty()
+        && 2 * witnesses <= relayed.size()) {
+      Thread.sleep(TIME_FOR_NEWS.toMillis());
+      if (!peers.present(holders).isEmpty()) {
+        throw new ExecutorIsolatedException(account);
+      }
+    }
+    return new Lost(
+        peers.present(holders).isEmpty()
+            ? "%s was lost with %s.".formatted(wanted.block(), holders)
+            : account);
+  }
+
+  private final class Direct implements Attempt {
+    private final Peer holder;
+    private final BlockRequest block;
+
+    Direct(Peer holder, BlockRequest block) {
+      this.holder = holder;
+      this.block = block;
+    }
+
+    @Override
+    public Peer peer() {
+      return holder;
+    }
+
+    @Override
+    public Download take(BooleanSupplier wanted) throws IOException {
+      long start = System.nanoTime();
+      Download download = transport.fetch(holder, block.block(), fileFor(block));
+      peers.fetched(holder, Duration.ofNanos(System.nanoTime() - start));
+      return download;
+    }
+
+    @Override
+    public boolean isMoving() {
+      return transport.isReceivingFrom(holder);
+    }
+  }
+}

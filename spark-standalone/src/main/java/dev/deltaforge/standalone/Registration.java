@@ -1,0 +1,114 @@
+package dev.deltaforge.standalone;
+
+import dev.deltaforge.spark.spi.ClusterManager;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import org.apache.spark.SparkContext;
+import org.apache.spark.deploy.DeployMessages.MasterStateResponse;
+import org.apache.spark.deploy.DeployMessages.UnregisterApplication;
+import org.apache.spark.deploy.master.ApplicationInfo;
+import org.apache.spark.deploy.master.RecoveryState;
+import org.apache.spark.deploy.master.WorkerInfo;
+import org.apache.spark.rpc.RpcEndpointRef;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches how an application stands with the leading master, for as long as it runs.
+ *
+ * <p>A failover can drop an application without a word to its driver, which would then wait for
+ * executors for ever. Such an application is stopped, so that the next run starts another.
+ */
+final class Registration {
+  private static final Logger LOG = LoggerFactory.getLogger(Registration.class);
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_LOOKS_WITHOUT_EXECUTORS = Duration.ofMillis(500);
+
+  /** A deposed master may claim to lead for a moment. */
+  private static final int MISSES_TO_STOP = 5;
+
+  private final SparkContext spark;
+  private final ClusterManager.Listener runner;
+  private volatile boolean hasBeenListed;
+
+  Registration(SparkContext spark, ClusterManager.Listener runner) {
+    this.spark = spark;
+    this.runner = runner;
+  }
+
+  /** Keeps asking one master, and returns when the application has stopped. */
+  void watch(String url) {
+    int misses = 0;
+    while (!spark.isStopped()) {
+      misses = isMissingAt(url) ? misses + 1 : 0;
+      if (misses == MISSES_TO_STOP) {
+        LOG.warn("The Spark master at {} has forgotten {}", url, spark.applicationId());
+        spark.stop();
+      }
+      LockSupport.parkNanos(
+          (runner.hasExecutors() ? BETWEEN_LOOKS : BETWEEN_LOOKS_WITHOUT_EXECUTORS).toNanos());
+    }
+  }
+
+  /** Returns whether that master leads, and does not know the application. */
+  private boolean isMissingAt(String url) {
+    try {
+      RpcEndpointRef master = Masters.master(spark.env().rpcEnv(), url);
+      MasterStateResponse state = Masters.state(master);
+      if (!state.status().equals(RecoveryState.ALIVE())) {
+        return false;
+      }
+      if (Arrays.stream(state.activeApps()).noneMatch(this::isOwn)) {
+        return true;
+      }
+      if (!hasBeenListed || !runner.hasExecutors()) {
+        endRivals(master, state);
+        announceWorkers(state);
+      }
+      hasBeenListed = true;
+      runner.clusterHas(
+          Arrays.stream(state.workers())
+              .filter(WorkerInfo::isAlive)
+              .mapToInt(WorkerInfo::cores)
+              .sum());
+    } catch (Exception e) {
+      LOG.debug("The Spark master at {} does not answer", url, e);
+    }
+    return false;
+  }
+
+  /**
+   * The master ends them, so their drivers need not answer. Their ages do not count, since those
+   * come from several masters' clocks. An application that was ended ends no other.
+   */
+  private void endRivals(RpcEndpointRef master, MasterStateResponse state) {
+    for (ApplicationInfo other : state.activeApps()) {
+      if (other.desc().name().equals(spark.appName()) && !isOwn(other)) {
+        LOG.info("Ending {}, another application of this store", other.id());
+        master.send(new UnregisterApplication(other.id()));
+      }
+    }
+  }
+
+  /** Tells the runner which workers will come, unless that depends on the master's choice. */
+  private void announceWorkers(MasterStateResponse state) {
+    List<WorkerInfo> alive = Arrays.stream(state.workers()).filter(WorkerInfo::isAlive).toList();
+    Map<String, Integer> coresByHost =
+        alive.stream().collect(Collectors.toMap(WorkerInfo::host, WorkerInfo::cores, Integer::sum));
+    boolean allWillCome =
+        coresByHost.size() == alive.size()
+            && !spark.conf().contains("spark.cores.max")
+            && !spark.conf().contains("spark.executor.cores")
+            && Arrays.stream(state.activeApps())
+                .allMatch(application -> application.desc().name().equals(spark.appName()));
+    runner.expect(allWillCome ? coresByHost : Map.of());
+  }
+
+  private boolean isOwn(ApplicationInfo application) {
+    return application.id().equals(spark.applicationId());
+  }
+}

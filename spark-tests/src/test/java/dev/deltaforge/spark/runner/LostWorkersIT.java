@@ -1,0 +1,240 @@
+package dev.deltaforge.spark.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import dev.deltaforge.engine.task.Machines;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.shuffle.fetch.Fetching;
+import dev.deltaforge.spark.runner.Couriers.Load;
+import dev.deltaforge.spark.worker.DriverSide;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The death of a worker costs the work that was on it, and no more. */
+@Timeout(300)
+class LostWorkersIT {
+  private static final int WORKERS = 3;
+
+  @TempDir static Path home;
+  private static Standalone cluster;
+
+  @TempDir Path folder;
+  private Store store;
+  private Runner runner;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new Standalone(home, WORKERS);
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void disconnect() {
+    runner.close();
+    store.close();
+  }
+
+  /** The big output is replicated for its size. Its blocks go through files, and not memory. */
+  @ParameterizedTest(name = "after {0}, with {1} blocks")
+  @CsvSource({"0s, 1", "1h, 700"})
+  void replicatedOutputOutlivesItsExecutorAndNoTaskRunsAgain(String after, int blocks)
+      throws Exception {
+    connect("exchange.replicateAfter=" + after);
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      workflow.run(stage(0, List.of(), AwaitRelays::new));
+    }
+    try (Couriers couriers = new Couriers(runner, 2, new Load(blocks, 50_000))) {
+      var victim = couriers.run(0, 1).get(0);
+      Standalone.signal("KILL", victim.process());
+      await(() -> !DriverSide.current().roster().isAlive(victim.executor()));
+
+      couriers.run(1);
+
+      assertThat(couriers.counts().retried()).isZero();
+    }
+  }
+
+  /** Each task sends about 12 MB. Six lanes make two waves. */
+  @ParameterizedTest(name = "{0} lanes")
+  @CsvSource({"6, true", "3, false"})
+  void outputOfMiddlingSizeIsReplicatedOnlyInALargeRun(int lanes, boolean isReplicated)
+      throws Exception {
+    connect("exchange.replicateAfter=1h");
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      workflow.run(stage(0, List.of(), AwaitRelays::new));
+    }
+    try (Couriers couriers = new Couriers(runner, lanes, new Load(300 / lanes, 50_000))) {
+      var victim = couriers.run(0, 1).get(0);
+      Standalone.signal("KILL", victim.process());
+      await(() -> !DriverSide.current().roster().isAlive(victim.executor()));
+
+      couriers.run(1);
+
+      assertThat(couriers.counts().retried() == 0).isEqualTo(isReplicated);
+    }
+  }
+
+  @Test
+  void tasksThatHaveTheirInputRunOnWhileALostOneIsMadeAgain() throws Exception {
+    connect("exchange.replicateAfter=1h");
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      workflow.run(stage(0, List.of(1), Send::new));
+      CompletableFuture<List<String>> counted =
+          CompletableFuture.supplyAsync(
+              () -> workflow.run(stage(1, List.of(), lane -> new Hold(lane, folder + ""))));
+      await(() -> attempts().size() == WORKERS);
+      List<String> firsts = attempts();
+
+      Standalone.signal("KILL", Long.parseLong(firsts.get(0).split("-", -1)[2]));
+      await(() -> attempts().size() > WORKERS);
+      List<String> survivors = firsts.subList(1, WORKERS);
+      for (String survivor : survivors) {
+        Files.createFile(folder.resolve("release " + survivor));
+      }
+      await(() -> survivors.stream().allMatch(one -> Files.exists(folder.resolve("end " + one))));
+      Files.createFile(folder.resolve("release all"));
+
+      assertThat(survivors).noneMatch(one -> Files.exists(folder.resolve("killed " + one)));
+      assertThat(counted.get()).hasSize(WORKERS).doesNotContain(firsts.get(0));
+    }
+  }
+
+  @Test
+  void statusCountsTasksAndNamesTheMachineThatFroze() throws Exception {
+    connect("exchange.replicateAfter=1h");
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, WORKERS)) {
+      CompletableFuture<List<String>> counted =
+          CompletableFuture.supplyAsync(
+              () -> workflow.run(stage(0, List.of(), lane -> new Hold(lane, folder + ""))));
+      await(() -> attempts().size() == WORKERS && workflow.status().running() == WORKERS);
+      assertThat(workflow.status().done()).isZero();
+      long victim = Long.parseLong(attempts().get(0).split("-", -1)[2]);
+      List<String> arguments =
+          List.of(Files.readString(Path.of("/proc/" + victim + "/cmdline")).split("\0", -1));
+      String host = arguments.get(arguments.indexOf("--hostname") + 1);
+
+      Standalone.signal("STOP", victim);
+      Files.createFile(folder.resolve("release all"));
+      await(() -> workflow.status().done() >= WORKERS - 1);
+      assertThat(counted.get()).hasSize(WORKERS);
+      await(() -> workflow.status().retried() == 1 && workflow.status().running() == 0);
+
+      Machines machines = workflow.status().machines();
+      assertThat(workflow.status().done()).isEqualTo(WORKERS);
+      assertThat(machines.slowest().get(0).host()).isEqualTo(host);
+      assertThat(machines.excluded())
+          .extracting(Machines.Excluded::host, Machines.Excluded::reason)
+          .containsExactly(tuple(host, "lost its executor: it was silent for too long"));
+      Standalone.signal("KILL", victim);
+    }
+  }
+
+  private void connect(String replicas) {
+    store = Store.create(new LocalStorage(folder.resolve("store")), WORKERS);
+    runner =
+        new SparkRunner(
+            cluster.url(),
+            store,
+            cluster
+                .applicationSettings("exchange.driverBytes=0", replicas)
+                .set("spark.speculation", "false"));
+    await(() -> runner.workers().size() == WORKERS);
+  }
+
+  private List<String> attempts() {
+    return Stream.of(folder.toFile().list())
+        .filter(name -> name.startsWith("attempt-"))
+        .sorted()
+        .toList();
+  }
+
+  private static Stage<String> stage(
+      int number, List<Integer> sendsTo, IntFunction<Task<String>> task) {
+    return new Stage<>(
+        number, "stage " + number, sendsTo, IntStream.range(0, WORKERS).mapToObj(task).toList());
+  }
+
+  private static void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      if (Thread.interrupted()) {
+        throw new IllegalStateException("Interrupted while waiting.");
+      }
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+
+  private record AwaitRelays(int lane) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      await(() -> !Fetching.current().peers().relays().isEmpty());
+      return "";
+    }
+  }
+
+  private record Send(int lane) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      IntStream.range(0, WORKERS).forEach(to -> context.send(1, to, new byte[] {1}));
+      return "";
+    }
+  }
+
+  /** Names its attempt by a file, and waits to be released. */
+  private record Hold(int lane, String folder) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      long attempt = org.apache.spark.TaskContext.get().taskAttemptId();
+      String name = "attempt-%d-%d-%d".formatted(lane, ProcessHandle.current().pid(), attempt);
+      mark(name);
+      try {
+        await(() -> isMarked("release " + name) || isMarked("release all"));
+        return name;
+      } catch (IllegalStateException interrupted) {
+        mark("killed " + name);
+        throw interrupted;
+      } finally {
+        mark("end " + name);
+      }
+    }
+
+    private boolean isMarked(String name) {
+      return Files.exists(Path.of(folder, name));
+    }
+
+    private void mark(String name) {
+      try {
+        Files.createFile(Path.of(folder, name));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+}

@@ -1,0 +1,409 @@
+package dev.deltaforge.spark.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.task.TaskCounts;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.spark.runner.Couriers.Load;
+import dev.deltaforge.spark.runner.Couriers.Receipt;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.sorted.Layout;
+import dev.deltaforge.store.sorted.Segment;
+import dev.deltaforge.store.sorted.SegmentFile;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SegmentWriter;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The runner on Spark's local mode. What takes several processes is in {@link StandaloneIT}. */
+@Timeout(120)
+@ParameterizedClass(name = "shufflePlugin={0}")
+@ValueSource(booleans = {false, true})
+class SparkRunnerTest {
+  private static final Load TINY = new Load(2, 20);
+
+  @Parameter boolean hasPlugin;
+  @TempDir Path folder;
+  private Store store;
+  private Runner runner;
+
+  @AfterEach
+  void stop() {
+    runner.close();
+    store.close();
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "through the driver, 16m, 48, false, 0",
+    "in one hop, 0, 48, true, 0",
+    "in two hops, 0, 1, true, 22"
+  })
+  void eachLaneGetsJustWhatWasSentToIt(
+      String way, String driverBytes, String directPeers, boolean shuffled, int relayTasks) {
+    start("exchange.driverBytes=" + driverBytes, "exchange.directPeers=" + directPeers);
+    try (Couriers couriers = new Couriers(runner, 11, TINY)) {
+      couriers.run(0, 2, 255);
+      couriers.run(2, List.of(9, 0, 4), 255);
+      List<Receipt> last = couriers.run(255);
+      couriers.run(255, List.of(3));
+
+      assertThat(last).allMatch(receipt -> receipt.fetchedBytes() > 0 == shuffled);
+      if (hasPlugin) {
+        assertThat(shuffleFiles("shuffle_")).isZero();
+      }
+      assertThat(couriers.counts())
+          .isEqualTo(new TaskCounts(26 + relayTasks, 0, 0, (11 * 2 + 3) * 11 * 2));
+    }
+  }
+
+  @ParameterizedTest(name = "faults.fail={0}")
+  @CsvSource({"0", "0.2"})
+  void aStageWithATaskInEveryLaneMakesTheFirstHopOfMailThatPassesOverIt(String failing) {
+    start("exchange.driverBytes=0", "exchange.directPeers=1", "faults.fail=" + failing);
+    try (Couriers couriers = new Couriers(runner, 5, TINY)) {
+      couriers.run(0, 2, 4);
+      couriers.run(1, 3);
+      couriers.run(2, 4);
+      couriers.run(3, 5);
+      couriers.run(4);
+      couriers.run(5);
+
+      // Stage 1 relays for 2, and 2 for 3. Stage 3 relays for 4, from both 0 and 2.
+      // Stage 4 sends nothing, so only stage 5 needs a relay of its own.
+      assertThat(couriers.counts().total()).isEqualTo(6 * 5 + 5);
+    }
+  }
+
+  @Test
+  void droppingAShuffleSparesTheOneThatItWasMadeFrom() {
+    start("exchange.driverBytes=0");
+    try (Couriers couriers = new Couriers(runner, 3, TINY)) {
+      couriers.run(0, 1, 4);
+      couriers.run(1, 2);
+      couriers.run(2);
+      couriers.run(3);
+      couriers.run(4);
+
+      assertThat(couriers.counts().retried()).isZero();
+    }
+  }
+
+  @Test
+  void aLaneHearsOnceFromTasksThatChooseOneHopAndFromThoseThatChooseTwo() {
+    start("exchange.driverBytes=0", "exchange.directPeers=1", "faults.fail=0.2");
+    // Pieces of 64 KiB on average, so that the tasks differ on whether theirs are small.
+    try (Couriers couriers = new Couriers(runner, 12, new Load(1, 75_000))) {
+      couriers.run(0, 1);
+      couriers.run(1);
+
+      assertThat(couriers.counts().total()).as("some took two hops").isEqualTo(3 * 12);
+    }
+  }
+
+  @Test
+  void bigBlocksGoInOneHopAndTheirFilesAreDropped() throws Exception {
+    start("exchange.directPeers=1");
+    try (Couriers couriers = new Couriers(runner, 4, new Load(50, 150_000))) {
+      couriers.run(0, 1);
+      couriers.run(1);
+      assertThat(couriers.counts().total()).isEqualTo(8);
+      assertThat(shuffleFiles("shuffle_0_")).isPositive();
+
+      couriers.run(2, 3);
+      while (shuffleFiles("shuffle_0_") > 0) {
+        Thread.sleep(10);
+      }
+      couriers.run(3);
+    }
+    while (shuffleFiles("shuffle_") > 0) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void failedAttemptsAreRetriedCountedAndHeardOnce() {
+    start("faults.fail=0.2", "exchange.driverBytes=0", "exchange.directPeers=1");
+    try (Couriers couriers = new Couriers(runner, 20, TINY)) {
+      couriers.run(0, 1, 2);
+      couriers.run(1, 2);
+      couriers.run(2);
+
+      assertThat(couriers.counts().retried()).isPositive();
+      assertThat(couriers.counts().blocks()).isEqualTo(3 * 20 * 20 * 2);
+    }
+  }
+
+  @Test
+  void aFailureThatNoRetryWouldCureArrivesAsItIsAndStopsTheOtherTasks() {
+    start();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 2)) {
+      Throwing damaged = new Throwing(() -> new DamagedFileException("state/a", "it is missing"));
+      Stage<String> stage = new Stage<>(0, "probe", List.of(), List.of(damaged, new Endless()));
+
+      assertThat(catchThrowableOfType(DamagedFileException.class, () -> workflow.run(stage)).path())
+          .isEqualTo("state/a");
+      assertThat(workflow.counts().retried()).isZero();
+    }
+  }
+
+  @Test
+  void anAbandonedWorkflowEndsItsTasksAndTheNextOneRuns() {
+    start();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 2)) {
+      Stage<String> stage = new Stage<>(0, "merge", List.of(), List.of(new Endless()));
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(workflow::abandon);
+
+      assertThatThrownBy(() -> workflow.run(stage)).isInstanceOf(CancellationException.class);
+    }
+    try (Couriers couriers = new Couriers(runner, 2, TINY)) {
+      couriers.run(0, 1);
+      assertThat(couriers.run(1)).hasSize(2);
+    }
+  }
+
+  @Test
+  void backgroundWorkThatNeverEndsLeavesCoresForARun() throws Exception {
+    start();
+    Runner background = runner.background().uncached();
+    int lanes = background.roamingLanes(1L << 40, store.partitions());
+    List<Task<String>> tasks =
+        IntStream.range(0, lanes).<Task<String>>mapToObj(Stuck::new).toList();
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try (Workflow rebuild = background.open(Couriers.NO_JOB, lanes);
+        Workflow verify = background.open(Couriers.NO_JOB, lanes)) {
+      List<Future<?>> stages = new ArrayList<>();
+      for (Workflow workflow : List.of(rebuild, verify)) {
+        stages.add(threads.submit(() -> workflow.run(new Stage<>(0, "map", List.of(), tasks))));
+      }
+      while (rebuild.status().running() + verify.status().running() < lanes) {
+        Thread.sleep(10);
+      }
+
+      try (Couriers couriers = new Couriers(runner, 4, TINY)) {
+        couriers.run(0, 1);
+        assertThat(couriers.run(1)).hasSize(4);
+      }
+
+      assertThat(rebuild.status().running() + verify.status().running()).isEqualTo(lanes);
+      List.of(rebuild, verify).forEach(Workflow::abandon);
+      for (Future<?> stage : stages) {
+        assertThatThrownBy(stage::get).hasCauseInstanceOf(CancellationException.class);
+      }
+    } finally {
+      threads.shutdown();
+    }
+  }
+
+  private record Stuck(int lane) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      return new Endless().run(context);
+    }
+  }
+
+  @Test
+  void aCauseThatCannotTravelIsDescribed() {
+    start();
+    Throwing task =
+        new Throwing(() -> new DeltaForgeException(ErrorCode.USER_CODE, "map", new JobsOwn()));
+
+    DeltaForgeException failure = failureOf(task);
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.USER_CODE);
+    assertThat(failure.getCause()).hasToString(JobsOwn.class.getName() + ": no such page");
+    assertThat(failure.getCause().getStackTrace()[0].getClassName()).contains("SparkRunnerTest");
+  }
+
+  @Test
+  void aFailureByCircumstanceArrivesWithItsCodeAfterRetries() {
+    start();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      Throwing task = new Throwing(() -> new DeltaForgeException(ErrorCode.OVERLOADED, "busy"));
+
+      assertThatThrownBy(() -> workflow.run(new Stage<>(0, "map", List.of(), List.of(task))))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.OVERLOADED);
+      assertThat(workflow.counts().retried()).isEqualTo(9);
+    }
+    assertThat(failureOf(new Throwing(() -> new IllegalStateException("a bug"))))
+        .hasMessageContaining("a bug");
+  }
+
+  @Test
+  void workflowsRunSideBySideAndCountApart() {
+    start("exchange.driverBytes=0");
+    Stream.of(3, 5, 8)
+        .map(
+            lanes ->
+                CompletableFuture.runAsync(
+                    () -> {
+                      try (Couriers couriers = new Couriers(runner, lanes, TINY)) {
+                        couriers.run(0, 1);
+                        couriers.run(1);
+                        assertThat(couriers.counts())
+                            .isEqualTo(new TaskCounts(2L * lanes, 0, 0, 2L * lanes * lanes));
+                      }
+                    },
+                    work -> new Thread(work).start()))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void anApplicationThatDiesFailsItsWorkflowAndIsReplaced() {
+    start();
+    try (Couriers couriers = new Couriers(runner, 2, TINY)) {
+      couriers.run(0, 1);
+      SparkContext.getOrCreate().stop();
+
+      assertThatThrownBy(() -> couriers.run(1))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+      assertThat(runner.workers()).isEmpty();
+    }
+    try (Couriers couriers = new Couriers(runner, runner.lanes(0, 64), TINY)) {
+      assertThat(runner.workers()).hasSize(1);
+      assertThat(couriers.run(0, 1)).hasSize(4);
+      couriers.run(1);
+    }
+  }
+
+  @ParameterizedTest(name = "lookupCache.size={0}")
+  @CsvSource({"1m, true", "0, false"})
+  void anExecutorKeepsLookupsWarmFromOneWorkflowToTheNext(String size, boolean warm) {
+    start("lookupCache.size=" + size);
+    LookUp lookUp;
+    try (SegmentFile file = new SegmentFile(store.storage(), "segment")) {
+      SegmentWriter writer = file.segment(Layout.PROBED);
+      writer.add(LookUp.ROW, LookUp.ROW.length, 7);
+      lookUp = new LookUp(writer.finish().orElseThrow());
+      file.finish();
+    }
+
+    List<Long> bytesRead = new ArrayList<>();
+    for (int run = 0; run < 3; run++) {
+      try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+        bytesRead.addAll(workflow.run(new Stage<>(0, "look up", List.of(), List.of(lookUp))));
+      }
+    }
+
+    assertThat(bytesRead.get(0)).isPositive();
+    assertThat(bytesRead.get(2)).isEqualTo(warm ? 0 : bytesRead.get(0));
+  }
+
+  private void start(String... settings) {
+    store = Store.create(new LocalStorage(folder.resolve("store")), 64);
+    runner =
+        new SparkRunner(
+            "local[4]",
+            store,
+            Standalone.settings(settings)
+                .set("spark.deltaforge.shufflePlugin", hasPlugin + "")
+                .set("spark.local.dir", folder.resolve("spark") + ""));
+  }
+
+  private DeltaForgeException failureOf(Throwing task) {
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      return catchThrowableOfType(
+          DeltaForgeException.class,
+          () -> workflow.run(new Stage<>(0, "map", List.of(), List.of(task))));
+    }
+  }
+
+  private static long shuffleFiles(String prefix) {
+    return SparkEnv.get()
+        .blockManager()
+        .diskBlockManager()
+        .getAllFiles()
+        .count(file -> file.getName().startsWith(prefix));
+  }
+
+  private interface Failure extends Supplier<RuntimeException>, Serializable {}
+
+  private record Throwing(Failure failure) implements Task<String> {
+    @Override
+    public int lane() {
+      return 0;
+    }
+
+    @Override
+    public String run(TaskContext context) {
+      throw failure.get();
+    }
+  }
+
+  /** Returns how many bytes it read from the file to find the segment's row. */
+  private record LookUp(Segment segment) implements Task<Long> {
+    static final byte[] ROW = {0, 0, 1};
+
+    @Override
+    public int lane() {
+      return 0;
+    }
+
+    @Override
+    public Long run(TaskContext context) {
+      try (SegmentReader reader = new SegmentReader(context.files(), context.lookupCache())) {
+        assertThat(reader.set(List.of(segment)).weightOf(ROW, ROW.length)).isEqualTo(7);
+        return reader.bytesRead();
+      }
+    }
+  }
+
+  private record Endless() implements Task<String> {
+    @Override
+    public int lane() {
+      return 1;
+    }
+
+    @Override
+    public String run(TaskContext context) {
+      try {
+        new CountDownLatch(1).await();
+        return "never";
+      } catch (InterruptedException e) {
+        throw new DeltaForgeException(ErrorCode.USER_CODE, "interrupted", e);
+      }
+    }
+  }
+
+  private static final class JobsOwn extends RuntimeException {
+    final Object notSerializable = new Object();
+
+    JobsOwn() {
+      super("no such page");
+    }
+  }
+}

@@ -1,9 +1,0 @@
-/**
- * Fetches shuffle output across a network on which some links are missing or slow.
- *
- * <p>A failed fetch is a fact about one link. {@link dev.deltaforge.spark.fetch.Transfers} races a
- * stalled fetch against the output's replica and against detours through other executors, and
- * blames a machine only when several of those fail. All bytes travel over Spark's block transfer
- * service, with its port and its authentication.
- */
-package dev.deltaforge.spark.fetch;

@@ -1,0 +1,29 @@
+package dev.deltaforge.spark.host;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** Threads that do not keep a process alive. */
+public final class Daemons {
+  private static final int IDLE_SECONDS = 60;
+
+  private Daemons() {}
+
+  /** Returns a pool of at most so many threads, which end when they have long been idle. */
+  public static ExecutorService pool(String name, int threads) {
+    ThreadFactory daemons =
+        work -> {
+          Thread thread = new Thread(work, name);
+          thread.setDaemon(true);
+          return thread;
+        };
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads, threads, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemons);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

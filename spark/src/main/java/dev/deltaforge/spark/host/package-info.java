@@ -1,0 +1,2 @@
+/** What a process needs of its machine: a scratch folder, and threads. */
+package dev.deltaforge.spark.host;

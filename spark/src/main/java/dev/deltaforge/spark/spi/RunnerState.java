@@ -1,0 +1,26 @@
+package dev.deltaforge.spark.spi;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+
+/** What the shuffle plug-in may ask of the runner, and tell it, in the driver. Thread-safe. */
+public interface RunnerState {
+  /** A local property of each job: for how many milliseconds its workflow had been open. */
+  String WORKFLOW_MILLIS = "deltaforge.workflow.millis";
+
+  /** A local property of each job: whether its workflow has several waves or leaves the homes. */
+  String WORKFLOW_IS_LARGE = "deltaforge.workflow.large";
+
+  /** Returns how long the oldest open workflow has taken so far, or zero if there is none. */
+  Duration oldestWorkflow();
+
+  /** Returns whether an open workflow or the next small run may depend on that executor. */
+  boolean needs(String executor);
+
+  /** Gives the executor's lanes to others until then, and tells operators why. */
+  void exclude(String executor, String reason, Instant until);
+
+  /** Returns the executors that are to get no tasks for now. It is never all of them. */
+  Set<String> excluded();
+}
