@@ -19,6 +19,7 @@
     <module>server</module>
     <module>spark</module>
     <module>spark-standalone</module>
+    <module>spark-yarn</module>
     <module>spark-shuffle</module>
     <module>spark-tests</module>
     <module>testkit</module>

@@ -27,7 +27,29 @@
     </dependency>
     <dependency>
       <groupId>dev.deltaforge</groupId>
-      <artifactId>deltaforge-spark</artifactId>
+      <artifactId>deltaforge-spark-standalone</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.apache.spark</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-spark-yarn</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>org.apache.spark</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-spark-shuffle</artifactId>
       <version>${project.version}</version>
       <exclusions>
         <exclusion>

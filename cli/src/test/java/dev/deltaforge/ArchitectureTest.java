@@ -26,6 +26,7 @@ class ArchitectureTest {
           entry("engine", List.of("api", "store")),
           entry("spark", List.of("api", "store", "engine")),
           entry("spark-standalone", List.of("spark")),
+          entry("spark-yarn", List.of("spark")),
           entry("spark-shuffle", List.of("store", "spark")),
           entry("testkit", List.of("api", "store", "engine")),
           entry("client", List.of("store")),
@@ -73,13 +74,17 @@ class ArchitectureTest {
     noClasses()
         .that()
         .resideOutsideOfPackages(
-            packageOf("spark"), packageOf("spark-standalone"), packageOf("spark-shuffle"))
+            packageOf("spark"),
+            packageOf("spark-standalone"),
+            packageOf("spark-yarn"),
+            packageOf("spark-shuffle"))
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
             "org.apache.spark..",
             packageOf("spark"),
             packageOf("spark-standalone"),
+            packageOf("spark-yarn"),
             packageOf("spark-shuffle"))
         .check(PRODUCT);
   }

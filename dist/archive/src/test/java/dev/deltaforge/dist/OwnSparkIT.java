@@ -3,12 +3,17 @@ package dev.deltaforge.dist;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.dist.Product.Outcome;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -71,7 +76,56 @@ class OwnSparkIT {
       assertThat(verified.get("tables")).isEqualTo(crawl.tables());
       assertThat(team.log("master")).contains("version " + release, "Registered app deltaforge-");
       // Executors write these with our Parquet, and not with the older one that they have.
-      product.run("export", store, "--spark", url, "--format=parquet", "--out", store + "-out").json();
+      product
+          .run("export", store, "--spark", url, "--format=parquet", "--out", store + "-out")
+          .json();
+    }
+  }
+
+  @Test
+  void shufflePluginRunsOnItsOwnReleaseAndRefusesTheOthers() throws Exception {
+    try (TeamCluster team = new TeamCluster(folder.resolve("plug-in"))) {
+      String url = team.startStandalone(useSpark("4.3.0"), hdfs.hadoopConf);
+      use(team, "spark.deltaforge.shufflePlugin true", "spark.deltaforge.exchange.driverBytes 0");
+      Path store = folder.resolve("crawl/store");
+
+      JsonNode verified = product.run("verify", store, "--spark", url).json();
+
+      assertThat(verified.get("tables")).isEqualTo(crawl.tables());
+      for (String other : List.of("4.0.5", "4.1.4")) {
+        useSpark(other);
+        Outcome refused = product.run("verify", store, "--spark", url);
+        assertThat(refused.exitCode()).isNotZero();
+        assertThat(refused.out() + refused.err())
+            .contains("works only on Spark 4.3, and this is Spark " + other);
+      }
+    }
+  }
+
+  /** No real Kubernetes can be had here, so this shows only that Spark is told to call it. */
+  @Test
+  void kubernetesUrlIsPassedToSpark() throws Exception {
+    Queue<String> requests = new ConcurrentLinkedQueue<>();
+    HttpServer api = HttpServer.create(new InetSocketAddress(TeamCluster.HOST, 0), 0);
+    api.createContext(
+        "/",
+        exchange -> {
+          requests.add(exchange.getRequestURI().getPath());
+          exchange.sendResponseHeaders(403, -1);
+          exchange.close();
+        });
+    api.start();
+    try {
+      useSpark("4.3.0");
+      use(hdfs, "spark.kubernetes.container.image none", "spark.kubernetes.namespace team");
+      String url = "k8s://http://" + TeamCluster.HOST + ":" + api.getAddress().getPort();
+
+      Outcome refused = product.run("verify", folder.resolve("crawl/store"), "--spark", url);
+
+      assertThat(refused.out() + refused.err()).contains("Cannot start an application");
+      assertThat(requests).anyMatch(path -> path.startsWith("/api/v1/namespaces/team/"));
+    } finally {
+      api.stop(0);
     }
   }
 
@@ -104,8 +158,8 @@ class OwnSparkIT {
     return home;
   }
 
-  private static void use(TeamCluster team, String setting) throws IOException {
-    product.environment.put("SPARK_CONF_DIR", team.sparkConf(setting).toString());
+  private static void use(TeamCluster team, String... settings) throws IOException {
+    product.environment.put("SPARK_CONF_DIR", team.sparkConf(settings).toString());
   }
 
   private static Set<String> classesIn(Path jars) throws IOException {
@@ -113,7 +167,10 @@ class OwnSparkIT {
     try (var files = Files.newDirectoryStream(jars, "*.jar")) {
       for (Path file : files) {
         try (ZipFile jar = new ZipFile(file.toFile())) {
-          jar.stream().map(ZipEntry::getName).filter(n -> n.endsWith(".class")).forEach(classes::add);
+          jar.stream()
+              .map(ZipEntry::getName)
+              .filter(n -> n.endsWith(".class"))
+              .forEach(classes::add);
         }
       }
     }

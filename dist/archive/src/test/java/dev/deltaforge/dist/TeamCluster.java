@@ -11,10 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -245,7 +242,8 @@ final class TeamCluster implements AutoCloseable {
     Path home = Path.of("target", project + "-" + release).toAbsolutePath();
     system(
         "mvn",
-        "-B", "-q",
+        "-B",
+        "-q",
         "-f",
         "src/test/resources/own-cluster/" + project + ".xml",
         "-Dmaven.repo.local=" + System.getProperty("repository"),

@@ -5,7 +5,6 @@ import static dev.deltaforge.dist.TeamCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.deltaforge.dist.Product.Outcome;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -116,7 +114,8 @@ class YarnIT {
     all.add("spark.executorEnv.SPARK_LOCAL_IP " + TeamCluster.HOST);
     all.add("spark.yarn.jars local:" + home.resolve("jars/*"));
     product.environment.put("SPARK_HOME", home.toString());
-    product.environment.put("SPARK_CONF_DIR", team.sparkConf(all.toArray(String[]::new)).toString());
+    product.environment.put(
+        "SPARK_CONF_DIR", team.sparkConf(all.toArray(String[]::new)).toString());
     return home;
   }
 

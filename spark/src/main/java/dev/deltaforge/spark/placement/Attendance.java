@@ -3,7 +3,9 @@ package dev.deltaforge.spark.placement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +18,9 @@ import org.apache.spark.scheduler.cluster.ExecutorInfo;
  *
  * <p>A worker that has just left still counts. It may be restarting, and to cut the lanes anew
  * would cost every worker part of its cache, which is dearer than a few small runs with a stand-in.
+ *
+ * <p>On a shared cluster only so many executors are kept, and only those make up the workers that
+ * can be homes. The others are borrowed, so their coming and going moves no lane.
  */
 final class Attendance {
   static final Duration GRACE = Duration.ofMinutes(5);
@@ -37,6 +42,11 @@ final class Attendance {
   /** By host, the workers that the master has listed and whose first executor has not come yet. */
   private final Map<String, Absence> expected = new HashMap<>();
 
+  /** The executors that are not borrowed, in the order in which they were chosen. */
+  private final List<String> kept = new ArrayList<>();
+
+  private final Set<String> borrowed = new LinkedHashSet<>();
+  private int mostKept = Integer.MAX_VALUE;
   private Instant expectedSince = Instant.MIN;
   private boolean changed;
 
@@ -60,25 +70,37 @@ final class Attendance {
         : 0;
   }
 
+  void keepAtMost(int executors) {
+    mostKept = executors;
+    chooseKept();
+  }
+
   void add(String executor, ExecutorInfo info) {
-    executors.put(executor, info);
-    changed = true;
+    if (executors.put(executor, info) == null && isIntroduced(executor)) {
+      arrived(executor);
+    }
   }
 
   void introduce(String executor, String cache) {
-    caches.put(executor, cache);
-    changed = true;
+    if (caches.put(executor, cache) == null && executors.containsKey(executor)) {
+      arrived(executor);
+    }
   }
 
   void remove(String executor) {
     ExecutorInfo info = executors.remove(executor);
     String cache = caches.remove(executor);
-    changed = true;
-    if (info != null && cache != null) {
+    borrowed.remove(executor);
+    if (kept.remove(executor)) {
       absent.put(
           nameOf(info, cache),
           new Absence(info.executorHost(), info.totalCores(), clock.instant().plus(GRACE)));
     }
+    chooseKept();
+  }
+
+  List<String> borrowed() {
+    return List.copyOf(borrowed);
   }
 
   boolean isIntroduced(String executor) {
@@ -118,23 +140,51 @@ final class Attendance {
   /** Lists the workers by name. Those that are away or {@code benched} have no executors. */
   List<Worker> list(Set<String> benched) {
     Map<String, Worker> byName = new TreeMap<>();
-    executors.forEach(
-        (id, executor) -> {
-          if (isIntroduced(id)) {
-            String name = nameOf(executor, caches.get(id));
-            List<String> ids = benched.contains(id) ? List.of() : List.of(id);
+    kept.forEach(
+        id ->
             byName.merge(
-                name,
-                new Worker(name, executor.executorHost(), executor.totalCores(), ids),
-                Worker::plus);
-          }
-        });
+                nameOf(executors.get(id), caches.get(id)),
+                asWorker(id, "", benched),
+                Worker::plus));
     absent.keySet().removeAll(byName.keySet());
     absent.forEach((name, gone) -> byName.put(name, gone.asWorker(name)));
     byName.values().forEach(worker -> expected.remove(worker.host()));
     expected.forEach((host, coming) -> byName.put(host, coming.asWorker(host)));
     changed = false;
     return List.copyOf(byName.values());
+  }
+
+  /** Lists each borrowed executor as a worker of its own, even if it shares a home's cache. */
+  List<Worker> listBorrowed(Set<String> benched) {
+    return borrowed.stream().map(id -> asWorker(id, "#" + id, benched)).toList();
+  }
+
+  private void arrived(String executor) {
+    borrowed.add(executor);
+    chooseKept();
+  }
+
+  private void chooseKept() {
+    changed = true;
+    while (kept.size() > mostKept) {
+      borrowed.add(kept.remove(kept.size() - 1));
+    }
+    for (var next = borrowed.iterator(); next.hasNext() && kept.size() < mostKept; next.remove()) {
+      kept.add(next.next());
+    }
+    if (kept.size() == mostKept) {
+      // Those who left have been replaced, and no room is left for them.
+      absent.clear();
+    }
+  }
+
+  private Worker asWorker(String id, String suffix, Set<String> benched) {
+    ExecutorInfo executor = executors.get(id);
+    return new Worker(
+        nameOf(executor, caches.get(id)) + suffix,
+        executor.executorHost(),
+        executor.totalCores(),
+        benched.contains(id) ? List.of() : List.of(id));
   }
 
   private static String nameOf(ExecutorInfo executor, String cache) {

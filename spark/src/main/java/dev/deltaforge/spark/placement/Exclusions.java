@@ -51,6 +51,11 @@ public final class Exclusions {
     termsByHost.put(hostsByExecutor.get(executor), new Term(reason, until));
   }
 
+  /** An executor that was given back is no loss. */
+  synchronized void forget(String executor) {
+    hostsByExecutor.remove(executor);
+  }
+
   /** A machine that stays away is listed for as long as its lanes are kept for it. */
   synchronized void lost(String executor, String cause) {
     String host = hostsByExecutor.remove(executor);

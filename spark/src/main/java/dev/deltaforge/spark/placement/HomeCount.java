@@ -16,17 +16,22 @@ import java.util.OptionalInt;
  */
 public final class HomeCount {
   /** Up to this many workers, a stage's tasks can all fetch from each other cheaply. */
-  private static final int FEWEST = 32;
+  public static final int FEWEST = 32;
+
+  /** Where others could use the cores, a small store has one home and one to stand in for it. */
+  public static final int FEWEST_IF_SHARED = 2;
 
   /** The number goes down only when the store is this much smaller than the step below allows. */
   private static final double MARGIN = 1.1;
 
   private final OptionalInt fixed;
   private final long bytesOfEach;
-  private int workers = FEWEST;
+  private final int fewest;
+  private int workers;
 
   /** Chooses the {@code fixed} number if there is one, and else by the size of a worker's cache. */
-  public HomeCount(OptionalInt fixed, long cacheBytes) {
+  public HomeCount(OptionalInt fixed, long cacheBytes, int fewest) {
+    this.fewest = fewest;
     this.fixed = fixed;
     this.bytesOfEach = Math.max(1, cacheBytes / 2);
   }
@@ -43,7 +48,7 @@ public final class HomeCount {
   }
 
   private int needed(double storeBytes) {
-    int count = FEWEST;
+    int count = fewest;
     while (count < Short.MAX_VALUE && (double) count * bytesOfEach < storeBytes) {
       count *= 2;
     }

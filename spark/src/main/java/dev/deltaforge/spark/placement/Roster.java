@@ -30,8 +30,12 @@ public final class Roster extends SparkListener implements RunnerState {
   private int homeWorkers = Integer.MAX_VALUE;
   private long smallRunBytes = Long.MAX_VALUE;
 
+  /** How many executors a shared cluster may be asked for, or 0 if the cluster is ours. */
+  private int mostExecutors;
+
   // Derived from the above, and asked for once for each task.
   private List<Worker> workers = List.of();
+  private List<Worker> withBorrowed = List.of();
   private Set<String> benched = Set.of();
   private Homes homes;
   private Homes largeRuns;
@@ -54,7 +58,34 @@ public final class Roster extends SparkListener implements RunnerState {
     if (workers != homeWorkers) {
       homeWorkers = workers;
       homes = null;
+      attendance.keepAtMost(executorsToKeep());
     }
+  }
+
+  /** From now on keeps one executor for each home, and counts on so many in all for large runs. */
+  public synchronized void share(int mostExecutors) {
+    this.mostExecutors = mostExecutors;
+    attendance.keepAtMost(executorsToKeep());
+  }
+
+  /** Returns how many executors the application holds between runs, at most. */
+  public synchronized int executorsToKeep() {
+    return isShared() ? Math.min(homeWorkers, mostExecutors) : Integer.MAX_VALUE;
+  }
+
+  /** Returns how many executors of a shared cluster it takes to have so many cores. */
+  public synchronized int executorsFor(int cores) {
+    return Math.min(mostExecutors, (cores - 1) / attendance.mostCoresOfOne() + 1);
+  }
+
+  /** Returns the executors that are here only for large runs. */
+  public synchronized List<String> borrowed() {
+    return attendance.borrowed();
+  }
+
+  /** Returns whether this application gives executors back. */
+  public synchronized boolean isShared() {
+    return mostExecutors > 0;
   }
 
   /** Notes that an executor is ready, and has its cache in that folder of its host. */
@@ -135,10 +166,15 @@ public final class Roster extends SparkListener implements RunnerState {
 
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
+    boolean wasBorrowed = attendance.borrowed().contains(event.executorId());
     attendance.remove(event.executorId());
     disks.forget(event.executorId());
     excludedUntil.remove(event.executorId());
-    exclusions.lost(event.executorId(), event.reason());
+    if (wasBorrowed && !workInProgress.leavesHomes()) {
+      exclusions.forget(event.executorId());
+    } else {
+      exclusions.lost(event.executorId(), event.reason());
+    }
   }
 
   public Exclusions exclusions() {
@@ -170,7 +206,8 @@ public final class Roster extends SparkListener implements RunnerState {
 
   /** Returns the names of the workers that are here. */
   public synchronized List<String> present() {
-    return workers().stream().filter(Worker::isHere).map(Worker::name).toList();
+    refresh();
+    return withBorrowed.stream().filter(Worker::isHere).map(Worker::name).toList();
   }
 
   /** Returns the names of the workers that a small run would use now, in the order of the lanes. */
@@ -183,8 +220,20 @@ public final class Roster extends SparkListener implements RunnerState {
     return attendance.mostCoresOfOne();
   }
 
+  /** On a shared cluster this counts the cores that a large run would ask for. */
   public synchronized Capacity capacity() {
+    Capacity here = capacityHere();
+    int most = mostExecutors * attendance.mostCoresOfOne();
+    return isShared() ? new Capacity(most, most, here.homeCores(), smallRunBytes) : here;
+  }
+
+  /** Counts only the cores that the application has, or has just had. */
+  public synchronized Capacity capacityHere() {
     int known = workers().stream().mapToInt(Worker::cores).sum();
+    if (isShared()) {
+      int homeCores = Math.min(known, executorsToKeep() * attendance.mostCoresOfOne());
+      return new Capacity(cores(), Math.max(cores(), homeCores), homeCores, smallRunBytes);
+    }
     long largest = workers().stream().mapToInt(Worker::cores).max().orElse(1);
     int homeCores = (int) Math.min(known, homeWorkers * largest);
     // Only the homes were waited for. The others take a large run's tasks as they come.
@@ -246,7 +295,7 @@ public final class Roster extends SparkListener implements RunnerState {
   private Sidelines sidelines() {
     Homes current = homes();
     if (sidelines == null) {
-      sidelines = new Sidelines(workers, Set.copyOf(current.workerNames()));
+      sidelines = new Sidelines(withBorrowed, Set.copyOf(current.workerNames()));
     }
     return sidelines;
   }
@@ -267,7 +316,7 @@ public final class Roster extends SparkListener implements RunnerState {
       return homes;
     }
     if (largeRuns == null) {
-      largeRuns = Homes.ofLargeRuns(partitions, workers);
+      largeRuns = Homes.ofLargeRuns(partitions, withBorrowed);
     }
     return largeRuns;
   }
@@ -286,6 +335,8 @@ public final class Roster extends SparkListener implements RunnerState {
     if (attendance.update() || !benchedNow.equals(benched)) {
       benched = benchedNow;
       workers = attendance.list(benched);
+      withBorrowed =
+          Stream.concat(workers.stream(), attendance.listBorrowed(benched).stream()).toList();
       homes = null;
     }
   }

@@ -31,6 +31,10 @@ public final class WorkInProgress {
         now - open.values().stream().map(Open::startNanos).reduce(now, Math::min));
   }
 
+  boolean isEmpty() {
+    return open.isEmpty();
+  }
+
   boolean leavesHomes() {
     return open.values().stream().anyMatch(Open::leavesHomes);
   }

@@ -31,14 +31,22 @@ final class Application implements AutoCloseable {
   private final HopChoices hopChoices = DriverSide.current().hopChoices();
   private final Semaphore backgroundTurn = new Semaphore(1, true);
 
-  private Application(SparkContext spark) {
+  /** There is one only on a shared cluster. */
+  private final Optional<ExecutorPool> pool;
+
+  private Application(SparkContext spark, int homeWorkers) {
     this.spark = spark;
     conf = spark.getConf();
+    roster.limitHomes(homeWorkers, Settings.smallRunBytes(conf));
+    pool = SharedCluster.of(conf).map(shared -> ExecutorPool.start(spark, roster, shared));
     spark.addSparkListener(new FailureLog());
   }
 
   static Application start(SparkConf settings, int homeWorkers) {
     SparkConf conf = settings.clone();
+    SharedCluster.of(conf)
+        .map(shared -> Math.min(homeWorkers, shared.mostExecutors()))
+        .ifPresent(homes -> conf.set("spark.executor.instances", "" + homes));
     Optional<ClusterManager> manager =
         ServiceLoader.load(ClusterManager.class).stream()
             .map(ServiceLoader.Provider::get)
@@ -55,8 +63,7 @@ final class Application implements AutoCloseable {
               .formatted(conf.get("spark.master"), e.getMessage()),
           e);
     }
-    Application application = new Application(spark);
-    application.roster.limitHomes(homeWorkers, Settings.smallRunBytes(conf));
+    Application application = new Application(spark, homeWorkers);
     ClusterOffer offer = new ClusterOffer(application.roster);
     manager.ifPresent(adapter -> adapter.watch(spark, offer));
     application.awaitExecutors(offer);
@@ -73,6 +80,10 @@ final class Application implements AutoCloseable {
 
   SparkConf conf() {
     return conf;
+  }
+
+  Optional<ExecutorPool> pool() {
+    return pool;
   }
 
   HopChoices hopChoices() {
@@ -131,6 +142,9 @@ final class Application implements AutoCloseable {
 
   private int expectedCores(ClusterOffer offer) {
     int offered = spark.isLocal() ? 1 : offer.cores();
+    if (pool.isPresent()) {
+      offered = Math.min(offered, roster.executorsToKeep() * roster.tasksPerHeap());
+    }
     return Math.min(offered, conf.getInt("spark.cores.max", Integer.MAX_VALUE));
   }
 }

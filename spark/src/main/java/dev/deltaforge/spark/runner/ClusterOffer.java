@@ -36,7 +36,10 @@ final class ClusterOffer implements ClusterManager.Listener {
 
   @Override
   public void expect(Map<String, Integer> coresByHost) {
-    roster.expect(coresByHost);
-    namesWorkers = !coresByHost.isEmpty();
+    // Of a shared cluster's workers we keep only the first few that come.
+    if (!roster.isShared()) {
+      roster.expect(coresByHost);
+      namesWorkers = !coresByHost.isEmpty();
+    }
   }
 }

@@ -71,6 +71,7 @@ final class Settings {
     Optional<ShufflePlugin> plugin = shufflePlugin(conf);
     plugin.ifPresent(chosen -> chosen.install(conf));
     withDefaults(conf);
+    SharedCluster.configure(conf, masterUrl);
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.
       String threads = masterUrl.equals("local") ? "1" : masterUrl.replaceAll("local\\[|]", "");
@@ -101,7 +102,8 @@ final class Settings {
     }
     return new HomeCount(
         homes.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(homes)),
-        CacheSettings.of(conf).capacityBytes());
+        CacheSettings.of(conf).capacityBytes(),
+        SharedCluster.of(conf).isPresent() ? HomeCount.FEWEST_IF_SHARED : HomeCount.FEWEST);
   }
 
   static long smallRunBytes(SparkConf conf) {
@@ -147,6 +149,7 @@ final class Settings {
             ClassNode.class);
     return Stream.concat(always, plugin.map(Object::getClass).stream())
         .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString())
+        .distinct()
         .collect(Collectors.joining(","));
   }
 }

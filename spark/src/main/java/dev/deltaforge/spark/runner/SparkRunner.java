@@ -163,9 +163,12 @@ final class SparkRunner implements Runner {
     public void close() {}
 
     private int limited(int lanes, int partitions) {
-      return isBackground
-          ? Math.min(lanes, application().roster().capacity().backgroundLanes(partitions))
-          : lanes;
+      if (!isBackground) {
+        return lanes;
+      }
+      Application current = application();
+      current.pool().ifPresent(pool -> pool.borrowForBackground(lanes));
+      return Math.min(lanes, current.roster().capacityHere().backgroundLanes(partitions));
     }
   }
 }

@@ -89,6 +89,9 @@ final class SparkWorkflow implements Workflow {
     roster
         .workInProgress()
         .began(this, isBackground || isLarge, isBackground ? roster.crowdsHomes(lanes) : isLarge);
+    if (isLarge && !isBackground) {
+      application.pool().ifPresent(pool -> pool.borrowForRun(lanes));
+    }
   }
 
   @Override

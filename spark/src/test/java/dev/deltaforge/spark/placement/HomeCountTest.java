@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class HomeCountTest {
   private static final long GIB = 1L << 30;
 
-  private final HomeCount homes = new HomeCount(OptionalInt.empty(), 8 * GIB);
+  private final HomeCount homes = new HomeCount(OptionalInt.empty(), 8 * GIB, HomeCount.FEWEST);
 
   @Test
   void homesGrowWithTheStore() {
@@ -28,6 +28,7 @@ class HomeCountTest {
 
   @Test
   void anOperatorsNumberWins() {
-    assertThat(new HomeCount(OptionalInt.of(5), 8 * GIB).workersFor(373 * GIB)).isEqualTo(5);
+    assertThat(new HomeCount(OptionalInt.of(5), 8 * GIB, HomeCount.FEWEST).workersFor(373 * GIB))
+        .isEqualTo(5);
   }
 }

@@ -1,0 +1,95 @@
+package dev.deltaforge.spark.placement;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks a shared cluster for the executors that are needed, and gives the others back.
+ *
+ * <p>Say that 128 executors cache the state. Those are <em>kept</em>. A run of 667 lanes makes this
+ * ask for 667, and a minute after that run the 539 <em>borrowed</em> ones are ended. Nothing
+ * depends on the cluster granting them: a run starts on those that are here. Thread-safe.
+ */
+public final class ExecutorDemand {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorDemand.class);
+
+  /** The cluster manager. Its calls may block, and may fail. */
+  public interface Cluster {
+    /** Asks for so many executors in all, and returns whether the request arrived. */
+    boolean request(int executors);
+
+    /** Ends these executors, and lowers the last request by as many. */
+    void release(List<String> executors);
+  }
+
+  private final Roster roster;
+  private final Cluster cluster;
+  private final InstantSource clock;
+  private final Duration idle;
+
+  /** The most executors that any work has wanted since the borrowed ones were last given back. */
+  private int wanted;
+
+  private Instant lastWanted;
+
+  /** What the cluster was last asked for, or -1. Only the thread that adjusts uses it. */
+  private int requested = -1;
+
+  /** Borrowed executors are kept until they have been {@code idle} for so long. */
+  public ExecutorDemand(Roster roster, Cluster cluster, InstantSource clock, Duration idle) {
+    this.roster = roster;
+    this.cluster = cluster;
+    this.clock = clock;
+    this.idle = idle;
+    lastWanted = clock.instant();
+  }
+
+  /** Notes that work could use so many executors in all, and returns whether that is news. */
+  public synchronized boolean want(int executors) {
+    lastWanted = clock.instant();
+    boolean isMore = executors > Math.max(wanted, roster.executorsToKeep());
+    wanted = Math.max(wanted, executors);
+    return isMore;
+  }
+
+  /** Brings the cluster in line with the demand. One thread calls this, again and again. */
+  public void adjust() {
+    List<String> surplus;
+    int total;
+    synchronized (this) {
+      surplus = List.of();
+      if (mayGiveBack()) {
+        wanted = 0;
+        surplus = roster.borrowed();
+      }
+      total = Math.max(wanted, roster.executorsToKeep());
+    }
+    if (!surplus.isEmpty()) {
+      LOG.info("Giving back {} executors", surplus.size());
+      requested = -1;
+      cluster.release(surplus);
+    }
+    if (total != requested && cluster.request(total)) {
+      LOG.info("Asked for {} executors in all", total);
+      requested = total;
+    }
+  }
+
+  /**
+   * A small run may have put a task on a borrowed executor, and would have to repeat it. So this
+   * waits for a gap between runs, but not for ever.
+   */
+  private boolean mayGiveBack() {
+    Instant now = clock.instant();
+    if (roster.workInProgress().leavesHomes()) {
+      lastWanted = now;
+      return false;
+    }
+    Duration patience = roster.workInProgress().isEmpty() ? idle : idle.multipliedBy(2);
+    return !now.isBefore(lastWanted.plus(patience));
+  }
+}

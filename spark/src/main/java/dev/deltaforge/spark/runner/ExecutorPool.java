@@ -1,0 +1,87 @@
+package dev.deltaforge.spark.runner;
+
+import dev.deltaforge.spark.host.Daemons;
+import dev.deltaforge.spark.placement.ExecutorDemand;
+import dev.deltaforge.spark.placement.Roster;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.spark.SparkContext;
+import org.slf4j.LoggerFactory;
+import scala.collection.immutable.Map$;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** Grows and shrinks an application on a shared cluster, by Spark's developer API. Thread-safe. */
+final class ExecutorPool implements ExecutorDemand.Cluster {
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(5);
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(30);
+
+  private final SparkContext spark;
+  private final Roster roster;
+  private final ExecutorDemand demand;
+
+  private ExecutorPool(SparkContext spark, Roster roster, Duration idle) {
+    this.spark = spark;
+    this.roster = roster;
+    demand = new ExecutorDemand(roster, this, InstantSource.system(), idle);
+  }
+
+  /** Returns a pool that works until the application stops. */
+  static ExecutorPool start(SparkContext spark, Roster roster, SharedCluster settings) {
+    roster.share(settings.mostExecutors());
+    ExecutorPool pool = new ExecutorPool(spark, roster, settings.idle());
+    Daemons.pool("deltaforge-executors", 1).execute(pool::keepAdjusting);
+    return pool;
+  }
+
+  /** Asks for a core for each lane of a run, which does not wait for them. */
+  void borrowForRun(int lanes) {
+    demand.want(roster.executorsFor(lanes));
+  }
+
+  /**
+   * Asks for a core for each lane of background work beside the homes, and waits a while for them.
+   * Such work must be cut for the cores that do come, or its tasks would queue in front of runs.
+   */
+  void borrowForBackground(int lanes) {
+    int executors = roster.executorsFor(roster.capacity().homeCores() + lanes);
+    boolean isMore = demand.want(executors);
+    long deadline = System.nanoTime() + LONGEST_WAIT.toNanos();
+    while (isMore
+        && roster.executorsFor(roster.cores()) < executors
+        && System.nanoTime() - deadline < 0
+        && !spark.isStopped()
+        && !Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(POLL.toNanos());
+      demand.want(executors);
+    }
+  }
+
+  @Override
+  public boolean request(int executors) {
+    return spark.requestTotalExecutors(executors, 0, Map$.MODULE$.empty());
+  }
+
+  @Override
+  public void release(List<String> executors) {
+    spark.killExecutors(CollectionConverters.asScala(executors).toList());
+  }
+
+  private void keepAdjusting() {
+    while (!spark.isStopped()) {
+      Duration pause = POLL;
+      try {
+        demand.adjust();
+      } catch (Exception e) {
+        pause = AFTER_A_FAILURE;
+        if (!spark.isStopped()) {
+          LoggerFactory.getLogger(ExecutorPool.class)
+              .warn("Cannot change the number of executors, and will try again: {}", e.toString());
+        }
+      }
+      LockSupport.parkNanos(pause.toNanos());
+    }
+  }
+}
