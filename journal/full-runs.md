@@ -66,6 +66,7 @@ So a build on a cluster now cuts an archive into up to four slices, if there are
 With 990 files on 994 workers we expect no gain on a healthy cluster, since each worker gets two halves in place of one whole. The gain is for fewer files than workers, and for
 a stalled task, whose speculative attempt starts sooner and has half as much to do.
 One archive of 200,000 pages, on Spark with 4 cores, was fetched in 1.7 s in place of 4.4, for 4.7 core-seconds in place of 3.9. That was one run each, and the whole runs (21.5 and 20.0 s) differed by less than the noise of that host.
+Slices were removed later for that reason; `e80d6dd2` still has them.
 
 ## Slow machines, and the third wave
 

@@ -4,6 +4,7 @@ import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
 import java.io.Serializable;
 import java.util.List;
@@ -33,7 +34,7 @@ public record Assignment(
     boolean full,
     Map<String, List<Segment>> saved,
     Map<String, List<BlobFile>> blobs,
-    Map<String, Map<Integer, Slice>> parts,
+    Map<String, Map<Integer, Part>> parts,
     Set<String> replaced,
     Map<String, Timeline> timelines,
     Map<String, long[]> spreadKeys,

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.exchange.Lanes;
-import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -84,20 +84,22 @@ public record Pending(
    * Returns the parts that each lane is to read: by input, and then by their place in its order.
    * Superseded parts are left out, unless a record is or may be in quarantine.
    */
-  Map<Integer, Map<String, Map<Integer, Slice>>> byLane(Runner runner, Lanes lanes, State base) {
-    Map<Integer, Map<String, Map<Integer, Slice>>> byLane = new HashMap<>();
-    Readings readings = new Readings(runner, lanes, lines() > 2 * Sets.recordsIn(base));
+  Map<Integer, Map<String, Map<Integer, Part>>> byLane(Runner runner, Lanes lanes, State base) {
+    Map<Integer, Map<String, Map<Integer, Part>>> byLane = new HashMap<>();
+
     timelines.forEach(
         (input, timeline) -> {
           boolean needsAll =
               !timeline.marks().isEmpty() || base.digest(Sets.quarantined(input)).rows() > 0;
           int first = needsAll ? 0 : timeline.supersededParts();
           List<Part> inOrder = needsAll ? allParts(input) : parts.get(input);
-          readings
-              .deal(inOrder, first)
-              .forEach(
-                  (lane, own) ->
-                      byLane.computeIfAbsent(lane, none -> new HashMap<>()).put(input, own));
+          int[] readers = runner.readers(inOrder.stream().map(Part::spot).toList(), lanes.count());
+          for (int i = 0; i < readers.length; i++) {
+            byLane
+                .computeIfAbsent(readers[i], none -> new HashMap<>())
+                .computeIfAbsent(input, none -> new TreeMap<>())
+                .put(first + i, inOrder.get(i));
+          }
         });
     return byLane;
   }

@@ -2,7 +2,6 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.operator.Assignment;
-import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Destination;
@@ -30,7 +29,7 @@ record Tasks(
     Thresholds thresholds,
     Lanes lanes,
     Pending pending,
-    Map<Integer, Map<String, Map<Integer, Slice>>> partsByLane,
+    Map<Integer, Map<String, Map<Integer, Part>>> partsByLane,
     Destination destination,
     State base,
     Schemas schemas,
@@ -39,9 +38,9 @@ record Tasks(
   private static final int MOST_FILES_READ_IN_PLACE = 256;
 
   List<StageTask> of(int stage, BitSet lanesWithBlocks, boolean handsOver) {
-    Map<Integer, Map<String, Map<Integer, Slice>>> parts =
+    Map<Integer, Map<String, Map<Integer, Part>>> parts =
         stage == Plan.SCAN || stage == Plan.FETCH ? partsByLane : Map.of();
-    Map<String, Map<Integer, Slice>> partsOfAll =
+    Map<String, Map<Integer, Part>> partsOfAll =
         stage == Plan.SIEVE || stage == Plan.MAP ? partsReadInPlace() : Map.of();
     BitSet busy = (BitSet) lanesWithBlocks.clone();
     if (stage == Plan.SCAN) {
@@ -99,22 +98,21 @@ record Tasks(
    * Returns the parts whose records are so large that the maps read them where they lie. Any task
    * may open all of their files, so there is a limit to those.
    */
-  private Map<String, Map<Integer, Slice>> partsReadInPlace() {
-    Map<String, Map<Integer, Slice>> chosen = new HashMap<>();
+  private Map<String, Map<Integer, Part>> partsReadInPlace() {
+    Map<String, Map<Integer, Part>> chosen = new HashMap<>();
     Set<String> files = new HashSet<>();
-    for (Map<String, Map<Integer, Slice>> ofLane : new TreeMap<>(partsByLane).values()) {
+    for (Map<String, Map<Integer, Part>> ofLane : new TreeMap<>(partsByLane).values()) {
       for (String input : new TreeSet<>(ofLane.keySet())) {
         ofLane
             .get(input)
             .forEach(
-                (ordinal, slice) -> {
-                  Part part = slice.part();
+                (ordinal, part) -> {
                   String file = part.bodies().file();
                   if (part.hasPlainBodies()
                       && part.rawBytes() >= thresholds.blobs().inPlaceBytes() * part.lines()
                       && (files.contains(file) || files.size() < MOST_FILES_READ_IN_PLACE)) {
                     files.add(file);
-                    chosen.computeIfAbsent(input, name -> new HashMap<>()).put(ordinal, slice);
+                    chosen.computeIfAbsent(input, name -> new HashMap<>()).put(ordinal, part);
                   }
                 });
       }

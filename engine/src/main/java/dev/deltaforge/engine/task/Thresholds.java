@@ -103,11 +103,6 @@ public record Thresholds(
     public long forecastBatchBytes() {
       return 32 * smallRunBytes;
     }
-
-    /** A large archive is read by several lanes, each of which gets at least about this much. */
-    public long sliceBytes() {
-      return Math.max(1, 8 * smallRunBytes);
-    }
   }
 
   /**

@@ -42,7 +42,7 @@ final class BodyReference {
   static void read(Group change, Input<?> input, Step step, RowWriter record) {
     int keyEnd = change.key().length();
     ByteBuffer place = ByteBuffer.wrap(change.row(), keyEnd, BYTES);
-    Part part = step.assignment().parts().get(input.name()).get(place.getInt()).part();
+    Part part = step.assignment().parts().get(input.name()).get(place.getInt());
     int line = place.getInt();
     // A cursor keeps a buffer as large as its largest body, so none is kept for each part.
     try (Bodies bodies = new Bodies(step.reader(), part, input, step.assignment().schemas())) {

@@ -50,7 +50,7 @@ public record Fetch(Input<?> input, Shape key, int mapper, int quarantine) imple
     RowWriter record = new RowWriter();
     for (boolean more = requests.next(); more; ) {
       int ordinal = partOf(requests, in);
-      Part part = step.assignment().parts().get(input.name()).get(ordinal).part();
+      Part part = step.assignment().parts().get(input.name()).get(ordinal);
       try (Bodies bodies = new Bodies(step.reader(), part, input, step.assignment().schemas())) {
         for (; more && partOf(requests, in) == ordinal; more = requests.next()) {
           bodies.read((int) in.readFixed(Scan.ORDINAL), Step.begin(record));

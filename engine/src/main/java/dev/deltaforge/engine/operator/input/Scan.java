@@ -5,10 +5,10 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Operator;
-import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SegmentCursor;
@@ -52,15 +52,15 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
   @Override
   public void run(Cursor nothing, Step step) {
     Timeline timeline = step.assignment().timeline(input);
-    Map<Integer, Slice> slices = step.assignment().parts().getOrDefault(input, Map.of());
-    SmallUploads.prefetch(slices.values(), step.reader().files(), step.memoryBytes() / 8);
+    Map<Integer, Part> parts = step.assignment().parts().getOrDefault(input, Map.of());
+    SmallUploads.prefetch(parts.values(), step.reader().files(), step.memoryBytes() / 8);
     if (step.assignment().lane() == 0) {
       timeline.marks().keySet().forEach(marked -> sendBare(HexFormat.of().parseHex(marked), step));
     }
-    slices.forEach(
-        (ordinal, slice) -> {
+    parts.forEach(
+        (ordinal, part) -> {
           try {
-            scan(ordinal, slice, step);
+            scan(ordinal, part, step);
           } catch (DamagedFileException e) {
             // A snapshot is the way to get past a damaged batch. Superseded lines decide only
             // whether a record that the snapshot brings again stays aside.
@@ -78,16 +78,15 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
     step.send(sieve, out, 1);
   }
 
-  private void scan(int ordinal, Slice slice, Step step) {
+  private void scan(int ordinal, Part part, Step step) {
     int keyStart = Parts.HEADER;
     RowReader in = new RowReader();
     RowWriter out = new RowWriter();
     int here = step.assignment().lanes().first(step.assignment().lane());
-    SegmentCursor line = step.reader().cursor(slice.part().index());
-    for (long number = slice.first(); number < slice.end(); number++) {
-      if (!(number == slice.first() && number > 0 ? seek(line, number) : line.next())) {
-        throw new DamagedFileException(
-            slice.part().index().file(), "a part lacks its line " + number);
+    SegmentCursor line = step.reader().cursor(part.index());
+    for (long number = 0; number < part.lines(); number++) {
+      if (!line.next()) {
+        throw new DamagedFileException(part.index().file(), "a part lacks its line " + number);
       }
       key.skip(in.reset(line.row(), keyStart));
       Step.begin(out).writeBytes(line.row(), keyStart, in.position());
@@ -98,11 +97,5 @@ public record Scan(String input, Shape key, int sieve) implements Operator {
       out.writeBytes(line.row(), in.position(), line.length());
       step.send(sieve, out, 1);
     }
-  }
-
-  private static boolean seek(SegmentCursor lines, long number) {
-    RowWriter header = new RowWriter();
-    Parts.start(header, (int) number);
-    return lines.seek(header.bytes(), Parts.HEADER) >= Parts.HEADER;
   }
 }

@@ -7,9 +7,9 @@ import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
-import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.Sets;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
@@ -67,7 +67,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
     private final Step step;
     private final QuarantineSieve quarantines;
     private final int supersededParts;
-    private final Map<Integer, Slice> partsReadInPlace;
+    private final Map<Integer, Part> partsReadInPlace;
     private final RowWriter lastWord = new RowWriter();
     private final RowWriter request = new RowWriter();
 
@@ -99,11 +99,11 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
       if (!countIfChanged(line, Scan.PLACE, kept, routedKey.length())) {
         return;
       }
-      Slice inPlace = partsReadInPlace.get(Scan.partOf(line));
+      Part inPlace = partsReadInPlace.get(Scan.partOf(line));
       if (inPlace == null) {
         step.send(fetch, Fetch.request(line, request), 1);
       } else {
-        Volume likely = new Volume(inPlace.part().rawBytes() / inPlace.part().lines(), 0);
+        Volume likely = new Volume(inPlace.rawBytes() / inPlace.lines(), 0);
         step.findings().add(Work.atMost(Volume.NONE, likely));
         step.send(mapper, BodyReference.to(routedKey, line, request), 1);
       }

@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.operator.input;
 
-import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Segment;
@@ -40,10 +39,10 @@ final class SmallUploads {
   private SmallUploads() {}
 
   /** Asks for the files in the order of their parts, up to so many bytes in all. */
-  static void prefetch(Collection<Slice> slices, FileSystem files, long budgetBytes) {
+  static void prefetch(Collection<Part> parts, FileSystem files, long budgetBytes) {
     Map<String, Use> uses = new LinkedHashMap<>();
-    for (Slice slice : slices) {
-      Part part = slice.part();
+    for (Part part : parts) {
+
       for (Segment segment : List.of(part.index(), part.bodies())) {
         long end = segment.rootOffset() + segment.rootSize();
         uses.merge(segment.file(), new Use(end, segment.bytes()), Use::plus);

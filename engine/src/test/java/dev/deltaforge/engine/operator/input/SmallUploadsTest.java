@@ -2,7 +2,6 @@ package dev.deltaforge.engine.operator.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
@@ -20,9 +19,9 @@ class SmallUploadsTest implements FileSystem {
   void eachFileIsHintedOnceUpToItsLastByteInUse() {
     SmallUploads.prefetch(
         List.of(
-            slice("a", 300, null),
-            slice("a", 100, null),
-            slice("b", 100, new Part.Original("b.gz", 5, 700))),
+            part("a", 300, null),
+            part("a", 100, null),
+            part("b", 100, new Part.Original("b.gz", 5, 700))),
         this,
         10_000);
 
@@ -33,10 +32,10 @@ class SmallUploadsTest implements FileSystem {
   void largeFilesAndThoseBeyondTheBudgetAreLeftOut() {
     SmallUploads.prefetch(
         List.of(
-            slice("large", 17 << 20, null),
-            slice("a", 10 << 20, null),
-            slice("b", 10 << 20, null),
-            slice("c", 100, null)),
+            part("large", 17 << 20, null),
+            part("a", 10 << 20, null),
+            part("b", 10 << 20, null),
+            part("c", 100, null)),
         this,
         18 << 20);
 
@@ -51,7 +50,7 @@ class SmallUploadsTest implements FileSystem {
       int end = lane * partBytes;
       Segment index = segment("a", end - partBytes + 100, 100);
       Part part = new Part(index, segment("a", end, partBytes - 100), 1 << 20);
-      SmallUploads.prefetch(List.of(Slice.whole(part)), this, 64 << 20);
+      SmallUploads.prefetch(List.of(part), this, 64 << 20);
     }
 
     assertThat(hints.stream().mapToLong(hint -> Long.parseLong(hint.substring(2))).sum())
@@ -73,9 +72,8 @@ class SmallUploadsTest implements FileSystem {
     throw new UnsupportedOperationException();
   }
 
-  private static Slice slice(String file, int end, Part.Original original) {
-    return Slice.whole(
-        new Part(segment(file, 10, 10), segment(file, end, end - 10), 1000, original));
+  private static Part part(String file, int end, Part.Original original) {
+    return new Part(segment(file, 10, 10), segment(file, end, end - 10), 1000, original);
   }
 
   private static Segment segment(String file, int end, int bytes) {
