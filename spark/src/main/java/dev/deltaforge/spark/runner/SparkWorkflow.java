@@ -207,10 +207,10 @@ final class SparkWorkflow implements Workflow {
   }
 
   /** The executor that finished last has a free core, and was alive a moment ago. */
-  private static <R> List<String> lastHostOf(CollectionAccumulator<Outcome<R>> outcomes) {
+  private <R> List<String> lastHostOf(CollectionAccumulator<Outcome<R>> outcomes) {
     List<Outcome<R>> all = outcomes.value();
     return !all.isEmpty() && all.get(all.size() - 1) instanceof Outcome.Done<R> done
-        ? List.of(done.host())
+        ? application.roster().hostOf(done.executor()).stream().toList()
         : List.of();
   }
 

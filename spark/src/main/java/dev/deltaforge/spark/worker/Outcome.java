@@ -9,9 +9,10 @@ public sealed interface Outcome<R> extends Serializable {
   /**
    * The attempt finished.
    *
-   * @param host where it ran
+   * @param executor where it ran
    */
-  record Done<R>(int lane, R result, long blocks, Sent sent, String host) implements Outcome<R> {}
+  record Done<R>(int lane, R result, long blocks, Sent sent, String executor)
+      implements Outcome<R> {}
 
   /** Every attempt would fail in this way. */
   record Failed<R>(DeltaForgeException failure) implements Outcome<R> {}

@@ -76,7 +76,7 @@ public record StageWork<R extends Serializable>(
               result,
               outbox.blocks(),
               new Sent(trays, twoHops),
-              site.driver().hostname()));
+              site.driver().executorID()));
       return outbox.parcels(twoHops);
     } catch (DeltaForgeException e) {
       // To kill an attempt, Spark interrupts it, and what it throws then means nothing.
