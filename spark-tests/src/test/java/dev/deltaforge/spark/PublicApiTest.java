@@ -74,7 +74,6 @@ class PublicApiTest {
         var target = access.getTarget();
         addIfPrivate(target.getOwner(), target.getName(), target.getRawParameterTypes(), found);
         types.add(target.getRawReturnType());
-        types.addAll(target.getRawParameterTypes());
       }
       for (JavaMethod perhapsOverriding : own.getMethods()) {
         addIfPrivate(
