@@ -1,5 +1,6 @@
 package dev.deltaforge.shuffle;
 
+import dev.deltaforge.shuffle.switches.Mechanism;
 import dev.deltaforge.spark.host.Leftovers;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +23,7 @@ final class Sweeper implements AutoCloseable {
 
   /** Returns the shuffles that this executor has files of, or knows the senders of. */
   List<Integer> shuffles() {
-    if (!spark.isShuffleManagerInitialized()) {
+    if (!spark.isShuffleManagerInitialized() || !Mechanism.SWEEPER.isOn(spark.conf())) {
       return List.of();
     }
     IndexShuffleBlockResolver files =
@@ -57,7 +58,7 @@ final class Sweeper implements AutoCloseable {
   }
 
   private void deleteLeftovers() {
-    if (spark.executorId().equals("driver")) {
+    if (spark.executorId().equals("driver") || !Mechanism.SWEEPER.isOn(spark.conf())) {
       return;
     }
     if (leftovers == null) {
