@@ -7,17 +7,12 @@ import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.dist.Product.Outcome;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -129,16 +124,22 @@ class OwnSparkIT {
     }
   }
 
-  /** Whichever of two such classes came first on a class path would replace the other. */
   @ParameterizedTest
   @MethodSource("releases")
-  void noClassOfOursHasTheNameOfOneOfTheirs(String release) throws Exception {
-    Set<String> both = classesIn(product.lib("shaded"));
-    assertThat(both).contains("dev/deltaforge/cli/Main.class");
+  void noClassClashesWithTheirsAndEveryCallLinks(String release) throws Exception {
+    Path theirs = TeamCluster.spark(release).resolve("jars");
+    try (Linkage linkage = new Linkage(product.lib("shaded"), theirs)) {
+      List<String> missing =
+          linkage.missingFor(name -> name.matches("dev/deltaforge/(?!shuffle/|cluster/).*"));
 
-    both.retainAll(classesIn(TeamCluster.spark(release).resolve("jars")));
-
-    assertThat(both).as("Rename or leave out their libraries in dist/shaded/pom.xml").isEmpty();
+      assertThat(linkage.clashes).as("Rename or leave these out in dist/shaded/pom.xml").isEmpty();
+      // BlobDictionary does without this one.
+      assertThat(missing)
+          .isEqualTo(
+              release.startsWith("4.0.")
+                  ? List.of("com/github/luben/zstd/ZstdDictTrainer.<init>(III)V")
+                  : List.of());
+    }
   }
 
   @Test
@@ -160,20 +161,5 @@ class OwnSparkIT {
 
   private static void use(TeamCluster team, String... settings) throws IOException {
     product.environment.put("SPARK_CONF_DIR", team.sparkConf(settings).toString());
-  }
-
-  private static Set<String> classesIn(Path jars) throws IOException {
-    Set<String> classes = new HashSet<>();
-    try (var files = Files.newDirectoryStream(jars, "*.jar")) {
-      for (Path file : files) {
-        try (ZipFile jar = new ZipFile(file.toFile())) {
-          jar.stream()
-              .map(ZipEntry::getName)
-              .filter(n -> n.endsWith(".class"))
-              .forEach(classes::add);
-        }
-      }
-    }
-    return classes;
   }
 }

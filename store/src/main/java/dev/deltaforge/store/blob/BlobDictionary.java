@@ -31,7 +31,7 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
   public static Optional<BlobDictionary> train(List<byte[]> bodies, FileSystem files, String path) {
     int sampled = bodies.stream().mapToInt(body -> body.length).sum();
     ZstdDictTrainer trainer =
-        new ZstdDictTrainer(sampled, Math.max(LEAST_BYTES, sampled / SAMPLE_BYTES_PER_BYTE), 1);
+        trainer(sampled, Math.max(LEAST_BYTES, sampled / SAMPLE_BYTES_PER_BYTE));
     bodies.forEach(trainer::addSample);
     byte[] bytes;
     try {
@@ -70,5 +70,14 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
     CRC32C crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();
+  }
+
+  private static ZstdDictTrainer trainer(int sampleBytes, int dictionaryBytes) {
+    try {
+      return new ZstdDictTrainer(sampleBytes, dictionaryBytes, 1);
+    } catch (NoSuchMethodError olderZstd) {
+      // That of Spark 4.0, which we must then use, trains only for its default level.
+      return new ZstdDictTrainer(sampleBytes, dictionaryBytes);
+    }
   }
 }
