@@ -149,7 +149,9 @@ class StockSparkIT {
     private static boolean strike(String signal, String armed) {
       try {
         if (new File(armed).delete()) {
-          Standalone.signal(signal, ProcessHandle.current().pid());
+          new ProcessBuilder("kill", "-" + signal, "" + ProcessHandle.current().pid())
+              .start()
+              .waitFor();
         }
         return true;
       } catch (IOException | InterruptedException e) {
