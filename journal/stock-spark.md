@@ -1,0 +1,75 @@
+# One runner on stock Spark, and the rest as a plug-in
+
+## The problem
+
+At `e80d6dd2` the `spark` module had 10,273 lines, imported 91 Spark types, and did not compile against Spark 4.0 or 4.1. It had replaced Spark's shuffle writer and reader, its
+broadcasts and its handling of failed tasks. No team could run it on the cluster that it had.
+
+A crude rival on Spark's public API showed what all that gained. Both ran on the same 64 virtual workers of 1 core, with 12.8 million pages, 2,000 partitions and 16 homes.
+Each cell is one run, and all digests were equal. The rival also used Hadoop's own streams, so the trial does not tell which mechanism brings the gain.
+
+| | `e80d6dd2` | stock Spark |
+| --- | --- | --- |
+| the build: seconds; core-seconds | 129; 4,601 | 114; 4,515 |
+| a tick: p99 freshness in seconds; core-seconds | 3.8; 32 | 4.0; 35.5 |
+| a full run, healthy | 84 s | 74 s |
+| the same, while 4 workers each miss 19 links | 89 s | 301 s |
+| the same, with one worker killed and one frozen | 85 s | 243 s |
+
+So our own code gained little on healthy machines, and a factor of three under faults. We keep one runner, on the public API, and made the part that copes with faults a plug-in.
+Two runners would have meant two of everything to test.
+
+## The seam
+
+The runner makes ordinary `ShuffledRDD`s, and Spark hands them to whichever shuffle manager is configured. Beyond that, the two sides share only the package `spark.spi`:
+
+- Two local properties of each job say how old its run is, and whether it is large. They decide which output gets a replica.
+- `RunnerState` has four methods, by which the plug-in asks how much work is at stake and which executors are needed, and says which it excludes.
+- `ShufflePlugin.install` puts the plug-in's settings between the user's and the runner's defaults.
+
+We considered Spark's own exclusion events in place of `RunnerState`, but they carry no reason that an operator could read.
+
+## What the public API lacks
+
+| we had used | now | the price |
+| --- | --- | --- |
+| `submitMapStage` | an empty task that depends on the shuffle, on the host that finished last | one more task and broadcast for each stage that sends |
+| reading a range of senders, for two hops | each sender addresses its small pieces to the lane that will pass them on | a call to the driver from each task, in stages of over 48 tasks |
+| the map output tracker, to drop a shuffle early | `cleanShuffleDependencies` | none. A loss after such a drop used to fail the run, and now Spark repeats the earlier stages |
+| changing the locality wait while a large run was open (`Roaming`) | a task names only its host, for which Spark is set not to wait | one speculation threshold for all runs: twice the median |
+| the scheduler's list of live executors and attempts | listener events | they come late, so the retry of a task that killed its executor may wait for them |
+| the block manager's folder | a folder of our own in Spark's local directory | without the plug-in, a dead executor's shuffle files stay until the application ends |
+
+**Two hops needed the most thought.** The driver used to choose the way after a stage had ended, which worked because our reader could read any range of senders and partitions.
+Spark's public reader takes one partition from all senders, so the layout must be chosen before the output is written. We weighed these on paper, and built only the last:
+
+| option | why not |
+| --- | --- |
+| a partition for each lane and each share of the senders | 90,000 partitions a range at 2,000 lanes |
+| the driver chooses before the stage runs | it does not know the sizes, so large exchanges would cross the network twice |
+| each task writes both layouts | it doubles what a full run writes |
+| each attempt chooses for itself | **wrong.** Attempts send equivalent rows, but not always the same bytes. If one that chose one hop replaced one that had chosen two, a lane could get that task's rows twice |
+| each task chooses, and the driver holds all its attempts to the first choice (`HopChoices`) | chosen |
+
+To end a stage we could also have let its last task fail to be planned, which costs no task. But Spark's history would then show every job as failed.
+
+## Defaults without the plug-in
+
+The fetch retries and the 30 s for a silent executor are those of the trial. Exclusion is for a task or a stage only. Spark puts no limit on how many executors it excludes from
+an application, so a passing fault of the store could have idled them all.
+
+## What was deleted
+
+`HomeRetries`, `InlineBroadcasts` and `Roaming` changed Spark's insides for a gain of seconds at most, and `Rehearsal` ran a second Spark inside each follower. `e80d6dd2` has them all.
+We gave up these, knowingly:
+
+- A failed task's retry may run on a cold cache.
+- A new leader takes [about 2 to 3 s longer](new-leader.md) to publish.
+- Each stage's code comes by Spark's broadcast, so an executor may ask a peer that is frozen or out of reach, and the driver calls every executor to remove it. We have not measured that on a large cluster.
+
+## Holding the line
+
+Java sees `private[spark]` as public, so the compiler does not help. An allow-list of types would miss private members of public types, such as `SparkContext.env`.
+`PublicApiTest` therefore reads the modifiers that Scala recorded, for every Spark type and method that the runner uses or overrides.
+
+One wrong guess: `PluginContext.hostname()` is public, works in local mode, and throws on a real executor.
