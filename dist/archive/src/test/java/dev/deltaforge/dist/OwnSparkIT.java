@@ -1,5 +1,6 @@
 package dev.deltaforge.dist;
 
+import static dev.deltaforge.dist.TeamCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -97,6 +98,36 @@ class OwnSparkIT {
     }
   }
 
+  /** The master starts an executor on every free core, before it can be told otherwise. */
+  @Test
+  void sharedStandaloneClusterGetsItsCoresBackAndLendsThemAgain() throws Exception {
+    try (TeamCluster team = new TeamCluster(folder.resolve("shared"))) {
+      String url = team.startStandalone(useSpark("4.3.0"), hdfs.hadoopConf);
+      use(
+          team,
+          "spark.deltaforge.shufflePlugin true",
+          "spark.deltaforge.homes.runBytes 512k",
+          "spark.deltaforge.executors.idle 15s",
+          "spark.executor.cores 1",
+          "spark.executor.memory 1g",
+          "spark.dynamicAllocation.enabled true",
+          "spark.dynamicAllocation.maxExecutors 4");
+      String store = "hdfs://team/stores/shared";
+      Crawl.init(product, store);
+      TeamServer server = TeamServer.start(product, team, store, "--spark=" + url);
+      JsonNode homes = server.homes();
+      await(() -> executors(team, "Asked to kill") == 2);
+
+      server.publish(crawl.build());
+      await(() -> executors(team, "Asked to kill") == 4);
+      server.publish(crawl.changes());
+
+      assertThat(executors(team, "Asked to launch")).isEqualTo(4 + 2);
+      assertThat(server.homes()).isNotEmpty().isEqualTo(homes);
+      assertThat(server.verifiedTables()).isEqualTo(crawl.tables());
+    }
+  }
+
   /** No real Kubernetes can be had here, so this shows only that Spark is told to call it. */
   @Test
   void kubernetesUrlIsPassedToSpark() throws Exception {
@@ -150,6 +181,14 @@ class OwnSparkIT {
 
     assertThat(refused.exitCode()).isNotZero();
     assertThat(refused.err()).contains("has no Spark 4");
+  }
+
+  /** Counts the executors of which a worker's log says so. */
+  private static long executors(TeamCluster team, String verb) throws IOException {
+    return (team.log("worker-127.0.0.2") + team.log("worker-127.0.0.3"))
+        .lines()
+        .filter(line -> line.contains(verb + " executor app-"))
+        .count();
   }
 
   private static Path useSpark(String release) throws Exception {

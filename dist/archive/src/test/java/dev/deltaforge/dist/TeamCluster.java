@@ -205,7 +205,8 @@ final class TeamCluster implements AutoCloseable {
   /** Executors and containers are among the descendants. */
   @Override
   public void close() {
-    for (Process process : processes) {
+    // The id of a process that has ended may be another's by now.
+    for (Process process : processes.stream().filter(Process::isAlive).toList()) {
       List<ProcessHandle> descendants = process.descendants().toList();
       process.destroyForcibly().onExit().join();
       descendants.forEach(ProcessHandle::destroyForcibly);

@@ -34,8 +34,6 @@ class YarnIT {
   private TeamCluster team;
   private URI yarn;
 
-  private record Server(Process process, String url) {}
-
   @BeforeEach
   void start() throws Exception {
     team = new TeamCluster(folder.resolve("team"));
@@ -56,23 +54,23 @@ class YarnIT {
 
   @Test
   void newLeaderTakesTheWholeClusterFromAFrozenOne() throws Exception {
-    Path spark = useSpark("4.0.5", "spark.deltaforge.homes 4");
+    Path spark = useSpark("4.0.5", "spark.deltaforge.homes 4", "spark.deltaforge.executors.max 4");
     String election = "--zookeeper=" + team.startZooKeeper(spark);
-    Server first = serve("first", election);
-    publish(first, crawl.build());
+    TeamServer first = TeamServer.start(product, team, STORE, "--spark=yarn", election);
+    first.publish(crawl.build());
     await(() -> metric("availableMB") == 0);
     JsonNode frozen = applications("RUNNING").get(0);
-    Server second = serve("second", election);
+    TeamServer second = TeamServer.start(product, team, STORE, "--spark=yarn", election);
 
     system("kill", "-STOP", first.process().pid());
-    await(() -> get(second.url() + "/healthz").get("leader").asBoolean());
-    publish(second, crawl.changes());
+    await(() -> second.leads());
+    second.publish(crawl.changes());
 
     assertThat(applications("KILLED").findValues("id")).containsExactly(frozen.get("id"));
     JsonNode successor = applications("RUNNING").get(0).get("id");
     system("kill", "-CONT", first.process().pid());
-    await(() -> !get(first.url() + "/healthz").get("leader").asBoolean());
-    assertThat(product.run("verify", first.url()).json().get("tables")).isEqualTo(crawl.tables());
+    await(() -> !first.leads());
+    assertThat(first.verifiedTables()).isEqualTo(crawl.tables());
     assertThat(applications("RUNNING").findValues("id")).containsExactly(successor);
   }
 
@@ -84,26 +82,26 @@ class YarnIT {
         "spark.deltaforge.homes.runBytes 512k",
         "spark.deltaforge.executors.max 4",
         "spark.deltaforge.executors.idle 15s");
-    Server server = serve("server");
-    JsonNode homes = workers(server).get("homes");
+    TeamServer server = TeamServer.start(product, team, STORE, "--spark=yarn");
+    JsonNode homes = server.homes();
     assertThat(homes).hasSize(2);
     assertThat(metric("containersAllocated") + metric("containersPending")).isEqualTo(1 + 2);
 
-    publish(server, crawl.build());
+    server.publish(crawl.build());
     // So small a run may end before the containers have started.
     while (executorsThatWorked() < 4) {
-      product.run("run", server.url(), "--mode=full").json();
+      server.runInFull();
     }
-    assertThat(workers(server).get("homes")).isEqualTo(homes);
+    assertThat(server.homes()).isEqualTo(homes);
     await(() -> metric("containersAllocated") == 1 + 2);
-    int started = executorLogs().size();
+    int started = containerLogs().size();
 
-    assertThat(publish(server, crawl.changes()).get("mode").asText()).isEqualTo("incremental");
+    assertThat(server.publish(crawl.changes()).get("mode").asText()).isEqualTo("incremental");
 
     assertThat(metric("containersAllocated") + metric("containersPending")).isEqualTo(1 + 2);
-    assertThat(executorLogs()).hasSize(started);
-    assertThat(workers(server).get("homes")).isEqualTo(homes);
-    assertThat(product.run("verify", server.url()).json().get("tables")).isEqualTo(crawl.tables());
+    assertThat(containerLogs()).hasSize(started);
+    assertThat(server.homes()).isEqualTo(homes);
+    assertThat(server.verifiedTables()).isEqualTo(crawl.tables());
   }
 
   private Path useSpark(String release, String... settings) throws Exception {
@@ -119,50 +117,26 @@ class YarnIT {
     return home;
   }
 
-  private Server serve(String name, String... options) throws Exception {
-    int port = TeamCluster.freePort();
-    ProcessBuilder serve = product.command("serve", STORE, "--spark=yarn", "--every=off");
-    serve.command().add("--port=" + port);
-    serve.command().addAll(List.of(options));
-    Process process = team.start(name, serve);
-    TeamCluster.awaitPort(process, port);
-    return new Server(process, "http://" + TeamCluster.HOST + ":" + port);
-  }
-
-  private JsonNode publish(Server server, Path batch) throws Exception {
-    product.run("submit", server.url(), batch).json();
-    return product.run("run", server.url()).json();
-  }
-
-  private static JsonNode workers(Server server) throws IOException {
-    return get(server.url() + "/v1/workers");
-  }
-
   private int metric(String name) throws IOException {
-    return get(yarn.resolve("metrics").toString()).get("clusterMetrics").get(name).asInt();
+    return TeamServer.get(yarn.resolve("metrics").toString())
+        .get("clusterMetrics")
+        .get(name)
+        .asInt();
   }
 
   private JsonNode applications(String state) throws IOException {
-    return get(yarn.resolve("apps?states=" + state).toString()).get("apps").path("app");
+    return TeamServer.get(yarn.resolve("apps?states=" + state).toString()).get("apps").path("app");
   }
 
   private long executorsThatWorked() throws IOException {
-    return executorLogs().stream().filter(log -> log.contains("Finished task")).count();
+    return containerLogs().stream().filter(log -> log.contains("Finished task")).count();
   }
 
-  private List<String> executorLogs() throws IOException {
+  private List<String> containerLogs() throws IOException {
     List<String> logs = new ArrayList<>();
     for (Path file : team.containerLogs()) {
       logs.add(Files.readString(file));
     }
     return logs;
-  }
-
-  private static JsonNode get(String url) throws IOException {
-    var connection = URI.create(url).toURL().openConnection();
-    connection.setRequestProperty("Accept", "application/json");
-    try (var body = connection.getInputStream()) {
-      return Product.JSON.readTree(body);
-    }
   }
 }

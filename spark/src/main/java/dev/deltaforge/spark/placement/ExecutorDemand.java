@@ -3,7 +3,10 @@ package dev.deltaforge.spark.placement;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ExecutorDemand {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorDemand.class);
+  private static final int UNKNOWN = -1;
 
   /** The cluster manager. Its calls may block, and may fail. */
   public interface Cluster {
@@ -36,8 +40,9 @@ public final class ExecutorDemand {
 
   private Instant lastWanted;
 
-  /** What the cluster was last asked for, or -1. Only the thread that adjusts uses it. */
-  private int requested = -1;
+  // Only the thread that adjusts uses these.
+  private int requested = UNKNOWN;
+  private final Set<String> leaving = new HashSet<>();
 
   /** Borrowed executors are kept until they have been {@code idle} for so long. */
   public ExecutorDemand(Roster roster, Cluster cluster, InstantSource clock, Duration idle) {
@@ -58,20 +63,22 @@ public final class ExecutorDemand {
 
   /** Brings the cluster in line with the demand. One thread calls this, again and again. */
   public void adjust() {
-    List<String> surplus;
+    List<String> surplus = new ArrayList<>();
     int total;
     synchronized (this) {
-      surplus = List.of();
       if (mayGiveBack()) {
         wanted = 0;
-        surplus = roster.borrowed();
+        surplus.addAll(roster.borrowed());
+        leaving.retainAll(Set.copyOf(surplus));
+        surplus.removeAll(leaving);
       }
       total = Math.max(wanted, roster.executorsToKeep());
     }
     if (!surplus.isEmpty()) {
       LOG.info("Giving back {} executors", surplus.size());
-      requested = -1;
+      requested = UNKNOWN;
       cluster.release(surplus);
+      leaving.addAll(surplus);
     }
     if (total != requested && cluster.request(total)) {
       LOG.info("Asked for {} executors in all", total);

@@ -25,6 +25,8 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   private final Roster roster = new Roster(() -> now, PARTITIONS);
   private final ExecutorDemand demand = new ExecutorDemand(roster, this, () -> now, IDLE);
   private final List<String> running = new ArrayList<>();
+  private final List<String> released = new ArrayList<>();
+  private boolean endsAtOnce = true;
   private int room = 32;
   private int target;
   private int started;
@@ -90,6 +92,18 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
   }
 
   @Test
+  void executorThatIsSlowToEndIsGivenBackOnlyOnce() {
+    endsAtOnce = false;
+    beginLargeRun();
+    roster.workInProgress().ended(this);
+
+    pass(IDLE);
+    pass(IDLE);
+
+    assertThat(released).hasSize(28).doesNotHaveDuplicates();
+  }
+
+  @Test
   void requestThatDidNotArriveIsRepeated() {
     isReachable = false;
     beginLargeRun();
@@ -135,7 +149,10 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
 
   @Override
   public void release(List<String> executors) {
-    executors.forEach(this::end);
+    released.addAll(executors);
+    if (endsAtOnce) {
+      executors.forEach(this::end);
+    }
     target = Math.max(0, target - executors.size());
   }
 

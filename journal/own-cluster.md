@@ -1,0 +1,65 @@
+# A team's own cluster
+
+Until `e80d6dd2` DeltaForge ran on one release of Spark, took every free core for good, and could end a frozen leader's application only on a standalone master.
+A team that has Spark has another release, usually on YARN or Kubernetes, and shares it. [The runner is now on Spark's public API](stock-spark.md). This page is about the rest.
+
+## Sharing a class path with their Spark
+
+The driver is our server, so it needs our libraries and the cluster's Spark in one process. With ours first, Spark 4.0.5 met a Jackson and a Netty that it cannot use.
+Executors had the opposite problem: we sent them seven jars, and counted on their Spark for the rest, although no Spark has our readers of WARC and Brotli.
+
+| option | verdict |
+| --- | --- |
+| their jars first, and ours after | not built. Our code would run on whichever Jackson, Parquet and ZooKeeper a cluster has, and every such mix would need all our tests |
+| a class loader for Spark inside the driver | not built. It does nothing for executors, where Spark makes the class loaders |
+| rename libraries in all of the product | not built. Every build, the demo's too, would pay for it, and stack traces would have odd names on a laptop |
+| **one more jar, with renamed libraries, used only with `SPARK_HOME`** | chosen. The same jar serves the driver and the executors |
+
+Libraries with native code cannot be renamed, so zstd, LZ4, Snappy and Netty are the cluster's. We guessed that their interfaces were stable enough.
+The first build on Spark 4.0.5 failed, because its zstd lacks one constructor that we call. A test that runs a job finds only the calls that the job makes,
+so `OwnSparkIT` now also resolves every call in our classes against each release's jars, and checks that no class is on both sides. That constructor is the only call that does not link.
+
+## YARN
+
+The standalone adapter starts its application first and ends rivals afterwards, since the master accepts an application that has no cores.
+On YARN a frozen leader can fill the queue so that the next leader's ApplicationMaster never starts. In an earlier trial the next run failed after 93 s.
+So the YARN adapter ends applications of the same name before it submits. In `YarnIT`, on a busy machine, the new leader had its application 16 s after it was elected, and published after 25 s.
+
+Ending an application only frees room. A leader that wakes up cannot harm the store in either case, because it is the version log that decides who publishes.
+
+Kubernetes has no adapter. We have no real API server or kubelet to test one against, and would rather say so than ship one that has met only a mock.
+
+## Holding only what we use
+
+| option | verdict |
+| --- | --- |
+| Spark's dynamic allocation | not built. It gives back whichever executors are idle, and the homes nearly always are. Its minimum keeps a number of executors, but not the same ones |
+| the same, with a small cached RDD block on each home, which Spark spares | not built. It also needs shuffle tracking, and asks in doubling steps although we know a run's width before it starts |
+| an application for each large run | not possible: a process can have only one Spark context |
+| **`requestTotalExecutors` and `killExecutors`** | chosen. Both are developer API, and the same on all three cluster managers |
+
+Three things had to change with it.
+
+- **Borrowed executors cannot be homes.** Homes are chosen by rendezvous hashing among all workers, so every borrowed executor could have taken a lane, and left with it.
+  Now the first executors to come are kept, and only they are hashed. The price is that a new leader does not get the old one's homes. In containers it would not have had their caches anyway.
+- **A large run is cut for the executors that it will ask for,** and starts without them. If they never come, the homes do its tasks in waves.
+- **Background work waits for its executors.** Cut for executors that a full cluster never grants, the tasks of a `verify` would queue on the homes in front of every run.
+
+The least number of homes is 32 on our own cluster, where the cores are there anyway. On a shared one it is 2.
+
+We expected to hold far fewer core-hours than a rerun every 30 minutes uses. [The arithmetic](../docs/own-cluster.md#holding-only-what-we-use) says that with the default cache of 8 GiB we hold 3.5 times as many,
+because the number of homes follows the size of the state and not the work. It takes caches of 32 GiB to come out ahead.
+
+## What left the HDFS client
+
+HDFS storage is now the module `store-hdfs`, which does not depend on Spark. Three ways of choosing DataNodes went in `75804fe6`:
+
+| mechanism | what had been measured |
+| --- | --- |
+| small files kept to a few pipelines, and uploads sent to the homes | [no difference on 125 workers](upload-bursts.md#where-the-files-go) |
+| all blocks of a file on the pipeline of its first | never by itself. [Together with hedged reads and pieces](full-runs.md), a full run on missing links took 41.1 and 34.7 s, against 35.9 before |
+| a writer keeps to a pipeline that has just won | 38.4 s in the same table |
+
+Hedged reads and hedged writes have shown no gain by themselves either, but were only tried on eight workers of one machine. `afe87082` gives each a switch, so that they can be measured on real ones.
+With both off, the tests of synced replicas, of damage and of a deposed NameNode pass. Two tests of a NameNode that has lost its journal do not:
+the write is refused, which is safe, but they expect it to succeed, and it is the twin that repeats it. Whoever removes hedged writes must keep a plain retry.
