@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.spark.util.Utils;
 
-/** The asker's side of an {@link RelayRequest}. */
+/** The asker's side of a {@link RelayRequest}. */
 final class RelayedAttempt implements Attempt {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(2);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(200);

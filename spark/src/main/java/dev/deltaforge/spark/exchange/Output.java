@@ -66,6 +66,7 @@ public final class Output {
   @SuppressWarnings({"unchecked", "rawtypes"}) // Java sees no Integer in Scala's Int.
   private static RDD<Tuple2<Integer, byte[]>> shuffle(LaneRdd<?> tasks, int partitions) {
     ClassTag<byte[]> parcel = ClassTag.apply(byte[].class);
-    return new ShuffledRDD(tasks, new HashPartitioner(partitions), ClassTag.Int(), parcel, parcel);
+    return new ShuffledRDD(tasks, new HashPartitioner(partitions), ClassTag.Int(), parcel, parcel)
+        .setSerializer(ParcelSerializer.INSTANCE);
   }
 }

@@ -1,7 +1,5 @@
 package dev.deltaforge.spark.runner;
 
-
-
 import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.WorkflowStatus;
 import dev.deltaforge.spark.exchange.StageEnd;
