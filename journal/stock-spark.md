@@ -51,7 +51,23 @@ Spark's public reader takes one partition from all senders, so the layout must b
 | each attempt chooses for itself | **wrong.** Attempts send equivalent rows, but not always the same bytes. If one that chose one hop replaced one that had chosen two, a lane could get that task's rows twice |
 | each task chooses, and the driver holds all its attempts to the first choice (`HopChoices`) | chosen |
 
-To end a stage we could also have let its last task fail to be planned, which costs no task. But Spark's history would then show every job as failed.
+To end a stage we also tried a last task that fails to be planned, and so never runs. Side by side with the empty task, on the cluster described below, a tick cost the same processor time
+(2.31 against 2.28 core-seconds) and took 0.73 s against 0.91, once, on a machine with a load of 55. We kept the empty task: the other way rests on behaviour that Spark does not document, and its history would show most jobs as failed.
+
+## What it costs when all is healthy
+
+Three clusters of four workers ran side by side on one busy machine, with 100,000 pages and 64 partitions. Up to 256 KiB of an exchange went through the driver, so that ticks used the shuffle.
+Core-seconds are those of the servers and executors. A tick is the median of 18, and a full run the mean of two. All three passed `verify`.
+
+| seconds; core-seconds | `e80d6dd2` | with the plug-in | without it |
+| --- | --- | --- | --- |
+| a tick | 0.39; 1.68 | 0.59; 2.19 | 0.60; 2.41 |
+| a full run | 6.0; 23.9 | 6.1; 24.3 | 5.9; 22.2 |
+
+So Spark's own shuffle cost 1.10 times as much in a tick, and no more in a full run. These ticks are nearly all overhead, and the public API adds 0.2 s to them. We did not find out how that divides among the broadcasts,
+the empty tasks and Spark's record of each task, which we used to switch off.
+
+In an earlier pair of runs, one after the other, a tick without the plug-in cost 1.19 times as much. Spark makes a Kryo for every task and registers hundreds of classes in it, so the shuffles now have a bare one (`ParcelSerializer`).
 
 ## Defaults without the plug-in
 
