@@ -74,6 +74,9 @@ In an earlier pair of runs, one after the other, a tick without the plug-in cost
 The fetch retries and the 30 s for a silent executor are those of the trial. Exclusion is for a task or a stage only. Spark puts no limit on how many executors it excludes from
 an application, so a passing fault of the store could have idled them all.
 
+The fault campaign ran for 8 minutes with these defaults and every exchange in Spark's own shuffle. It struck 41 times, mostly two at once, with killed and frozen workers, executors and servers,
+and with missing and slow links. Every promise held, over 135 versions. `fault-tests/long-run` now has such a cluster, named `stock-spark`.
+
 ## What was deleted
 
 `HomeRetries`, `InlineBroadcasts` and `Roaming` changed Spark's insides for a gain of seconds at most, and `Rehearsal` ran a second Spark inside each follower. `e80d6dd2` has them all.
