@@ -71,7 +71,7 @@ Scan, sieve and fetch could work on the early uploads while the later ones arriv
 
 If an early pass took four fifths of the uploads, it would gain about 0.5 s of 13. It would add five Spark stages, and run them on the very cores whose DataNodes are storing the uploads.
 It would also be wrong without more work: the sieve keeps the last line for each key, so a late upload can undo what an early pass found, and the audit would have to span both passes.
-This is arithmetic on measured stages, and not a trial. [`--only-new`](../docs/only-new.md) removes the same work, and most of the uploads' bytes too.
+This is arithmetic on measured stages, and not a trial. [`--only-new`](only-new.md), since withdrawn, removes the same work, and most of the uploads' bytes too.
 
 ## The first tick after a build
 

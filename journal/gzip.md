@@ -3,7 +3,7 @@
 ## The problem
 
 A crawler sends whole pages, and most of them have not changed. On pages from the open web, receiving the upload was 70% of the cost of a
-refresh in 0.1, and an independent profile put 57% of that in the JDK's zlib. Clients that can use zstd or `--only-new` avoid this cost,
+refresh in 0.1, and an independent profile put 57% of that in the JDK's zlib. Clients that can use zstd avoid this cost,
 but gzip is what most crawlers already write.
 
 ## The options

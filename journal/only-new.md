@@ -2,7 +2,7 @@
 
 **Problem.** A crawler refetches pages of which 98% are unchanged, and release 0.1 unpacks, parses, hashes and writes every one. The upload was
 over a quarter of a tick's cost and half of a recrawl's. We wanted the client to leave those pages out, with exactly the result of sending them.
-[The user's page](../docs/only-new.md) describes the design that we chose.
+We built that as `submit --only-new`, and [withdrew it](#why-it-was-withdrawn) before it was released. Up to that section, this page describes code that is gone.
 
 ## Who decides that a record is unchanged
 
@@ -87,3 +87,29 @@ And a snapshot with omissions could get past the guard by deleting records with 
 
 The review also wrote requests by hand. A tag with a changed digit, another handle or another key was not accepted. But a delete that carried its record's valid tag was taken for
 an omission, and so was dropped. Our client never sends such a line, and the server now refuses it.
+
+## Why it was withdrawn
+
+`e80d6dd2` is the last commit that has the option, and its `docs/only-new.md` describes the protocol. We removed it for four reasons.
+
+- **It saved no CPU in total** on small or noisy pages. In one round at `b25c046`, a tick cost the server 0.55 core-seconds where 0.1 took 0.85, but cost the client 2.4, with the
+  start of its JVM. A recrawl cost 8.9 and 15.8, against 18.6. A page with a new token at each fetch cannot be omitted at all.
+- **Uploads waited longer.** The median wait in that round went from 0.31 s to 2.0 s for a tick, and from 4.8 s to 18.2 s for a recrawl. On a cluster, an independent
+  review found that uploads waited about ten times as long.
+- **It let the write token read the kept input.** A staged file's receipt showed 122 of the 128 bits of a line's fingerprint. A tag was the encryption of a fingerprint
+  XOR a hash that the client chose, so one genuine tag could stand for any fingerprint. A refusal then said which claims were true. An independent review
+  found a three-digit field with one such request, which left no trace in the log.
+- **It was about 2,200 lines, and every other feature had to think of it.** It had bugs with deletes, rollbacks, quarantine and the snapshot guard. And
+  `submit URL --only-new crawl/*` took the first folder for its cache, left out its records, and succeeded.
+
+The mistake was in the plan, which set targets for the server's cost alone. A crawler usually knows that a page is unchanged without hashing it
+again, so [the guide](../docs/batches.md#leaving-out-unchanged-records) now says when it may leave the page out. That is the first option in the table above, with its conditions stated.
+
+Two things remain for stores that such uploads wrote to. The log's `key_hashes` is ignored when it is read. And a batch's kind is taken from its content hash, since a snapshot
+with omissions was logged as changes. Omitted lines counted towards that hash, so a repeat of the whole batch is still a duplicate (`WithdrawnOptionTest`).
+A rollback still drops the fingerprints of a borrowed input, because the snapshot guard reads them too.
+
+**Receipts are now encrypted.** The hole had a sibling that needed no tags: readers are shown the fingerprints of failed and quarantined records, and a receipt gave the
+fingerprint of any guess. To hide those fingerprints instead would have kept receipts valid across an upgrade, but `quarantine --fingerprint` needs them, and the next place to
+show one would open the hole again. A receipt is padded, since its length would tell how many digits its hashes have. What a writer can still find out follows from
+duplicate detection and the snapshot guard, and is in [the security guide](../docs/security.md).

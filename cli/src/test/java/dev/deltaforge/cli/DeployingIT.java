@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,13 +81,15 @@ class DeployingIT {
   }
 
   @Test
-  void onlyNewSendsARecordOfTheNewJobsInputAgainAfterTheOldJobHasRolledItBack() throws Exception {
+  void aSnapshotOfTheNewJobsInputIsJudgedByWhatTheOldJobHasRolledItBackTo() throws Exception {
     String withHen = publishMemo("hen").get("version").asText();
-    publishMemo("owl");
+    json("submit", url, "--input=memos", memos("x", "y", "z"));
+    json("run", url, "--mode", "incremental");
     json("rollback", url, "--to", withHen);
     json("run", url, "--mode", "incremental");
 
-    publishMemo("owl");
+    json("submit", url, "--input=memos", "--snapshot", memos("m"));
+    json("run", url, "--mode", "incremental");
 
     Files.delete(gate);
     awaitStatus(status -> !status.has("deployment"));
@@ -130,8 +133,13 @@ class DeployingIT {
   private JsonNode publishMemo(String text) throws IOException {
     String line = "{\"id\":\"m\",\"text\":\"%s\"}".formatted(text);
     Path memo = Files.writeString(folder.resolve("memo.jsonl"), line);
-    json("submit", url, "--input=memos", "--only-new", folder.resolve("tags"), memo);
+    json("submit", url, "--input=memos", memo);
     return json("run", url, "--mode", "incremental");
+  }
+
+  private Path memos(String... ids) throws IOException {
+    String line = "{\"id\":\"%s\",\"text\":\"owl\"}";
+    return Files.write(folder.resolve("memos.jsonl"), Stream.of(ids).map(line::formatted).toList());
   }
 
   private String keptMemos() throws Exception {

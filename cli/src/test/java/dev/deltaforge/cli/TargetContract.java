@@ -27,9 +27,6 @@ abstract class TargetContract {
 
   abstract String reach(Path store) throws IOException;
 
-  /**
-   * Whether batches travel to the target, so that there is something to save by omitting records.
-   */
   private boolean isRemote() {
     return !target.equals(book.store.toString());
   }
@@ -86,33 +83,21 @@ abstract class TargetContract {
   }
 
   @Test
-  void onlyNewGivesTheResultOfSendingEverything() throws IOException {
-    Path cache = folder.resolve("cache");
-    json("submit", target, book.batch("a", "ant", "b", "bee", "c", "cat"), "--only-new", cache);
-    json("submit", target, book.batch("b", "bat"));
-    Path again = book.batch("a", "ant", "b", "bee", "c", "cow");
+  void theWithdrawnOptionOnlyNewIsRefusedAndNothingIsAccepted() throws IOException {
+    Path batch = book.batch("a", "ant");
 
-    JsonNode accepted = json("submit", target, again, "--only-new", cache, "--id", "again");
+    run("submit", target, "--only-new", folder, batch).failed(2, "--only-new");
+    run("submit", target, batch, "--only-new", folder).failed(2, "--only-new");
 
-    assertThat(accepted.path("omitted").asInt()).isEqualTo(isRemote() ? 1 : 0);
-    assertThat(json("submit", target, again, "--id", "again").get("duplicate").asBoolean())
-        .isTrue();
-    json("run", target);
-    assertThat(Notebook.counts(run("get", target, "words").lines())).isEqualTo(book.expected());
-    var repeated = run("submit", target, again, "--only-new", cache).succeeded();
-    assertThat(repeated.out().contains("Omitted 3 records")).isEqualTo(isRemote());
-    assertThat(repeated.err().contains("--only-new has no effect")).isEqualTo(!isRemote());
-    run("submit", target, again, book.file("{"), "--only-new", cache).failed(2, "line 1 of");
+    assertThat(json("status", target)).isEqualTo(status(0, 0, 0));
   }
 
   @Test
   void aDeployedJobGetsItsParametersAndItsInputGainsAField() throws Exception {
-    Path cache = folder.resolve("cache");
     Path a = book.file("{\"id\":\"a\",\"size\":5,\"colour\":\"red\"}");
     Path b = book.file("{\"id\":\"b\",\"size\":1}");
     deploySizes("int size", "least=0").succeeded();
     json("submit", target, a, b, "--id", "staged ü");
-    json("submit", target, a, b, "--id", "labelled", "--only-new", cache);
     json("run", target);
 
     deploySizes("int size", "lest=2").failed(2, "never reads the parameter 'lest'");
@@ -121,40 +106,32 @@ abstract class TargetContract {
 
     assertThat(json("submit", target, a, b, "--id", "staged ü").get("duplicate").asBoolean())
         .isTrue();
-    assertThat(
-            json("submit", target, a, b, "--id", "labelled", "--only-new", cache)
-                .get("duplicate")
-                .asBoolean())
-        .isTrue();
-    json("submit", target, a, b, "--only-new", cache);
+    json("submit", target, a, b);
     settledStatus();
     assertThat(run("get", target, "large").lines())
         .containsExactly(parse("{\"id\":\"a\",\"colour\":\"red\",\"size\":5}"));
 
-    json("submit", target, a, b, "--only-new", cache);
-    assertThat(json("submit", target, a, b, "--only-new", cache).path("omitted").asInt())
-        .isEqualTo(isRemote() ? 2 : 0);
+    json("submit", target, a, b);
     Path blue = book.file("{\"id\":\"a\",\"size\":5,\"colour\":\"blue\"}");
-    json("submit", target, blue, "--only-new", cache);
+    json("submit", target, blue);
     json("run", target);
     assertThat(run("get", target, "large").out()).contains("blue");
     assertThat(json("verify", target).get("ok").asBoolean()).isTrue();
   }
 
   @Test
-  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhileEvenWithOnlyNew() throws Exception {
-    Path cache = folder.resolve("cache");
+  void aFieldThatReturnsIsEmptyInTheRecordsSentMeanwhile() throws Exception {
     String line = "{\"id\":\"%s\",\"size\":5,\"colour\":\"red\"}";
     Path plain = book.file(line.formatted("plain"));
-    Path cached = book.file(line.formatted("cached"));
+    Path resent = book.file(line.formatted("resent"));
     deploySizes("int size, Optional<String> colour", "least=0").succeeded();
-    json("submit", target, book.file(line.formatted("idle")), plain, cached, "--only-new", cache);
+    json("submit", target, book.file(line.formatted("idle")), plain, resent);
     json("run", target);
     deploySizes("int size", "least=0").succeeded();
-    json("submit", target, cached, "--only-new", cache);
+    json("submit", target, resent);
     settledStatus();
 
-    json("submit", target, cached, "--only-new", cache);
+    json("submit", target, resent);
     json("submit", target, plain);
     deploySizes("int size, Optional<String> colour", "least=0").succeeded();
     settledStatus();
@@ -164,11 +141,11 @@ abstract class TargetContract {
         .containsExactlyInAnyOrder(
             parse(line.formatted("idle")),
             parse(empty.formatted("plain")),
-            parse(empty.formatted("cached")));
+            parse(empty.formatted("resent")));
 
-    json("submit", target, cached, "--only-new", cache);
+    json("submit", target, resent);
     json("run", target);
-    assertThat(run("get", target, "large").lines()).contains(parse(line.formatted("cached")));
+    assertThat(run("get", target, "large").lines()).contains(parse(line.formatted("resent")));
   }
 
   private Cli.Result deploySizes(String fields, String parameter) throws IOException {

@@ -6,10 +6,5 @@ package dev.deltaforge.client;
  * @param inputVersion its place in the input order: a version with at least this one reflects it
  * @param duplicate whether it was there already, perhaps from a try whose answer was lost
  * @param skipped how many WARC records were not pages
- * @param omitted how many records were not sent, because the store had them
  */
-public record Accepted(long inputVersion, boolean duplicate, long skipped, long omitted) {
-  public Accepted(long inputVersion, boolean duplicate, long skipped) {
-    this(inputVersion, duplicate, skipped, 0);
-  }
-}
+public record Accepted(long inputVersion, boolean duplicate, long skipped) {}

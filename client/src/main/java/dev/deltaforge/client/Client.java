@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -59,28 +58,6 @@ public final class Client {
   /** Submits files, in this order, as one batch. They go to all the servers in parallel. */
   public Accepted submit(NewBatch batch, List<Path> files) {
     return new Uploads(servers).submit(batch, files);
-  }
-
-  /**
-   * As {@link #submit(NewBatch, List)} and with the same result, but omits the records that the
-   * store already has. WARC and Parquet files are sent whole.
-   *
-   * @param cache a folder that remembers what was sent. It may be shared, stale, damaged or lost,
-   *     which only costs a larger upload.
-   */
-  public Accepted submitOnlyNew(NewBatch batch, List<Path> files, Path cache) {
-    return Optional.of(files)
-        .filter(all -> all.stream().allMatch(LineSource::isJsonLines))
-        .map(all -> all.stream().map(LineSource::of).toList())
-        .flatMap(sources -> new OnlyNew(servers, batch, sources).trySubmit(cache))
-        .orElseGet(() -> submit(batch, files));
-  }
-
-  /** As {@link #submitOnlyNew(NewBatch, List, Path)}, for JSON Lines in memory. */
-  public Accepted submitOnlyNew(NewBatch batch, byte[] lines, Path cache) {
-    return new OnlyNew(servers, batch, List.of(LineSource.of(lines)))
-        .trySubmit(cache)
-        .orElseGet(() -> submit(batch, lines));
   }
 
   /** Has the cluster take files or folders of the store's inbox, by their URLs, as one batch. */

@@ -20,6 +20,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -129,6 +130,35 @@ class BatchesTest extends ServerCase {
     client.run("auto");
 
     assertThat(words(client)).isEqualTo(Map.of("kept", 1L, "late", 1L));
+  }
+
+  /** A reader is shown the fingerprints of quarantined records, and could compare guesses. */
+  @Test
+  void aReceiptShowsNothingOfItsLinesFingerprintsNotEvenByItsLength() throws IOException {
+    Client client = Rig.client(rig.start());
+    List<String> receipts = new ArrayList<>();
+    for (int guess = 100; guess < 140; guess++) {
+      receipts.add(client.stage("documents", file("1", "pin" + guess)));
+    }
+
+    assertThat(receipts.stream().map(String::length).distinct()).hasSize(1);
+    for (String piece : receipts.get(0).split("[.~]")) {
+      byte[] bytes = piece.length() < 40 ? new byte[0] : Base64.getUrlDecoder().decode(piece);
+      assertThat(new String(bytes, UTF_8)).doesNotContain("content");
+    }
+  }
+
+  @Test
+  void aReceiptThatIsCutOrChangedAnywhereIsRefused() throws IOException {
+    Client client = Rig.client(rig.start());
+    String receipt = client.stage("documents", file("1", "a"));
+
+    for (int at = 0; at < receipt.length() - 1; at += 1 + at / 8) {
+      String cut = receipt.substring(0, at);
+      String changed = cut + (receipt.charAt(at) == 'A' ? 'B' : 'A') + receipt.substring(at + 1);
+      assertRefused(ErrorCode.BAD_INPUT, () -> client.accept(BATCH, List.of(cut)));
+      assertRefused(ErrorCode.BAD_INPUT, () -> client.accept(BATCH, List.of(changed)));
+    }
   }
 
   @Test

@@ -36,12 +36,7 @@ record BatchHistory(Store store, Ledger ledger) {
           new BatchSummary(
               receipt.number(),
               receipt.id(),
-              // A snapshot that omitted records is logged as the changes that it amounts to.
-              batch
-                  .map(Batch::kind)
-                  .filter(kind -> kind != Batch.Kind.CHANGES)
-                  .orElseGet(() -> kindOf(receipt))
-                  .toString(),
+              kindOf(receipt).toString(),
               receipt.input().isEmpty() ? null : receipt.input(),
               RollbackTarget.of(receipt).map(RollbackTarget::version).orElse(null),
               receipt.number() > head.inputVersion(),

@@ -10,7 +10,6 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.BatchLog;
 import dev.deltaforge.store.ledger.Receipt;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Precondition;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -94,31 +93,12 @@ public final class Upload implements AutoCloseable {
    * <p>After {@code UNAVAILABLE} the batch is there once or not at all, and may be offered again.
    */
   public synchronized Accepted accept(Batch batch) {
-    offer(batch);
-    return settle(batch, batches.accept(batch.snapshot() ? folder() : folder, batch));
-  }
-
-  /**
-   * As {@link #accept}, but only at a place where the precondition holds. The batch must not be a
-   * snapshot, and all its files must be this upload's. If this returns nothing, the batch is not in
-   * the log, and may be offered again.
-   */
-  public synchronized Optional<Accepted> acceptIf(Precondition precondition, Batch batch) {
-    offer(batch);
-    Optional<Receipt> receipt = batches.acceptIf(precondition, folder, batch);
-    workspace.mayBeNamed(receipt.isPresent());
-    return receipt.map(given -> settle(batch, given));
-  }
-
-  private void offer(Batch batch) {
     if (offeredId != null && !offeredId.equals(batch.id())) {
       throw new IllegalStateException("This upload belongs to another batch.");
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);
-  }
-
-  private Accepted settle(Batch batch, Receipt receipt) {
+    Receipt receipt = batches.accept(batch.snapshot() ? folder() : folder, batch);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);
     if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {

@@ -66,8 +66,7 @@ public final class CompareCommand implements Callable<Integer> {
       names = "--only",
       split = ",",
       paramLabel = "SIDE",
-      description =
-          "Measure these, in this order: any of ${COMPLETION-CANDIDATES}. Default: all but only-new.")
+      description = "Measure these, in this order: any of ${COMPLETION-CANDIDATES}. Default: all.")
   List<Side> only;
 
   @Option(names = "--no-spark", description = "Skip both reruns, and check by `verify` alone.")
@@ -145,7 +144,7 @@ public final class CompareCommand implements Callable<Integer> {
       ServerDriver.check(against != null || !only.contains(Side.OLD), "`old` needs --against.");
       return only;
     }
-    return Stream.of(Side.NEW, Side.OLD, Side.SPARK, Side.DUCKDB)
+    return Stream.of(Side.values())
         .filter(side -> side.isRerun() ? !noReruns : side != Side.OLD || against != null)
         .toList();
   }
@@ -183,7 +182,7 @@ public final class CompareCommand implements Callable<Integer> {
   private Round rerun(Side side, Path finalCrawl) throws IOException, InterruptedException {
     Path work = scratch.resolve(side.toString());
     Rerun rerun = machine.rerun(side.toString(), finalCrawl, work);
-    Sample sample = sample(side, side.toString(), rerun.costs().get(0), work, 0);
+    Sample sample = sample(side, side.toString(), rerun.costs().get(0), work);
     DataFolders.delete(work);
     return new Round(side, List.of(sample), List.of(rerun.digests()));
   }
@@ -207,18 +206,10 @@ public final class CompareCommand implements Callable<Integer> {
   private Round drive(Side side, List<Workload.Step> steps, String urls, Meter meter)
       throws IOException {
     ServerDriver server = new ServerDriver(urls, meter.continuous(), mode);
-    Path cache = scratch.resolve("client");
-    DataFolders.delete(cache);
     List<Sample> samples = new ArrayList<>();
     List<Map<String, Digest>> digests = new ArrayList<>();
     for (Workload.Step step : steps) {
-      double before = Meter.endedChildrenCoreS();
-      Cost cost =
-          side == Side.ONLY_NEW
-              ? server.publish(step, files -> machine.submitOnlyNew(urls, files, cache))
-              : server.publish(step);
-      double clientCoreS = Meter.endedChildrenCoreS() - before;
-      samples.add(sample(side, step.load(), cost, scratch.resolve("store"), clientCoreS));
+      samples.add(sample(side, step.load(), server.publish(step), scratch.resolve("store")));
       digests.add(server.digests());
       Files.writeString(
           logs.resolve(side == Side.NEW ? "runs.jsonl" : "runs-" + side + ".jsonl"),
@@ -233,9 +224,9 @@ public final class CompareCommand implements Callable<Integer> {
     return new Round(side, samples, digests);
   }
 
-  private static Sample sample(Side side, String load, Cost cost, Path kept, double clientCoreS) {
+  private static Sample sample(Side side, String load, Cost cost, Path kept) {
     System.err.println(
         Report.format("%-8s %-10s %8.3f s %9.2f core-s", side, load, cost.wallS(), cost.coreS()));
-    return new Sample(load, cost, DataFolders.size(kept.toFile()), clientCoreS);
+    return new Sample(load, cost, DataFolders.size(kept.toFile()));
   }
 }

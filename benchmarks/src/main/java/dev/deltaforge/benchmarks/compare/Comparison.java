@@ -21,19 +21,7 @@ import java.util.stream.Stream;
 record Comparison(List<Round> rounds, Map<String, Double> musts) {
   /** The shares that this release promises, where the old side is version 0.1. */
   static final Map<String, Double> SYNTHETIC_MUSTS =
-      Map.of(
-          "build",
-          0.8,
-          "tick",
-          0.7,
-          "day",
-          0.6,
-          "recrawl",
-          0.8,
-          "tick, only-new",
-          0.4,
-          "recrawl, only-new",
-          0.35);
+      Map.of("build", 0.8, "tick", 0.7, "day", 0.6, "recrawl", 0.8);
 
   static final Map<String, Double> WEB_MUSTS =
       Map.of("build", 0.7, "tick", 0.9, "noisy", 0.45, "day", 0.6, "recrawl", 0.9);
@@ -49,12 +37,8 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
     StringBuilder text = new StringBuilder();
     text.append("| core-s | new | old | new / old | must | rerun / new |\n");
     text.append("| --- ".repeat(6)).append("|\n");
-    List<Side> ours =
-        Stream.of(Side.NEW, Side.ONLY_NEW).filter(side -> !of(side).isEmpty()).toList();
-    for (Side side : ours.isEmpty() ? List.of(Side.NEW) : ours) {
-      loads().forEach(load -> text.append(row(side, load)));
-    }
-    text.append(clients()).append(tails());
+    loads().forEach(load -> text.append(row(load)));
+    text.append(tails());
     for (Side rerun : List.of(Side.SPARK, Side.DUCKDB)) {
       String mark = cheaperRerun().equals(Optional.of(rerun)) ? ", the cheaper rerun" : "";
       cost(rerun, rerun.toString())
@@ -77,35 +61,22 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
         .distinct();
   }
 
-  private String row(Side server, String load) {
-    String name = server == Side.NEW ? load : load + ", " + server;
-    Optional<Distribution> ours = cost(server, load);
+  private String row(String load) {
+    Optional<Distribution> ours = cost(Side.NEW, load);
     Optional<Distribution> old = cost(Side.OLD, load);
     Optional<Double> share = ratio(ours, old);
     Optional<Distribution> rerun = cheaperRerun().flatMap(side -> cost(side, side.toString()));
     return format(
         "| %s | %s | %s | %s | %s | %s |%n",
-        name,
+        load,
         ours.map(Comparison::cell).orElse(""),
         old.map(Comparison::cell).orElse(""),
         share.map(it -> format("%.3f", it)).orElse(""),
         share
-            .filter(it -> musts.containsKey(name))
-            .map(it -> verdict(it, musts.get(name)))
+            .filter(it -> musts.containsKey(load))
+            .map(it -> verdict(it, musts.get(load)))
             .orElse(""),
         ratio(rerun, ours).map(it -> format("%.2f", it)).orElse(""));
-  }
-
-  private String clients() {
-    if (of(Side.ONLY_NEW).isEmpty()) {
-      return "";
-    }
-    ToDoubleFunction<List<Sample>> mean = all -> new Distribution(all, Sample::clientCoreS).mean();
-    return loads()
-        .map(
-            load ->
-                format("%s %.2f", load, overRounds(Side.ONLY_NEW, load, mean).orElseThrow().mean()))
-        .collect(Collectors.joining(", ", "The client of only-new, core-s: ", ".\n"));
   }
 
   /** Of fewer than a hundred ticks in a round, the 99th percentile is the costliest one. */

@@ -7,6 +7,5 @@ import dev.deltaforge.benchmarks.meter.Cost;
  *
  * @param load the line of the report that it belongs to
  * @param keptBytes on disk afterwards
- * @param clientCoreS of the client, if that was a process of its own; not a part of {@code cost}
  */
-record Sample(String load, Cost cost, long keptBytes, double clientCoreS) {}
+record Sample(String load, Cost cost, long keptBytes) {}

@@ -8,8 +8,6 @@ enum Side {
   NEW,
   /** The server of the checkout that {@code --against} names. */
   OLD,
-  /** The server of this checkout, with every batch sent by {@code submit --only-new}. */
-  ONLY_NEW,
   SPARK,
   DUCKDB;
 
@@ -19,6 +17,6 @@ enum Side {
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -106,18 +106,6 @@ public final class Machine {
     finish(start(launcher, List.of("verify", store), Redirect.DISCARD));
   }
 
-  /** Runs {@code submit --only-new}, and returns the batch's input version. */
-  public long submitOnlyNew(String urls, List<Path> files, Path cache) {
-    List<Object> submit = new ArrayList<>(List.of("submit", urls, "--json", "--only-new", cache));
-    submit.addAll(files);
-    try {
-      byte[] answer = finish(start(launcher, submit, Redirect.PIPE));
-      return new ObjectMapper().readTree(answer).required("input_version").asLong();
-    } catch (IOException | InterruptedException e) {
-      throw new IllegalStateException("Cannot submit a batch: " + e.getMessage(), e);
-    }
-  }
-
   /** Returns the jar of this module, for a server to load its jobs from. */
   public Path ownJar() {
     return ROOT.resolve("benchmarks/target/benchmarks.jar");

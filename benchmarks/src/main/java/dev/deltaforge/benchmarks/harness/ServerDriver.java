@@ -7,11 +7,8 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.client.Query;
 import dev.deltaforge.store.sorted.Digest;
-import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 
 /**
  * Uses DeltaForge's servers as a crawler and a reader would, and measures what each batch costs.
@@ -42,14 +39,9 @@ public final class ServerDriver {
 
   /** Measures one batch, from the start of its submission until a reader is shown its version. */
   public Cost publish(Workload.Step step) {
-    return publish(step, files -> client.submit(NewBatch.of("crawl"), files).inputVersion());
-  }
-
-  /** The same, with another client, which submits the files and returns their input version. */
-  public Cost publish(Workload.Step step, ToLongFunction<List<Path>> submit) {
     return meter.measure(
         () -> {
-          long submitted = submit.applyAsLong(step.files());
+          long submitted = client.submit(NewBatch.of("crawl"), step.files()).inputVersion();
           lastRun = client.run(mode);
           long seen = client.rows(Query.of("domains").withLimit(1)).inputVersion();
           check(

@@ -2,7 +2,6 @@ package dev.deltaforge.benchmarks.meter;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,15 +52,6 @@ public final class Meter {
    */
   public Meter continuous() {
     return new Meter(roles, true);
-  }
-
-  /** Returns the user and system time of all this process's children that have ended. */
-  public static double endedChildrenCoreS() {
-    try {
-      return times(Files.readString(Path.of("/proc/self/stat"))).skip(2).sum() * TICK_S;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Times {@code work}, then keeps counting until the processes have come to rest. */

@@ -34,13 +34,11 @@ class ComparisonTest {
   }
 
   @Test
-  void sendingOnlyWhatIsNewHasItsOwnRowsAndTicksHaveTheirTail() {
-    List<Round> rounds = List.of(ticks(Side.OLD, 2, 2, 2), ticks(Side.ONLY_NEW, 0.5, 2, 0.5));
+  void ticksHaveTheirTail() {
+    List<Round> rounds = List.of(ticks(Side.OLD, 2, 2, 2), ticks(Side.NEW, 0.5, 2, 0.5));
 
     assertThat(new Comparison(rounds, Comparison.SYNTHETIC_MUSTS).toString())
-        .containsPattern("tick, only-new .* 0.500 \\| 0.4 MISSED")
-        .contains("The client of only-new, core-s: tick 2.00.")
-        .contains("Ticks, p99 / median: old 1.00 (1.00-1.00), only-new 4.00 (4.00-4.00).");
+        .contains("Ticks, p99 / median: new 4.00 (4.00-4.00), old 1.00 (1.00-1.00).");
   }
 
   @Test
@@ -80,8 +78,7 @@ class ComparisonTest {
   }
 
   private static Sample sample(String load, double coreS, double keptGb) {
-    return new Sample(
-        load, new Cost(1, coreS, 0, 0, 0, Map.of()), (long) (keptGb * 1e9), 2 * coreS);
+    return new Sample(load, new Cost(1, coreS, 0, 0, 0, Map.of()), (long) (keptGb * 1e9));
   }
 
   private static Round answers(Side side, long... hashes) {

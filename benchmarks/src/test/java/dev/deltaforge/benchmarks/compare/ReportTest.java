@@ -12,9 +12,9 @@ class ReportTest {
   void rareLargeMergeCountsInTheCostButNotInTheMedianWait() {
     Report report = new Report();
     for (int tick = 200; tick >= 1; tick--) {
-      report.add(new Sample("tick", new Cost(tick, tick == 7 ? 201 : 1, 0, 0, 0, Map.of()), 0, 0));
+      report.add(new Sample("tick", new Cost(tick, tick == 7 ? 201 : 1, 0, 0, 0, Map.of()), 0));
     }
-    report.add(new Sample("spark", new Cost(30, 300, 0, 0, 0, Map.of()), 0, 0));
+    report.add(new Sample("spark", new Cost(30, 300, 0, 0, 0, Map.of()), 0));
 
     assertThat(report.summary())
         .startsWith("RESULT tick_wall_s=100.000 tick_p99_s=198.000 tick_core_s=2.000 ");
@@ -27,7 +27,7 @@ class ReportTest {
     Report report = new Report();
     for (double worker : new double[] {2, 4}) {
       Map<String, Double> byRole = new TreeMap<>(Map.of("worker", worker, "datanode", 1.0));
-      report.add(new Sample("tick", new Cost(1, worker + 1, 0, 0, 0, byRole), 0, 0));
+      report.add(new Sample("tick", new Cost(1, worker + 1, 0, 0, 0, byRole), 0));
     }
 
     assertThat(report.tableByRole().orElseThrow().lines())

@@ -35,37 +35,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 
 /** Asks running servers to do the work. */
 record ServerTarget(Client client) implements Target {
   @Override
   public Submitted submit(Submission submission, List<String> locations) {
-    return submit(submission, locations, client::submit);
-  }
-
-  @Override
-  public Submitted submitOnlyNew(Submission submission, List<String> locations, Path cache) {
-    return submit(
-        submission, locations, (batch, files) -> client.submitOnlyNew(batch, files, cache));
-  }
-
-  @Override
-  public boolean uploads(List<String> locations) {
-    return locations.stream().noneMatch(BatchFiles::isUrl);
-  }
-
-  private Submitted submit(
-      Submission submission,
-      List<String> locations,
-      BiFunction<NewBatch, List<Path>, Accepted> upload) {
     String input = submission.input().orElseGet(this::onlyInput);
     NewBatch.Kind kind = NewBatch.Kind.valueOf(submission.kind().name());
     NewBatch batch = new NewBatch(input, submission.id(), kind);
     Accepted accepted =
-        uploads(locations)
-            ? upload.apply(batch, BatchFiles.of(locations.stream().map(Path::of).toList()))
-            : client.takeOver(batch, locations);
+        locations.stream().anyMatch(BatchFiles::isUrl)
+            ? client.takeOver(batch, locations)
+            : client.submit(batch, BatchFiles.of(locations.stream().map(Path::of).toList()));
     return submitted(accepted);
   }
 
@@ -207,8 +188,7 @@ record ServerTarget(Client client) implements Target {
   }
 
   private static Submitted submitted(Accepted accepted) {
-    return new Submitted(
-        accepted.inputVersion(), accepted.duplicate(), accepted.skipped(), accepted.omitted());
+    return new Submitted(accepted.inputVersion(), accepted.duplicate(), accepted.skipped());
   }
 
   private String onlyInput() {

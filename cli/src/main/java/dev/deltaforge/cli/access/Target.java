@@ -24,7 +24,6 @@ import dev.deltaforge.store.model.BatchList;
 import dev.deltaforge.store.model.RolledBack;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -55,16 +54,6 @@ public interface Target extends AutoCloseable {
 
   /** Accepts the files and folders at these paths or URLs as one batch. */
   Submitted submit(Submission submission, List<String> locations);
-
-  /** Returns whether submitting these paths or URLs would upload their files to a server. */
-  default boolean uploads(List<String> locations) {
-    return false;
-  }
-
-  /** As {@link #submit}, but if that would upload files, omits the records that the store has. */
-  default Submitted submitOnlyNew(Submission submission, List<String> locations, Path cache) {
-    return submit(submission, locations);
-  }
 
   Submitted quarantine(QuarantineRequest request);
 

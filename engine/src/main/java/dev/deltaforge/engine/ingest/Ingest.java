@@ -1,7 +1,5 @@
 package dev.deltaforge.engine.ingest;
 
-import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.ingest.omit.CheckCaches;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.part.Recipe;
@@ -14,20 +12,13 @@ import dev.deltaforge.engine.ingest.stream.Reception;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.job.Jobs;
-import dev.deltaforge.engine.schema.BatchSchema;
-import dev.deltaforge.engine.schema.InputFormat;
-import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.Layout;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +42,6 @@ public final class Ingest implements AutoCloseable {
   private final Workers workers;
   private final Buffers buffers;
   private final Reception reception;
-  private final CheckCaches checkCaches;
   private volatile boolean hasBatches;
 
   /** The last job that was found to have no outgoing job beside it, which is for good. */
@@ -74,7 +64,6 @@ public final class Ingest implements AutoCloseable {
     workers = new Workers(threads);
     buffers = new Buffers(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     reception = new Reception(heap / 5, WAIT_FOR_TURN);
-    checkCaches = CheckCaches.of(store, BatchFiles.isUrl(store.storage().location()), heap);
   }
 
   /** Accepts local files, and the files under folders, as one batch. */
@@ -113,27 +102,6 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  /** Opens the stream for an answer, once the batch's outcome is known. */
-  @FunctionalInterface
-  public interface Answering {
-    OutputStream begin() throws IOException;
-  }
-
-  /**
-   * Accepts labelled lines as one batch if the store has every record that they omit, and writes
-   * the answer either way. {@code docs/only-new.md} describes both.
-   *
-   * @param format the {@link InputFormat} by which the client hashed the records
-   */
-  public void submitOnlyNew(
-      Submission submission, String format, Packing packing, InputStream sent, Answering answering)
-      throws IOException {
-    try (Spool spool =
-        new Spool(Path.of(System.getProperty("java.io.tmpdir")), checkCaches.budget())) {
-      receiveOnlyNew(submission, format, packing, sent, spool).writeTo(answering.begin());
-    }
-  }
-
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
   public Staged stage(String input, String name, Packing packing, InputStream sent) {
     return stage(Submission.fresh().withInput(input), name, packing, sent);
@@ -153,11 +121,6 @@ public final class Ingest implements AutoCloseable {
     try (Intake intake = begin(submission)) {
       return accept(intake, files);
     }
-  }
-
-  /** Returns the schema that a batch for one of the job's inputs would be parsed in now. */
-  public InputSchema schemaOf(JobCode of, Input<?> input) {
-    return new BatchSchema(store, of.identity(), input).preview();
   }
 
   @Override
@@ -204,32 +167,6 @@ public final class Ingest implements AutoCloseable {
           Incoming source = new Incoming(name, packing, bytes, recipe.bodies() != Layout.PASSING);
           return intake.staged(parser(intake, recipe).parse(List.of(source)).get(0));
         });
-  }
-
-  private OnlyNewAnswer receiveOnlyNew(
-      Submission submission, String format, Packing packing, InputStream sent, Spool spool) {
-    try (Intake intake = begin(submission);
-        OnlyNewUpload upload = new OnlyNewUpload(intake, checkCaches, spool)) {
-      if (!format.equals(intake.schema().format())) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_INPUT,
-            "The input's format is %s, not %s. None of the batch was accepted."
-                .formatted(intake.schema().format(), format));
-      }
-      Parser parser = parser(intake, intake.recipe(List.of()));
-      OnlyNewAnswer answer =
-          reception
-              .receive(
-                  sent,
-                  bytes ->
-                      upload.read(
-                          parser, new Incoming("the request's body", packing, bytes, false)))
-              .accept();
-      if (answer.accepted() != null) {
-        hasBatches = true;
-      }
-      return answer;
-    }
   }
 
   private Submitted accept(Intake intake, List<Staged> files) {

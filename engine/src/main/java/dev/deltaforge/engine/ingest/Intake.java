@@ -15,7 +15,6 @@ import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Layout;
 import java.time.Instant;
 import java.util.List;
@@ -23,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * One batch on its way in. Closing it deletes its files, unless they were accepted or kept.
@@ -55,18 +53,13 @@ record Intake(
     return new Intake(store, job, outgoing, later, submission, input, schema, store.upload());
   }
 
-  /** Returns all that decides whether a line is accepted, and what is kept of it. */
-  String rules() {
-    return BatchContent.inVersion(job.identity(), schema.number());
-  }
-
   /** Says how to parse the batch, of which these files are known beforehand. */
   Recipe recipe(List<FileSource> files) {
     // To compress costs more than all the rest of ingest. It pays if the bodies cross a network,
     // or if they stay, as a snapshot's do.
     boolean compress = isSnapshot() || BatchFiles.isUrl(store.storage().location());
     return new Recipe(
-        rules(),
+        BatchContent.inVersion(job.identity(), schema.number()),
         outgoing.orElse(null),
         schema,
         store.secret(),
@@ -96,22 +89,6 @@ record Intake(
         Instant.now(),
         lines.parts(),
         isSnapshot() ? files.stream().map(file -> file.lines().asFile()).toList() : List.of());
-  }
-
-  /**
-   * Returns a batch of changes that does what the submission asks for, given the deletes that a
-   * snapshot implies. Its content is that of the submission, so that a repeat is a duplicate.
-   */
-  Batch asChanges(Staged file, List<Part> deletes) {
-    int version = checkSchemas(List.of(file));
-    List<Part> parts = Stream.concat(file.lines().parts().stream(), deletes.stream()).toList();
-    return new Batch(
-        submission.id(),
-        input.name(),
-        contentOf(file.lines(), version),
-        false,
-        Instant.now(),
-        parts);
   }
 
   @Override

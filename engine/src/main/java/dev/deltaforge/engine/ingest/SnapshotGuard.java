@@ -91,7 +91,7 @@ final class SnapshotGuard {
       // The records start with their keys too. They are only dearer to read.
       sample = kept(state.segments(records));
     }
-    // Quarantined records count whether or not a pending batch brings them again, or omits them.
+    // Quarantined records count whether or not a pending batch brings them again.
     sample.addAll(kept(state.segments(Sets.quarantined(input.name()))));
     apply(pending, sample);
     return sample;

@@ -11,17 +11,11 @@ import java.util.List;
  * @param inputVersion the first input version that has it
  * @param duplicate whether an earlier submission had put it there, so that nothing changed
  * @param skipped how many records of its web archives were neither a page nor a delete
- * @param omitted how many records the client did not send, because the store had them
  */
 public record Submitted(
     long inputVersion,
     boolean duplicate,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skipped,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long omitted) {
-  public Submitted(long inputVersion, boolean duplicate, long skipped) {
-    this(inputVersion, duplicate, skipped, 0);
-  }
-
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long skipped) {
   static Submitted of(Accepted accepted, List<Parsed> files) {
     long skipped = files.stream().mapToLong(Parsed::skipped).sum();
     return new Submitted(accepted.inputVersion(), accepted.duplicate(), skipped);

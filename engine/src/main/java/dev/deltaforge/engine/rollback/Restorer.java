@@ -109,7 +109,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
 
   /**
    * No step of this run updates the fingerprints that an earlier one left when it borrowed an
-   * input. If they stayed, an upload could omit a record that the rollback has undone.
+   * input. If they stayed, the guard against a mistaken snapshot would count keys that are gone.
    */
   private void dropFingerprintsOfUndeclaredInputs(State state, StateEdit edit) {
     Set<String> unused = new HashSet<>(state.sets().keySet());

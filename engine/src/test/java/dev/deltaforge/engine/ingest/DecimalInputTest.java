@@ -12,14 +12,11 @@ import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +57,7 @@ class DecimalInputTest {
    */
   @Test
   void aStoreOfTheFirstReleaseKeepsItsRecordsAndPendingBatches() throws IOException {
-    unzip("store-0.1-decimals.zip");
+    Site.unzip(folder, "store-0.1-decimals.zip");
     try (Site site =
         new Site(folder, Store.open(new LocalStorage(folder.resolve("store"))), SALES, "id")) {
       assertThat(rows(site)).containsExactly("1.5 100", "2 -0.25", "3 1E+900");
@@ -90,18 +87,6 @@ class DecimalInputTest {
           .map(row -> row.group(1) + " " + row.group(2))
           .sorted()
           .toList();
-    }
-  }
-
-  private void unzip(String resource) throws IOException {
-    try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream(resource))) {
-      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
-        if (entry.isDirectory()) {
-          Files.createDirectories(folder.resolve(entry.getName()));
-        } else {
-          Files.copy(zip, folder.resolve(entry.getName()));
-        }
-      }
     }
   }
 }

@@ -30,6 +30,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
 
 /** A store whose job publishes its input as it is, and a folder for files to submit. */
 final class Site implements AutoCloseable {
@@ -84,6 +86,18 @@ final class Site implements AutoCloseable {
       }
     }
     return packed.toByteArray();
+  }
+
+  static void unzip(Path folder, String resource) throws IOException {
+    try (ZipInputStream zip = new ZipInputStream(Site.class.getResourceAsStream(resource))) {
+      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
+        if (entry.isDirectory()) {
+          Files.createDirectories(folder.resolve(entry.getName()));
+        } else {
+          Files.copy(zip, folder.resolve(entry.getName()));
+        }
+      }
+    }
   }
 
   /** Writes a file, packed as its name says. */

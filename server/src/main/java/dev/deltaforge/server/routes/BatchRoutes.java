@@ -5,7 +5,6 @@ import static io.javalin.http.HandlerType.GET;
 import static io.javalin.http.HandlerType.POST;
 import static io.javalin.http.HandlerType.PUT;
 
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Staged;
 import dev.deltaforge.engine.ingest.Submission;
@@ -13,7 +12,6 @@ import dev.deltaforge.engine.ingest.Submission.Kind;
 import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
@@ -51,47 +49,13 @@ public final class BatchRoutes {
     return List.of(
         new Route(GET, "/v1/inputs", Role.READ, gates.reads(), this::inputs),
         new Route(PUT, batch, Role.WRITE, gates.uploads(), this::submit),
-        new Route(PUT, batch + "/only-new", Role.WRITE, gates.uploads(), this::submitOnlyNew),
         new Route(POST, "/v1/inputs/{input}/files", Role.WRITE, gates.uploads(), this::stage),
         new Route(POST, batch, Role.WRITE, gates.uploads(), this::accept));
   }
 
   private void inputs(Context request) throws IOException {
-    JobCode now = job.get();
-    var inputs =
-        now.graph().inputs().stream().map(it -> InputDescription.of(it, ingest.schemaOf(now, it)));
+    var inputs = job.get().graph().inputs().stream().map(input -> Map.of("name", input.name()));
     Answers.json(request, Map.of("inputs", inputs.toList()));
-  }
-
-  /** What a client must know to tell whether a record has changed. */
-  private record InputDescription(
-      String name, List<String> fields, List<String> key, String deleteMarker, String format) {
-    static InputDescription of(Input<?> input, InputSchema schema) {
-      List<String> fields = schema.current().names();
-      return new InputDescription(
-          input.name(),
-          fields,
-          fields.subList(0, input.keyFields()),
-          input.deleteMarker(),
-          schema.format());
-    }
-  }
-
-  private void submitOnlyNew(Context request) throws IOException {
-    uploads.accept(1);
-    try {
-      ingest.submitOnlyNew(
-          submission(request),
-          new Parameters(request).text("format").orElse(""),
-          packing(request),
-          request.bodyInputStream(),
-          () -> {
-            uploads.accept(0);
-            return Answers.stream(request, "text/plain");
-          });
-    } finally {
-      uploads.accept(-1);
-    }
   }
 
   private void submit(Context request) throws IOException {
@@ -112,7 +76,7 @@ public final class BatchRoutes {
   private void accept(Context request) throws IOException {
     Submission submission = submission(request);
     List<Staged> files =
-        receipts.redeemAll(request.bodyInputStream(), signed -> WIRE.read(signed, Staged.class));
+        receipts.redeemAll(request.bodyInputStream(), json -> WIRE.read(json, Staged.class));
     answer(request, () -> ingest.accept(submission, files));
   }
 

@@ -9,7 +9,6 @@ import dev.deltaforge.store.log.Log;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Precondition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +76,7 @@ public final class BatchLog implements AutoCloseable {
             .filter(Batch::snapshot)
             .map(it -> KeptSnapshot.write(storage, upload, it));
     return committer
-        .offer(new Offer(batch, upload, adopted, lender, snapshot, Precondition.NONE))
+        .offer(new Offer(batch, upload, adopted, lender, snapshot, Long.MAX_VALUE))
         .orElseThrow(() -> Offer.refusal(batch));
   }
 
@@ -86,16 +85,8 @@ public final class BatchLog implements AutoCloseable {
    * lastPlace}. If this returns nothing, the batch was refused and may be offered again.
    */
   public Optional<Receipt> acceptBy(long lastPlace, String upload, Batch batch) {
-    return acceptIf((logged, sameEntry) -> logged + sameEntry.size() < lastPlace, upload, batch);
-  }
-
-  /**
-   * As {@link #accept}, for a batch that is no snapshot and names only its own upload's files. If
-   * this returns nothing, the batch was refused and may be offered again.
-   */
-  public Optional<Receipt> acceptIf(Precondition precondition, String upload, Batch batch) {
     return committer.offer(
-        new Offer(batch, upload, Set.of(), Optional.empty(), Optional.empty(), precondition));
+        new Offer(batch, upload, Set.of(), Optional.empty(), Optional.empty(), lastPlace));
   }
 
   /** Returns the confirmed receipt of an id. */

@@ -8,7 +8,6 @@ import dev.deltaforge.store.log.SharedStep;
 import dev.deltaforge.store.model.Batch;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -92,16 +91,16 @@ final class Committer {
     Set<String> claimed = new TreeSet<>();
     List<Receipt> added = new ArrayList<>();
     List<Batch> batches = new ArrayList<>();
-    for (Offer offer : conditionalFirst(offers)) {
+    for (Offer offer : offers) {
       Batch batch = offer.batch();
       if (receipts.containsKey(batch.id())
           || !offer.isIntact(before.uploadFence(), unclaimed, snapshots.get(batch.input()))) {
         continue;
       }
-      if (!offer.precondition().holdsAfter(before.accepted(), batches)) {
+      long number = before.accepted() + added.size() + 1;
+      if (number > offer.lastPlace()) {
         continue;
       }
-      long number = before.accepted() + added.size() + 1;
       Receipt receipt =
           new Receipt(batch.id(), number, batch.input(), batch.content(), offer.upload());
       receipts.put(batch.id(), receipt);
@@ -120,11 +119,6 @@ final class Committer {
     return added.isEmpty() || append(last.getKey() + 1, entry, batches)
         ? Optional.of(receipts)
         : Optional.empty();
-  }
-
-  /** Offers that wait together may take any order, and so no other one spoils a precondition. */
-  private static List<Offer> conditionalFirst(List<Offer> offers) {
-    return offers.stream().sorted(Comparator.comparing(Offer::isUnconditional)).toList();
   }
 
   /** Looks the ids up in order, so that those which are alike share a block. */

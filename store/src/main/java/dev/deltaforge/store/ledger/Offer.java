@@ -4,7 +4,6 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Precondition;
 import java.util.Optional;
 import java.util.Set;
 
@@ -15,7 +14,7 @@ import java.util.Set;
  * @param adopted other uploads whose files it names, which no batch may have named before
  * @param lender the snapshot whose files it names again, which must still be the newest
  * @param snapshot what the log keeps of it, if it is a snapshot
- * @param precondition says which places it may take
+ * @param lastPlace the highest number that it may get
  */
 record Offer(
     Batch batch,
@@ -23,11 +22,7 @@ record Offer(
     Set<String> adopted,
     Optional<KeptSnapshot> lender,
     Optional<KeptSnapshot> snapshot,
-    Precondition precondition) {
-
-  boolean isUnconditional() {
-    return precondition.equals(Precondition.NONE);
-  }
+    long lastPlace) {
 
   /** Says that clean-up may take files of a batch, which was therefore not accepted. */
   static DeltaForgeException refusal(Batch batch) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.model;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.Serializable;
 import java.time.Instant;
@@ -15,9 +16,8 @@ import java.util.Locale;
  * @param files for a snapshot, the files that those came from, in order
  * @param operation what it does besides its lines, or null for an ordinary batch. It is left out of
  *     the log when null, so version 0.1 still reads ordinary batches and refuses all others.
- * @param keyHashes the hashes of its lines' keys, or null. A small batch may list them, so that a
- *     {@link Precondition} need not open its files.
  */
+@JsonIgnoreProperties("key_hashes") // Builds before 0.2 logged this hint for `submit --only-new`.
 public record Batch(
     String id,
     String input,
@@ -26,8 +26,7 @@ public record Batch(
     Instant received,
     List<Part> parts,
     List<File> files,
-    @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation,
-    @JsonInclude(JsonInclude.Include.NON_NULL) KeyHashes keyHashes)
+    @JsonInclude(JsonInclude.Include.NON_NULL) Operation operation)
     implements Serializable {
   /** What a batch does, as it is shown to users. */
   public enum Kind {
@@ -65,17 +64,13 @@ public record Batch(
       Instant received,
       List<Part> parts,
       List<File> files) {
-    this(id, input, content, snapshot, received, parts, files, null, null);
+    this(id, input, content, snapshot, received, parts, files, null);
   }
 
   /** Returns a batch that has no lines and only carries out an operation. */
   public static Batch of(
       String id, String input, String content, Instant received, Operation operation) {
-    return new Batch(id, input, content, false, received, List.of(), List.of(), operation, null);
-  }
-
-  public Batch withKeyHashes(KeyHashes hashes) {
-    return new Batch(id, input, content, snapshot, received, parts, files, operation, hashes);
+    return new Batch(id, input, content, false, received, List.of(), List.of(), operation);
   }
 
   public Kind kind() {

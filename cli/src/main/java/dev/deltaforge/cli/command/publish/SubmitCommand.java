@@ -6,7 +6,6 @@ import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
-import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,26 +40,13 @@ public final class SubmitCommand extends WorkCommand {
   @Option(names = "--confirm", description = "Accept a snapshot that deletes most of the input.")
   boolean confirmed;
 
-  @Option(
-      names = "--only-new",
-      paramLabel = "DIR",
-      description =
-          "Upload only the records that the store lacks. DIR is a cache, and may be lost or stale.")
-  Path cache;
-
   @Override
   protected int call(Target target) {
     require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
-    if (cache != null && !target.uploads(paths)) {
-      err().println("--only-new has no effect here, because nothing is uploaded to a server.");
-    }
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
-      accepted =
-          cache == null
-              ? target.submit(submission(), paths)
-              : target.submitOnlyNew(submission(), paths, cache);
+      accepted = target.submit(submission(), paths);
     }
     String text =
         accepted.duplicate()
@@ -72,11 +58,7 @@ public final class SubmitCommand extends WorkCommand {
             : " Skipped "
                 + Words.count(accepted.skipped(), "archive record")
                 + " that held no usable page.";
-    String omitted =
-        accepted.omitted() == 0
-            ? ""
-            : " Omitted " + Words.count(accepted.omitted(), "record") + " that the store had.";
-    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped + omitted);
+    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped);
   }
 
   private Submission submission() {

@@ -28,8 +28,6 @@ public final class LineReader {
   private ObjectEncoder.Flag delete;
   private int line;
   private int start;
-  private boolean labelled;
-  private int labelEnd;
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
@@ -51,16 +49,6 @@ public final class LineReader {
     rest = new Shape.Struct(shape.fields().subList(keyFields, fields));
   }
 
-  /** Expects each line to start with a label, which is a word of printable ASCII. */
-  public void expectLabels() {
-    labelled = true;
-  }
-
-  /** Returns the length of the line's label, which is at its {@link #start}. */
-  public int labelLength() {
-    return labelEnd - start;
-  }
-
   /** Reads the next line that is not blank, and returns whether there is one. */
   public boolean next() {
     while (in.position < end) {
@@ -68,10 +56,6 @@ public final class LineReader {
       start = in.position;
       if (in.take('\n')) {
         continue;
-      }
-      if (labelled) {
-        in.skipWord();
-        labelEnd = in.position;
       }
       if (in.peek() != '{') {
         in.skipValue();

@@ -33,13 +33,6 @@ final class Scanner {
     return next;
   }
 
-  /** Moves past printable ASCII, up to the next space. */
-  void skipWord() {
-    while (bytes[position] > ' ') {
-      position++;
-    }
-  }
-
   /** Moves past {@code mark} if it comes next. */
   boolean take(char mark) {
     if (peek() != mark) {

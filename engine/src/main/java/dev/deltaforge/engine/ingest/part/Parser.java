@@ -6,7 +6,6 @@ import dev.deltaforge.engine.ingest.json.Checks;
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.ingest.source.Source;
 import dev.deltaforge.engine.ingest.stream.Buffers;
-import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.SegmentFile;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -36,10 +34,6 @@ public final class Parser {
   final Recipe recipe;
   final Buffers buffers;
   final Workers workers;
-
-  /** Null unless the lines have labels. */
-  Function<Chunk, LabelReader> labels;
-
   private final ClassLoader jobLoader;
   private final Optional<Graph> outgoing;
   private final FileSystem files;
@@ -72,12 +66,6 @@ public final class Parser {
                 .filter(old -> old.name().equals(input.name()) && recipe.schema().suits(old))
                 .forEach(old -> checks.add(new Checks<>(old, recipe.schema(), job.loader()))));
     return checks;
-  }
-
-  /** As {@link #parse(List)}, for JSON Lines of which each starts with a label. */
-  public Parsed parseLabelled(Source source, Function<Chunk, LabelReader> readers) {
-    labels = readers;
-    return parse(List.of(source)).get(0);
   }
 
   /** Returns what each source held, once that is durable. */

@@ -21,7 +21,6 @@ final class PartWriter {
   private final int schemaVersion;
   private final RowWriter row = new RowWriter();
   private Content content = Content.EMPTY;
-  private int rows;
   private long rawBytes;
 
   /** Copies no bodies if they have an {@code original}, which may be null. */
@@ -33,20 +32,11 @@ final class PartWriter {
     fingerprints = new Fingerprints(recipe.secret());
   }
 
-  /**
-   * Adds the line that {@code line} has just read from {@code chunk}, and returns its fingerprint.
-   */
-  byte[] add(LineReader line, Chunk chunk) {
-    Parts.start(row, rows++);
+  /** Adds the line that {@code line} has just read from {@code chunk}. */
+  void add(LineReader line, Chunk chunk) {
+    Parts.start(row, (int) content.lines());
     line.writeKey(row);
-    byte[] fingerprint = line.isDelete() ? addDelete() : addUpsert(line, chunk);
-    count(fingerprint);
-    return fingerprint;
-  }
-
-  /** Counts a line towards the content, without writing it. */
-  void count(byte[] fingerprint) {
-    content = content.then(fingerprint);
+    content = content.then(line.isDelete() ? addDelete() : addUpsert(line, chunk));
   }
 
   Parsed finish() {

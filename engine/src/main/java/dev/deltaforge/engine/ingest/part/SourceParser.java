@@ -91,10 +91,6 @@ final class SourceParser {
     try (chunk) {
       List<Checks<?>> checks = batch.newChecks();
       PartWriter part = onlyPart.orElseGet(this::newPart);
-      LabelReader labels = batch.labels == null ? null : batch.labels.apply(chunk);
-      if (labels != null) {
-        addLabelled(lines, chunk, checks, part, labels);
-      }
       while (lines.next()) {
         Optional<String> problem = problemWith(lines, checks);
         // A web archive holds what strangers sent, so a page that the job refuses is only skipped.
@@ -120,25 +116,6 @@ final class SourceParser {
       problem = checks.get(i).problemWith(line);
     }
     return problem;
-  }
-
-  /** Reads all the chunk's lines. An omitted record passed the job's checks when it was sent. */
-  private static void addLabelled(
-      LineReader lines, Chunk chunk, List<Checks<?>> checks, PartWriter part, LabelReader labels) {
-    lines.expectLabels();
-    while (lines.next()) {
-      byte[] omitted = labels.omitted(lines);
-      if (omitted != null) {
-        part.count(omitted);
-        continue;
-      }
-      Optional<String> problem = problemWith(lines, checks);
-      if (problem.isPresent()) {
-        throw new BadLineException(problem.get());
-      }
-      labels.sent(lines, part.add(lines, chunk));
-    }
-    labels.finish();
   }
 
   private PartWriter newPart() {
