@@ -52,6 +52,23 @@ fails again and the heap has room afterwards. Three guesses were wrong on the wa
   record is already failing is absorbed. Eight runs took 3 to 8 s and two attempts each, and all 300 requests meanwhile were answered, the slowest in 4.6 s.
 - **That there is memory to report the failure with.** After a leak there is none, and a run hung. Now 4 MB are set aside for it.
 
+### A collector that thrashes
+
+An independent review froze a server of 1 GB with one page of 100 MB. An array of the page's did not fit in the old generation, which stayed 77% full. So it stayed in eden, with all that was allocated
+after it, and the parallel collector ran 14 full collections a second that freed nothing. No `OutOfMemoryError` came, and the record used almost no CPU time of its own.
+
+| option | verdict |
+| --- | --- |
+| Count the young generation's live objects towards the limit of 90% | Not built. It would stop that page sooner, but also blame a record that has one large array in eden and room to finish |
+| Charge the collector's time to the record's budget | Not built. It blames whichever record runs beside a leak, and a pause is every thread's |
+| **Stop the tasks when the process is paused nearly all the time, and decide blame as for any full heap** | It needs no knowledge of a collector's layout, and also ends a run in which a leak or a reducer causes the thrashing |
+
+The page is now named after about 7 s of thrashing. Most of that seems to be the watchdog's own looks at the stack, since each few allocations cost it a collection. With a heap of 512 MB, a record that does the same
+on purpose was named in 8 s, and a leak of that shape failed its run in 24 s without a name. Before, both were still running when we killed them after 45 s.
+
+The first version had two gaps. It assumed **that a stop could be tied to one record:** under a leak, short records can end before the watchdog has allocated its alarm, so that alarm now holds for the whole task.
+And it assumed **that the watchdog sees a record begin:** ours allocated most of its arrays before the first sample, and so was stopped but not named. In isolation the task now notes its allocation at each record.
+
 ## A dead executor: report ranges to the driver
 
 A dead executor says nothing, so it must have spoken before. To report every record would cost a round trip for each, in every task that is retried

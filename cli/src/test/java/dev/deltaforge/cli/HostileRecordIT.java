@@ -20,6 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Records whose code would take down its process, which is therefore not the test's own. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HostileRecordIT {
+  /** The launcher's collector, with generations of fixed sizes: eden 128 MiB, and old 341 MiB. */
+  private static final String PARALLEL =
+      "export JAVA_TOOL_OPTIONS='-XX:+UseParallelGC -Xms512m -XX:-UseAdaptiveSizePolicy'";
+
   @TempDir Path folder;
   private Path store;
   private Process process;
@@ -76,6 +80,45 @@ class HostileRecordIT {
 
     Cli.finish(process).failed(1, "Out of memory");
     assertThat(Cli.json("status", store).at("/last_failure/records")).isEmpty();
+  }
+
+  @Test
+  void aRecordThatMakesTheCollectorThrashIsSetAside() throws IOException {
+    process =
+        Cli.startAfter(
+            PARALLEL,
+            "serve",
+            store,
+            "--port=0",
+            "--every=off",
+            "--on-poison=quarantine",
+            "--json");
+    String url = Cli.parse(process.inputReader(UTF_8).readLine()).get("url").asText();
+    submit(List.of(note("a", "read"), note(culprit, "thrash"), note("z", "read")));
+
+    assertThat(Cli.json("run", url).get("records").asLong()).isEqualTo(2);
+
+    assertThat(Cli.json("quarantined", url).findValuesAsText("id"))
+        .containsExactly(culprit.toString());
+  }
+
+  @Test
+  void noRecordIsBlamedIfALeakMakesTheCollectorThrash() throws Exception {
+    submit(IntStream.range(0, 5000).mapToObj(id -> note(id, "leak a little")).toList());
+
+    process = Cli.startAfter(PARALLEL, "run", store);
+
+    Cli.finish(process).failed(1, "Out of memory");
+    assertThat(Cli.json("status", store).at("/last_failure/records")).isEmpty();
+  }
+
+  @Test
+  void aRecordThatAsksForCollectionsIsNotStopped() throws Exception {
+    submit(List.of(note("first", "collect")));
+
+    process = Cli.startAfter(PARALLEL, "run", store);
+
+    Cli.finish(process).succeeded();
   }
 
   @Test

@@ -16,24 +16,34 @@ public final class OutOfHeapException extends DeltaForgeException {
   private final FailedRecord suspect;
 
   public OutOfHeapException(String step, String key, Throwable cause) {
-    this(step, key, null, cause);
+    this(cause, at(step, key), null);
   }
 
   /** The heap ran out while this input record was being mapped. */
   public OutOfHeapException(FailedRecord suspect, Throwable cause) {
-    this(suspect.step(), suspect.key(), suspect, cause);
+    this(cause, at(suspect.step(), suspect.key()), suspect);
   }
 
-  private OutOfHeapException(String step, String key, FailedRecord suspect, Throwable cause) {
+  private OutOfHeapException(Throwable cause, String where, FailedRecord suspect) {
     super(
         ErrorCode.USER_CODE,
         """
-        Out of memory in step '%s', at key %s. Nothing was \
+        Out of memory %s. Nothing was \
         published, and the batches stay pending. Look for a leak in the job, or give it a larger \
         heap, such as DELTAFORGE_JAVA_OPTS=-Xmx8g or a higher spark.executor.memory."""
-            .formatted(step, key),
+            .formatted(where),
         cause);
     this.suspect = suspect;
+  }
+
+  /** A task was stopped for {@link Thrashing} that no single record explains. */
+  static OutOfHeapException ofThrashing(Throwable cause) {
+    return new OutOfHeapException(
+        cause, "in a task, whose process did little but collect garbage", null);
+  }
+
+  private static String at(String step, String key) {
+    return "in step '%s', at key %s".formatted(step, key);
   }
 
   /** Returns the failure to report if nothing but this task can have filled the heap. */

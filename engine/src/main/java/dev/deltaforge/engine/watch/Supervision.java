@@ -12,9 +12,10 @@ import java.util.function.Supplier;
 
 /**
  * How a runner runs one task: under a {@link TaskWatch}, and a second time in isolation if the heap
- * runs out. Isolation means that no other task runs in this process. A task whose neighbour filled
- * the heap then succeeds. A record is blamed only if it fails again, and the heap has room as soon
- * as the task has ended, which it would not have if the job leaked memory.
+ * runs out or the collector thrashes. Isolation means that no other task runs in this process. A
+ * task whose neighbour filled the heap then succeeds. A record is blamed only if it fails again,
+ * and the heap has room as soon as the task has ended, which it would not have if the job leaked
+ * memory.
  *
  * @param recordBudget how much CPU time the maps may spend on one input record
  * @param checkWanted throws if nobody waits for the task any more. Any thread may call it
@@ -22,11 +23,6 @@ import java.util.function.Supplier;
  */
 public record Supervision(Duration recordBudget, Runnable checkWanted, Witness witness) {
   public static final Duration DEFAULT_RECORD_BUDGET = Duration.ofSeconds(20);
-
-  // At what share of the old generation a record that fills it is stopped. It is best stopped
-  // early, before other threads starve; but in isolation a stop means blame, so it comes late.
-  private static final double SHARED_HEAP_LIMIT = 0.7;
-  private static final double ISOLATED_HEAP_LIMIT = 0.9;
 
   /** There is one for the process, as there is one heap. */
   private static final ReadWriteLock ISOLATION = new ReentrantReadWriteLock(true);
@@ -93,7 +89,7 @@ public record Supervision(Duration recordBudget, Runnable checkWanted, Witness w
   }
 
   private <R> R watched(Supplier<R> attempt, boolean isolated) {
-    TaskWatch watch = TaskWatch.start(this, isolated ? ISOLATED_HEAP_LIMIT : SHARED_HEAP_LIMIT);
+    TaskWatch watch = TaskWatch.start(this, isolated);
     R result;
     try (watch) {
       watch.check();
@@ -106,6 +102,8 @@ public record Supervision(Duration recordBudget, Runnable checkWanted, Witness w
         throw e;
       } else if (e instanceof PoisonRecordException || e instanceof OutOfHeapException) {
         throw e;
+      } else if (watch.isCrowded()) {
+        throw OutOfHeapException.ofThrashing(e);
       } else if (watch.mayHaveMetTaint() && !isolated) {
         throw new Disturbed(watch.ranOutOfMemory());
       } else if (e instanceof ThreadDeath) {

@@ -13,18 +13,22 @@ import java.util.function.Supplier;
  */
 public final class TaskWatch implements AutoCloseable {
   private static final ThreadLocal<TaskWatch> CURRENT =
-      ThreadLocal.withInitial(() -> new TaskWatch(new Supervision(null, () -> {}, null)));
+      ThreadLocal.withInitial(() -> new TaskWatch(new Supervision(null, () -> {}, null), false));
 
   /** Why the record under way had to stop. */
   public enum Alarm {
     TIME,
-    HEAP
+    /** It seems to have filled the heap. */
+    HEAP,
+    /** The collector is thrashing, and nothing says that this record is the reason. */
+    CROWDED
   }
 
   /** An alarm holds only for as long as the task is at this position. */
   private record Raised(long position, Alarm alarm) {}
 
   private final Supervision supervision;
+  private final boolean isolated;
 
   /** Record n is position 2n + 1. An even position is outside any record. */
   private final AtomicLong position = new AtomicLong();
@@ -32,9 +36,11 @@ public final class TaskWatch implements AutoCloseable {
   /** How often a flush has begun or ended, and so odd during one. */
   private final AtomicLong flushes = new AtomicLong();
 
+  private volatile long allocatedBeforeRecord = Long.MAX_VALUE;
   private volatile Raised raised;
   private volatile boolean unwanted;
   private volatile boolean overdue;
+  private volatile boolean crowded;
   private volatile JobClasses classes;
   private boolean ranOutOfMemory;
   private boolean causedTaint;
@@ -44,14 +50,15 @@ public final class TaskWatch implements AutoCloseable {
   private Supplier<FailedRecord> currentRecord;
   private long nextToReport;
 
-  private TaskWatch(Supervision supervision) {
+  private TaskWatch(Supervision supervision, boolean isolated) {
+    this.isolated = isolated;
     this.supervision = supervision;
     nextToReport = supervision.witness() == null ? Long.MAX_VALUE : 0;
   }
 
-  static TaskWatch start(Supervision supervision, double heapLimit) {
-    TaskWatch watch = new TaskWatch(supervision);
-    watch.watchdog = Watchdog.start(watch, supervision, heapLimit);
+  static TaskWatch start(Supervision supervision, boolean isolated) {
+    TaskWatch watch = new TaskWatch(supervision, isolated);
+    watch.watchdog = Watchdog.start(watch, supervision, isolated);
     CURRENT.set(watch);
     return watch;
   }
@@ -63,7 +70,7 @@ public final class TaskWatch implements AutoCloseable {
 
   /** Throws {@link ThreadDeath} if the task, or the record under way, is to stop. */
   public void check() {
-    if (unwanted || (raised != null && alarmAt(position()) != null)) {
+    if (unwanted || isAlarmed()) {
       throw new ThreadDeath();
     }
   }
@@ -74,7 +81,7 @@ public final class TaskWatch implements AutoCloseable {
    * a speculative attempt that has lost, is first given time to reach its next key.
    */
   public void checkWithinFunction() {
-    if (overdue || (raised != null && alarmAt(position()) != null)) {
+    if (overdue || isAlarmed()) {
       taint();
       throw new ThreadDeath();
     }
@@ -120,6 +127,9 @@ public final class TaskWatch implements AutoCloseable {
     long before = position.getPlain();
     if (before / 2 >= nextToReport) {
       report();
+    }
+    if (isolated) {
+      allocatedBeforeRecord = Watchdog.allocatedByThisThread();
     }
     position.setRelease(before + 1);
   }
@@ -199,6 +209,14 @@ public final class TaskWatch implements AutoCloseable {
     return flushes.get();
   }
 
+  /**
+   * Is known only in isolation, where blame rests on it: a record may allocate its largest arrays
+   * before the watchdog first sees it. Otherwise this returns {@link Long#MAX_VALUE}.
+   */
+  long allocatedBeforeRecord() {
+    return allocatedBeforeRecord;
+  }
+
   void raise(long at, Alarm alarm) {
     raised = new Raised(at, alarm);
   }
@@ -207,10 +225,19 @@ public final class TaskWatch implements AutoCloseable {
     unwanted = true;
   }
 
+  /** Raises {@link Alarm#CROWDED} for the rest of the task, inside and outside its records. */
+  void markCrowded() {
+    crowded = true;
+  }
+
+  boolean isCrowded() {
+    return crowded;
+  }
+
   /** Stops code that will not stop by itself, provided that it is still meant to. */
   synchronized void force(Thread task) {
     overdue = unwanted;
-    if (unwanted || alarmAt(position()) != null) {
+    if (unwanted || isAlarmed()) {
       stop(task);
     }
   }
@@ -231,10 +258,17 @@ public final class TaskWatch implements AutoCloseable {
     }
   }
 
+  private boolean isAlarmed() {
+    return crowded || (raised != null && alarmAt(position()) != null);
+  }
+
   /** Returns the alarm that holds for that position, or null. */
   private Alarm alarmAt(long at) {
     Raised last = raised;
-    return last != null && last.position == at ? last.alarm : null;
+    if (last != null && last.position == at) {
+      return last.alarm;
+    }
+    return crowded ? Alarm.CROWDED : null;
   }
 
   private void report() {

@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Looks at one task ten times a second. If it finds the task in the same record as before, it
  * charges that record with the CPU time and the allocation of the task's thread in between. So a
- * record is not charged for garbage collection, for waiting on a disk, or for a busy machine.
+ * record is not charged for garbage collection, for waiting on a disk, or for a busy machine. Since
+ * no task makes progress while the collector is {@link Thrashing}, that stops it too.
  */
 final class Watchdog implements Runnable {
   private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -19,6 +20,11 @@ final class Watchdog implements Runnable {
 
   /** For how many samples an unwanted task is left to stop by itself. */
   private static final int GRACE = 10;
+
+  // At what share of the old generation a record that fills it is stopped. It is best stopped
+  // early, before other threads starve; but in isolation a stop means blame, so it comes late.
+  private static final double SHARED_HEAP_LIMIT = 0.7;
+  private static final double ISOLATED_HEAP_LIMIT = 0.9;
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final ScheduledThreadPoolExecutor TIMER = newTimer();
@@ -30,17 +36,18 @@ final class Watchdog implements Runnable {
   private int samplesUnwanted;
   private int samplesStranded;
   private Charges charges;
+  private Thrashing thrashing;
 
-  private Watchdog(TaskWatch watch, Supervision supervision, double heapLimit) {
-    this.heapLimit = heapLimit;
+  private Watchdog(TaskWatch watch, Supervision supervision, boolean isolated) {
+    this.heapLimit = isolated ? ISOLATED_HEAP_LIMIT : SHARED_HEAP_LIMIT;
     this.watch = watch;
     this.supervision = supervision;
   }
 
   /** Watches the calling thread until the result is cancelled. */
-  static Future<?> start(TaskWatch watch, Supervision supervision, double heapLimit) {
+  static Future<?> start(TaskWatch watch, Supervision supervision, boolean isolated) {
     return TIMER.scheduleWithFixedDelay(
-        new Watchdog(watch, supervision, heapLimit),
+        new Watchdog(watch, supervision, isolated),
         PERIOD_NANOS,
         PERIOD_NANOS,
         TimeUnit.NANOSECONDS);
@@ -50,7 +57,9 @@ final class Watchdog implements Runnable {
   public void run() {
     try {
       if (isWanted()) {
+        sampleCollector();
         sampleRecord();
+        stopIfThrashing();
         releaseIfStranded();
       } else {
         watch.markUnwanted();
@@ -81,13 +90,30 @@ final class Watchdog implements Runnable {
     }
   }
 
+  /** Begins at the first sample, so that short tasks pay nothing for it. */
+  private void sampleCollector() {
+    if (thrashing == null) {
+      thrashing = new Thrashing();
+    } else {
+      thrashing.sample();
+    }
+  }
+
+  /** Comes after the record's sample, which has raised its own alarm if the record is to blame. */
+  private void stopIfThrashing() {
+    if (thrashing.isCertain()) {
+      watch.markCrowded();
+      watch.force(task);
+    }
+  }
+
   private void sampleRecord() {
     long position = watch.position();
     if (position % 2 == 0) {
       return;
     }
     if (charges == null || charges.position != position) {
-      charges = new Charges(position);
+      charges = new Charges(position, Math.min(watch.allocatedBeforeRecord(), allocatedBytes()));
       return;
     }
     boolean flushing = watch.isFlushing();
@@ -95,18 +121,26 @@ final class Watchdog implements Runnable {
     if (flushing) {
       return;
     }
-    // A look at the stack pauses all threads, so it waits until the record has become slow.
-    if (charges.cpuNanos() > MOST_NANOS_A_SAMPLE && ClassInitializers.areIn(task.getStackTrace())) {
-      charges = null;
+    TaskWatch.Alarm alarm = charges.alarm();
+    // A look at the stack pauses all threads, so it waits until the record has become slow. It also
+    // allocates, which would hold up the samples that are to tell whether the collector thrashes.
+    boolean isSlow = charges.cpuNanos() > MOST_NANOS_A_SAMPLE && !thrashing.isSuspected();
+    if ((isSlow || alarm != null) && ClassInitializers.areIn(task.getStackTrace())) {
+      charges = new Charges(position, allocatedBytes());
       return;
     }
-    if (charges.cpuNanos() > supervision.recordBudget().toNanos()) {
-      watch.raise(position, TaskWatch.Alarm.TIME);
-    } else if (charges.hasFilledHeap()) {
-      // Before the heap is quite full, when the process's other threads would fail as well.
-      watch.raise(position, TaskWatch.Alarm.HEAP);
+    if (alarm != null) {
+      watch.raise(position, alarm);
     }
     watch.force(task);
+  }
+
+  private long allocatedBytes() {
+    return THREADS.getThreadAllocatedBytes(task.getId());
+  }
+
+  static long allocatedByThisThread() {
+    return THREADS.getCurrentThreadAllocatedBytes();
   }
 
   private static ScheduledThreadPoolExecutor newTimer() {
@@ -127,13 +161,14 @@ final class Watchdog implements Runnable {
   private final class Charges {
     private final long position;
     private final long flushesBefore = watch.flushes();
-    private final long allocatedBefore = THREADS.getThreadAllocatedBytes(task.getId());
+    private final long allocatedBefore;
     private long lastCpuNanos = THREADS.getThreadCpuTime(task.getId());
     private boolean sawRoom = Heap.liveShare() <= heapLimit;
     private long ownNanos;
     private long flushNanos;
 
-    Charges(long position) {
+    Charges(long position, long allocatedBefore) {
+      this.allocatedBefore = allocatedBefore;
       this.position = position;
     }
 
@@ -150,12 +185,20 @@ final class Watchdog implements Runnable {
       return ownNanos + (watch.flushes() - flushesBefore > 2 ? flushNanos : 0);
     }
 
+    /** Returns why the record has to stop, or null. */
+    TaskWatch.Alarm alarm() {
+      if (cpuNanos() > supervision.recordBudget().toNanos()) {
+        return TaskWatch.Alarm.TIME;
+      }
+      return hasFilledHeap() ? TaskWatch.Alarm.HEAP : null;
+    }
+
     /** A heap that has been crowded all along says nothing about this record. */
-    boolean hasFilledHeap() {
-      boolean full = Heap.liveShare() > heapLimit;
+    private boolean hasFilledHeap() {
+      // The limit comes before the heap is quite full, when other threads would fail as well.
+      boolean full = thrashing.isCertain() || Heap.liveShare() > heapLimit;
       sawRoom |= !full;
-      long allocated = THREADS.getThreadAllocatedBytes(task.getId()) - allocatedBefore;
-      return full && sawRoom && allocated > Heap.MAX_BYTES / 4;
+      return full && sawRoom && allocatedBytes() - allocatedBefore > Heap.MAX_BYTES / 4;
     }
   }
 }

@@ -82,6 +82,8 @@ final class FailedRecords {
       BigDecimal seconds = BigDecimal.valueOf(watch.budgetMillis(), 3).stripTrailingZeros();
       add(current(Cause.TIME, detail.formatted(seconds.toPlainString())), thrown);
       throw failure;
+    } else if (alarm == TaskWatch.Alarm.CROWDED) {
+      return false;
     } else if (alarm == TaskWatch.Alarm.HEAP || outOfMemory) {
       String detail = "it exhausted the heap of %d MiB, with no other task running";
       throw new OutOfHeapException(
