@@ -63,8 +63,9 @@ after it, and the parallel collector ran 14 full collections a second that freed
 | Charge the collector's time to the record's budget | Not built. It blames whichever record runs beside a leak, and a pause is every thread's |
 | **Stop the tasks when the process is paused nearly all the time, and decide blame as for any full heap** | It needs no knowledge of a collector's layout, and also ends a run in which a leak or a reducer causes the thrashing |
 
-The page is now named after about 7 s of thrashing. Most of that seems to be the watchdog's own looks at the stack, since each few allocations cost it a collection. With a heap of 512 MB, a record that does the same
+The page is now named after 7 to 12 s of thrashing. Most of that seems to be the watchdog's own looks at the stack, since each few allocations cost it a collection. With a heap of 512 MB, a record that does the same
 on purpose was named in 8 s, and a leak of that shape failed its run in 24 s without a name. Before, both were still running when we killed them after 45 s.
+On a Spark executor of two cores and the same heap, that record was set aside and the others published in 16 s.
 
 The first version had two gaps. It assumed **that a stop could be tied to one record:** under a leak, short records can end before the watchdog has allocated its alarm, so that alarm now holds for the whole task.
 And it assumed **that the watchdog sees a record begin:** ours allocated most of its arrays before the first sample, and so was stopped but not named. In isolation the task now notes its allocation at each record.
