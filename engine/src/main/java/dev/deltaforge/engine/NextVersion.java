@@ -92,9 +92,10 @@ final class NextVersion implements AutoCloseable {
       if (!choice.isFull()) {
         checkUndamaged();
       }
+      State upgraded = run.merger().upgradeQuarantines(state(), destination());
       Restorer.Start start =
           new Restorer(store, run.runner(), run.job(), run.tracker())
-              .start(base, state(), pending, destination());
+              .start(base, upgraded, pending, destination());
       Pending lines = Pending.of(start.batches());
       Destination destination =
           new Dictionaries(store.storage(), run.runner().thresholds().blobs(), run.schemas())

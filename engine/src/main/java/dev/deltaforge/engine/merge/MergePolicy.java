@@ -32,6 +32,7 @@ enum MergePolicy {
         this == OVERDUE ? thresholds.overdueDeadShare() : thresholds.idleDeadShare();
     List<Stack> stacks = new ArrayList<>();
     state.sets().forEach((set, segments) -> stacks.addAll(Stack.allOf(set, segments)));
+    stacks.removeIf(stack -> QuarantineUpgrade.isDue(state, stack.set()));
     Selection selection = new Selection(state, budgetBytes, thresholds.mergeBytes());
     stacks.stream()
         .filter(stack -> stack.depth() >= leastDepth)

@@ -2,11 +2,13 @@ package dev.deltaforge.engine.merge;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
@@ -84,6 +86,22 @@ public final class Merger {
         BlobPolicy.choose(kept, /* overdue= */ true, left, runner.thresholds());
     return empty(
         blobJobs.stream().map(blobJob -> blobJob.in(merged)).toList(), merged, destination);
+  }
+
+  /** Returns the state with no large body left in the rows of the job's quarantined records. */
+  public State upgradeQuarantines(State state, Destination destination) {
+    State upgraded = state;
+    for (Input<?> input : job.graph().inputs()) {
+      String set = Sets.quarantined(input.name());
+      if (QuarantineUpgrade.isDue(state, set)) {
+        var task =
+            new QuarantineUpgrade(
+                set, input.keyShape(), state.segments(set), destination, runner.thresholds());
+        var stage = new Stage<>(0, "check the quarantined records", List.of(), List.of(task));
+        upgraded = task.apply(upgraded, runStage(stage, new Lanes(1, partitions)).get(0));
+      }
+    }
+    return upgraded;
   }
 
   /**

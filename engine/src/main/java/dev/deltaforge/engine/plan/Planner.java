@@ -47,7 +47,7 @@ final class Planner implements Upstream {
     Shape key = input.keyShape();
     Flow<T> records = new Flow<>();
     int mapper = stations.add(new Mapper<>(input, key, Codec.of(input.type()), records), records);
-    int quarantine = stations.add(new QuarantineWriter(name));
+    int quarantine = stations.add(new QuarantineWriter(input, key));
     int fetch = stations.add(new Fetch(input, key, mapper, quarantine), mapper, quarantine);
     int sieve =
         stations.add(new Sieve(name, key, fetch, mapper, quarantine), fetch, mapper, quarantine);

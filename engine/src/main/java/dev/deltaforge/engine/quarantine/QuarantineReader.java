@@ -8,17 +8,18 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.input.KeyHistory;
+import dev.deltaforge.engine.operator.input.WholeLane;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.state.KeptRecords;
 import dev.deltaforge.engine.state.QuarantineNote;
 import dev.deltaforge.engine.state.QuarantinedRow;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.json.Json;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Cursor;
-import dev.deltaforge.store.sorted.Merge;
 import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.Segment;
 import dev.deltaforge.store.sorted.SegmentReader;
@@ -36,11 +37,15 @@ final class QuarantineReader implements AutoCloseable {
   private final Input<?> input;
   private final List<Segment> segments;
   private final SegmentReader reader;
+  private final BlobReader bodies;
+  private final int partitions;
 
   QuarantineReader(Store store, State state, Input<?> input) {
     this.input = input;
     segments = state.segments(Sets.quarantined(input.name()));
     reader = new SegmentReader(store.storage());
+    bodies = new BlobReader(reader, state.blobFiles(Sets.quarantined(input.name())));
+    partitions = store.partitions();
   }
 
   List<QuarantineList.Entry> entries(int limit) {
@@ -67,7 +72,8 @@ final class QuarantineReader implements AutoCloseable {
   Optional<byte[]> json(RecordKey key, InputSchema schema) {
     KeptRecords records = new KeptRecords(schema);
     return key.findIn(reader.set(segments))
-        .map(row -> records.asTableRow(row.row(), QuarantinedRow.recordEnd(row), new RowWriter()))
+        .map(row -> QuarantinedRow.readRecord(row, bodies, new RowWriter()))
+        .map(record -> records.asTableRow(record.bytes(), record.length(), new RowWriter()))
         .map(record -> render(schema.current(), record.bytes()));
   }
 
@@ -76,8 +82,9 @@ final class QuarantineReader implements AutoCloseable {
     reader.close();
   }
 
+  /** Opens only the segments over one partition at a time, as old ones may hold large bodies. */
   private Cursor allRows() {
-    return Merge.of(segments.stream().map(reader::cursor).toList());
+    return new WholeLane(reader.set(segments), 0, partitions - 1);
   }
 
   private int keyEnd(Cursor row) {
@@ -92,7 +99,7 @@ final class QuarantineReader implements AutoCloseable {
         input.name(),
         Json.WIRE.read(render(input.keyShape(), row.row()), JsonNode.class),
         KeyHistory.fingerprintAt(row.row(), keyEnd(row)),
-        QuarantinedRow.recordEnd(row) - Partitions.PREFIX - Parts.FINGERPRINT,
+        QuarantinedRow.recordLength(row) - Partitions.PREFIX - Parts.FINGERPRINT,
         Instant.ofEpochMilli(note.sinceMillis()),
         note.batch(),
         note.reason());

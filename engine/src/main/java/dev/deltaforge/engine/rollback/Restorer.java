@@ -3,6 +3,7 @@ package dev.deltaforge.engine.rollback;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.run.Outcome;
@@ -83,7 +84,8 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
     // The head as it was published shares more segments with its past than a compacted one does.
     State published = store.state(head.number());
     State from = keepsTheSame(published, state) ? published : state;
-    State to = store.state(version);
+    Merger merger = new Merger(runner, job, store.partitions(), tracker);
+    State to = merger.upgradeQuarantines(store.state(version), destination);
     List<SetDifference> differences = differences(from, state, to);
     Restored restored = write(differences, version, destination);
     StateEdit edit = new StateEdit(state);

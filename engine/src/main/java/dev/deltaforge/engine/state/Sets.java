@@ -57,7 +57,8 @@ public final class Sets {
     return rowsIn(state, set -> isInput(set) && !isQuarantined(set));
   }
 
-  private static boolean isQuarantined(String set) {
+  /** Returns whether the set holds an input's {@link #quarantined} records. */
+  public static boolean isQuarantined(String set) {
     return set.startsWith(INPUT) && set.indexOf('/', INPUT.length()) >= 0;
   }
 

@@ -26,6 +26,7 @@ final class AccessCheck {
   void check(Context request, Role needed) {
     if (tokens.isEmpty()) {
       refuseOtherSites(request);
+      Role.ADMIN.grantTo(request);
     } else if (needed != Role.ANYONE) {
       requireToken(request, needed);
     }
@@ -46,6 +47,7 @@ final class AccessCheck {
       throw new ForbiddenResponse(
           "This request needs the token that the server has in %s.".formatted(needed.variable()));
     }
+    held.grantTo(request);
   }
 
   private void refuseOtherSites(Context request) {

@@ -1,11 +1,22 @@
 package dev.deltaforge.server.http;
 
+import io.javalin.http.Context;
+
 /** What a route asks of its caller. Each role may do all that the ones before it may. */
 public enum Role {
   ANYONE,
   READ,
   WRITE,
   ADMIN;
+
+  /** Returns the role of a request that has passed the access check. */
+  public static Role heldBy(Context request) {
+    return request.attribute(Role.class.getName()) instanceof Role held ? held : ANYONE;
+  }
+
+  void grantTo(Context request) {
+    request.attribute(Role.class.getName(), this);
+  }
 
   /** Returns the environment variable that holds this role's token. */
   public String variable() {

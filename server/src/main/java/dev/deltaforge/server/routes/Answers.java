@@ -19,6 +19,11 @@ final class Answers {
     bytes(request, ContentType.JSON, WIRE.write(value));
   }
 
+  /** As {@link #json}, for what tells of runs or deployments, and so needs {@link Redaction}. */
+  static void report(Context request, Object value) throws IOException {
+    json(request, Redaction.ofReport(request, value));
+  }
+
   static void bytes(Context request, String type, byte[] body) throws IOException {
     request.contentType(type).res().setContentLength(body.length);
     request.res().getOutputStream().write(body);

@@ -20,7 +20,7 @@ public record DeploymentRoutes(Deployments deployments) {
   }
 
   private void list(Context request) throws IOException {
-    Answers.json(request, Map.of("deployments", deployments.list()));
+    Answers.report(request, Map.of("deployments", deployments.list()));
   }
 
   private void cancel(Context request) throws IOException {

@@ -12,11 +12,13 @@ import dev.deltaforge.server.http.Gate;
 import dev.deltaforge.server.http.Parameters;
 import dev.deltaforge.server.http.Role;
 import dev.deltaforge.server.http.Route;
+import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.io.Folders;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
+import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -48,7 +50,7 @@ public final class OrderRoutes {
             Role.WRITE,
             errands,
             ask(this::takeOver)),
-        new Route(POST, "/v1/runs", Role.WRITE, gates.waits(), ask(OrderRoutes::run)),
+        new Route(POST, "/v1/runs", Role.WRITE, gates.waits(), this::run),
         // Not behind the gate of the verifications that it is to stop.
         new Route(
             POST, "/v1/cancellations", Role.ADMIN, gates.waits(), ask(any -> new Order.Cancel())),
@@ -59,12 +61,16 @@ public final class OrderRoutes {
   }
 
   private Handler ask(Function<Context, Order> order) {
-    return request -> Answers.json(request, council.ask(order.apply(request)));
+    return request -> Answers.report(request, council.ask(order.apply(request)));
   }
 
-  private static Order run(Context request) {
-    return new Order.Run(
-        new Parameters(request).choice("mode", Mode.AUTO, Mode.INCREMENTAL, Mode.FULL));
+  private void run(Context request) throws IOException {
+    Mode mode = new Parameters(request).choice("mode", Mode.AUTO, Mode.INCREMENTAL, Mode.FULL);
+    try {
+      Answers.report(request, council.ask(new Order.Run(mode)));
+    } catch (DeltaForgeException failure) {
+      throw Redaction.ofRun(request, failure);
+    }
   }
 
   private Order takeOver(Context request) {

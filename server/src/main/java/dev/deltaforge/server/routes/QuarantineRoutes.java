@@ -5,6 +5,7 @@ import static io.javalin.http.HandlerType.PUT;
 
 import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.quarantine.QuarantineList;
 import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.server.http.Parameters;
@@ -63,9 +64,9 @@ public final class QuarantineRoutes {
 
   private void list(Context request) throws IOException {
     var given = new Parameters(request);
-    Answers.json(
-        request,
-        quarantines().list(given.text("input"), given.count("limit", USUAL_RECORDS, MOST_RECORDS)));
+    int limit = given.count("limit", USUAL_RECORDS, MOST_RECORDS);
+    QuarantineList list = quarantines().list(given.text("input"), limit);
+    Answers.json(request, Redaction.ofQuarantined(request, list));
   }
 
   private void answer(Context request, Submitted accepted) throws IOException {

@@ -119,7 +119,7 @@ public final class StatusRoutes {
     Head.Ends ends = head.ends();
     Version version = ends.version();
     Activity.Failure failure = council.activity().lastFailure();
-    Answers.json(
+    Answers.report(
         request,
         new Status(
             version.number(), version.inputVersion(), ends.accepted(), failure, ends.deployment()));

@@ -55,12 +55,12 @@ public final class VersionRoutes {
             new Parameters(request).count("limit", USUAL_VERSIONS, Integer.MAX_VALUE));
     List<VersionReport> versions =
         store.kept().history(limit).stream().map(VersionReport::of).toList();
-    Answers.json(request, Map.of("versions", versions));
+    Answers.report(request, Map.of("versions", versions));
   }
 
   private void version(Context request) throws IOException {
     long number = new Parameters(request).pathNumber("version", Long.MAX_VALUE);
-    Answers.json(request, VersionReport.of(store.version(number)));
+    Answers.report(request, VersionReport.of(store.version(number)));
   }
 
   private void pin(Context request) throws IOException {

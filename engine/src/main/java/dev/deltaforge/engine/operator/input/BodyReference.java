@@ -31,9 +31,21 @@ final class BodyReference {
     return out;
   }
 
-  /** Returns whether the group stands on a reference. */
-  static boolean isAt(Group change) {
-    return change.length() == change.key().length() + BYTES;
+  /** Fills {@code out} with the reference to the key's quarantined record: the key and one byte. */
+  static RowWriter toQuarantined(RowWriter routedKey, RowWriter out) {
+    out.truncate(0).writeBytes(routedKey.bytes(), 0, routedKey.length());
+    out.writeByte(0);
+    return out;
+  }
+
+  /** Returns whether the group's row, up to {@code end}, is a reference to a line. */
+  static boolean endsAt(Group change, int end) {
+    return end == change.key().length() + BYTES;
+  }
+
+  /** Returns whether the group stands on a reference to its key's quarantined record. */
+  static boolean isToQuarantined(Group change) {
+    return change.length() == change.key().length() + 1;
   }
 
   /**

@@ -12,7 +12,7 @@ import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.SetCursor;
 
 /**
- * One lane of an input's kept records, as the {@link Mapper} reads and changes them in the order of
+ * One lane of an input's live or quarantined records, which are read and changed in the order of
  * their keys. A record is replaced without reading its body, which is fetched only on demand.
  */
 final class KeptInput {
@@ -37,19 +37,23 @@ final class KeptInput {
 
   /** Retracts a stored row, which may be null, and keeps a record, which may be empty. */
   void replace(Cursor stored, RowWriter record, int keyEnd) {
-    replaced.truncate(0);
-    if (stored != null) {
-      replaced.writeBytes(stored.row(), 0, stored.length());
-      change = change.plus(BlobPointer.recordDigest(stored.row(), stored.length(), -1));
-    }
-    if (record.length() > 0) {
-      change = change.plus(new Digest(1, Digest.hashOf(record.bytes(), record.length())));
-    }
     if (isLarge(record, keyEnd)) {
-      changes.replaceWithBlob(replaced, record, keyEnd + Parts.FINGERPRINT);
+      replaceWithBlob(stored, record, keyEnd + Parts.FINGERPRINT);
     } else {
-      changes.replaceInline(replaced, record);
+      replaceInline(stored, record);
     }
+  }
+
+  /** As {@link #replace}, with all of the record in its row. */
+  void replaceInline(Cursor stored, RowWriter record) {
+    count(stored, record);
+    changes.replaceInline(replaced, record);
+  }
+
+  /** As {@link #replace}, with the record's bytes from {@code headEnd} on in a blob file. */
+  void replaceWithBlob(Cursor stored, RowWriter record, int headEnd) {
+    count(stored, record);
+    changes.replaceWithBlob(replaced, record, headEnd);
   }
 
   /** Returns the length of the record that was last replaced, or 0. */
@@ -77,6 +81,17 @@ final class KeptInput {
   Digest finish() {
     changes.finish();
     return change;
+  }
+
+  private void count(Cursor stored, RowWriter record) {
+    replaced.truncate(0);
+    if (stored != null) {
+      replaced.writeBytes(stored.row(), 0, stored.length());
+      change = change.plus(BlobPointer.recordDigest(stored.row(), stored.length(), -1));
+    }
+    if (record.length() > 0) {
+      change = change.plus(new Digest(1, Digest.hashOf(record.bytes(), record.length())));
+    }
   }
 
   private boolean isLarge(RowWriter record, int keyEnd) {

@@ -50,7 +50,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
 
   @Override
   public List<String> sets() {
-    return List.of(Sets.records(input()), Sets.fingerprints(input()));
+    return List.of(Sets.records(input()), Sets.fingerprints(input()), Sets.quarantined(input()));
   }
 
   @Override
@@ -92,6 +92,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
     private final MapOutput made;
     private final FailedRecords failed = new FailedRecords(input(), name(), key);
     private final KeptInput kept;
+    private final KeptBodies released;
     private final BodyDecoder bodies;
     private final SetCursor fingerprints;
     private final SetWriter fingerprintChanges;
@@ -114,6 +115,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
       sink = output.open(step);
       bodies = new BodyDecoder(step.assignment().schemas().of(source), source.shape());
       kept = new KeptInput(step, Sets.records(input()));
+      released = new KeptBodies(step, input());
       fingerprints = step.saved(Sets.fingerprints(input()));
       fingerprintChanges = step.changes(Sets.fingerprints(input()));
     }
@@ -158,8 +160,12 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
 
     private void replaceRecord(Cursor stored, Group change) {
       boolean isUpsert = change.next() && change.length() > change.key().length();
-      if (isUpsert && BodyReference.isAt(change)) {
+      if (isUpsert && BodyReference.endsAt(change, change.length())) {
         BodyReference.read(change, source, step, newRecord);
+      } else if (isUpsert && BodyReference.isToQuarantined(change)) {
+        if (!released.readQuarantined(change, newRecord)) {
+          throw Failures.belowZero();
+        }
       } else {
         copy(isUpsert ? change : null, newRecord);
       }

@@ -1,14 +1,12 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.operator.Timeline;
 import dev.deltaforge.engine.state.QuarantineNote;
 import dev.deltaforge.engine.state.QuarantinedRow;
 import dev.deltaforge.engine.state.Sets;
-import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.HashSet;
@@ -30,8 +28,6 @@ final class QuarantineSieve {
   private final Timeline timeline;
   private final boolean anyQuarantined;
   private final SetCursor quarantined;
-  private final SetCursor records;
-  private final BlobReader bodies;
   private final Set<String> settled = new HashSet<>();
   private final RowWriter lastLine = new RowWriter();
   private final RowWriter row = new RowWriter();
@@ -44,8 +40,6 @@ final class QuarantineSieve {
     timeline = step.assignment().timeline(sieve.input());
     anyQuarantined = step.assignment().saved().containsKey(set);
     quarantined = step.saved(set);
-    records = step.saved(Sets.records(sieve.input()));
-    bodies = step.bodies(Sets.records(sieve.input()));
   }
 
   /** Settles a key and returns true, unless quarantine has nothing to do with it. */
@@ -61,7 +55,7 @@ final class QuarantineSieve {
     settled.add(key);
     KeyHistory history = replay(key, lines, live, aside);
     settleLive(history, lines.key(), live, aside);
-    settleQuarantined(history, lines, aside);
+    settleQuarantined(history, lines.key(), aside);
     return true;
   }
 
@@ -70,7 +64,7 @@ final class QuarantineSieve {
     Group rows = new Group(new WholeLane(step, Sets.quarantined(sieve.input())), sieve.key());
     while (anyQuarantined && rows.nextKey() && rows.next()) {
       if (!settled.contains(KeyHistory.keyOf(rows.row(), rows.key().length()))) {
-        step.send(sieve.quarantine(), copy(rows, rows.length()), -1);
+        step.send(sieve.quarantine(), rows.key(), 1);
       }
     }
   }
@@ -113,40 +107,27 @@ final class QuarantineSieve {
     } else if (lastLine.length() > 0) {
       judge.upsert(key, lastLine, live);
     } else if (aside != null) {
-      judge.restore(copy(aside, QuarantinedRow.recordEnd(aside)), live, key.length());
+      judge.restore(key, aside, live);
     }
   }
 
-  private void settleQuarantined(KeyHistory history, Group lines, Cursor aside) {
+  /** Tells the {@link QuarantineWriter} what becomes of the key, if anything changes. */
+  private void settleQuarantined(KeyHistory history, RowWriter key, Cursor aside) {
     QuarantineNote note = history.note();
-    if (aside != null) {
-      String fingerprint = KeyHistory.fingerprintAt(aside.row(), lines.key().length());
-      if (QuarantinedRow.noteOf(aside).equals(note) && fingerprint.equals(history.fingerprint())) {
-        return;
-      }
-      step.send(sieve.quarantine(), copy(aside, aside.length()), -1);
-    }
     if (note == null) {
-      return;
+      if (aside != null) {
+        step.send(sieve.quarantine(), key, 1);
+      }
+    } else if (aside == null
+        || !QuarantinedRow.noteOf(aside).equals(note)
+        || !KeyHistory.fingerprintAt(aside.row(), key.length()).equals(history.fingerprint())) {
+      if (lastLine.length() > 0) {
+        judge.setAside(key, lastLine, note);
+      } else {
+        row.truncate(0).writeBytes(key.bytes(), 0, key.length());
+        QuarantinedRow.appendTrailer(row, note);
+        step.send(sieve.quarantine(), row, 1);
+      }
     }
-    if (lastLine.length() > 0) {
-      QuarantinedRow.appendTrailer(Fetch.request(lastLine, row), note);
-      step.send(sieve.fetch(), row, 1);
-      return;
-    }
-    if (aside != null) {
-      copy(aside, QuarantinedRow.recordEnd(aside));
-    } else if (lines.in(records).next()) {
-      bodies.read(records.row(), records.length(), row);
-    } else {
-      throw Failures.explain(Failures.belowZero(), sieve.name(), lines.keyText());
-    }
-    QuarantinedRow.appendTrailer(row, note);
-    step.send(sieve.quarantine(), row, 1);
-  }
-
-  private RowWriter copy(Cursor source, int end) {
-    row.truncate(0).writeBytes(source.row(), 0, end);
-    return row;
   }
 }

@@ -1,16 +1,35 @@
 package dev.deltaforge.engine.operator.input;
 
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.operator.Failures;
+import dev.deltaforge.engine.operator.Findings;
+import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.QuarantinedRow;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.sorted.Cursor;
+import dev.deltaforge.store.sorted.Digest;
 import java.util.List;
 
-/** Saves the change to an input's quarantined records, which the {@link Sieve} has worked out. */
-public record QuarantineWriter(String input) implements Operator {
+/**
+ * Saves the change to an input's quarantined records, which the {@link Sieve} has worked out. It is
+ * sent one row for each key, and reads one body at a time. A bare key drops the key's quarantined
+ * record. Any other row ends in a trailer, and sets aside what comes before that:
+ *
+ * <ul>
+ *   <li>a bare key stands for the record that the key has, be it set aside or live;
+ *   <li>a {@link BodyReference} for a record of a pending batch;
+ *   <li>anything longer is such a record, as {@link Fetch} has read it.
+ * </ul>
+ */
+public record QuarantineWriter(Input<?> input, Shape key) implements Operator {
   @Override
   public String name() {
-    return "quarantine " + input;
+    return "quarantine " + input.name();
   }
 
   @Override
@@ -25,18 +44,77 @@ public record QuarantineWriter(String input) implements Operator {
 
   @Override
   public String set() {
-    return Sets.quarantined(input);
+    return Sets.quarantined(input.name());
+  }
+
+  @Override
+  public List<String> sets() {
+    return List.of(set(), Sets.records(input.name()));
   }
 
   @Override
   public List<String> mirror() {
-    return sets();
+    return List.of(set());
   }
 
   @Override
-  public void run(Cursor change, Step step) {
-    while (change.next()) {
-      step.changes(set()).add(change);
+  public Digest mirrored(Digest received, Findings findings) {
+    return findings.results;
+  }
+
+  @Override
+  public void run(Cursor delta, Step step) {
+    Group changes = new Group(delta, key);
+    if (step.assignment().sampleEvery() > 0 || !changes.nextKey()) {
+      return;
+    }
+    Pass pass = new Pass(step);
+    do {
+      step.withKey(changes, () -> pass.apply(changes));
+    } while (changes.nextKey());
+    step.findings().results = pass.changes.finish();
+  }
+
+  private final class Pass {
+    private final Step step;
+    private final KeptInput changes;
+    private final KeptBodies bodies;
+    private final RowWriter row = new RowWriter();
+
+    Pass(Step step) {
+      this.step = step;
+      changes = new KeptInput(step, set());
+      bodies = new KeptBodies(step, input.name());
+    }
+
+    void apply(Group change) {
+      row.truncate(0);
+      int bodyStart = change.key().length() + Parts.FINGERPRINT;
+      if (change.next() && change.length() > change.key().length()) {
+        readInline(change);
+        int leastBytes = step.thresholds().blobs().leastBytes();
+        if (QuarantinedRow.hasLargeInlineBody(row.bytes(), row.length(), bodyStart, leastBytes)) {
+          int headEnd = QuarantinedRow.moveBodyToEnd(row, bodyStart);
+          changes.replaceWithBlob(changes.find(change), row, headEnd);
+          return;
+        }
+      }
+      changes.replaceInline(changes.find(change), row);
+    }
+
+    private void readInline(Group change) {
+      int trailerStart = QuarantinedRow.trailerStart(change);
+      if (trailerStart == change.key().length()) {
+        if (!bodies.readQuarantined(change, row) && !bodies.readLive(change, row)) {
+          throw Failures.belowZero();
+        }
+      } else if (BodyReference.endsAt(change, trailerStart)) {
+        BodyReference.read(change, input, step, row);
+      } else {
+        row.writeBytes(change.row(), 0, change.length());
+        return;
+      }
+      row.writeBytes(change.row(), trailerStart, change.length());
     }
   }
 }

@@ -9,6 +9,8 @@ import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.Slice;
 import dev.deltaforge.engine.operator.Step;
+import dev.deltaforge.engine.state.QuarantineNote;
+import dev.deltaforge.engine.state.QuarantinedRow;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.sorted.Cursor;
 import dev.deltaforge.store.sorted.SetCursor;
@@ -96,7 +98,7 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
 
     /** Asks for the body of a line, given without its key, unless the kept row is the same. */
     void upsert(RowWriter routedKey, RowWriter line, Cursor kept) {
-      if (!countIfChanged(line, Scan.PLACE, kept, routedKey.length())) {
+      if (!countIfChanged(line.bytes(), Scan.PLACE, kept, routedKey.length())) {
         return;
       }
       Slice inPlace = partsReadInPlace.get(Scan.partOf(line));
@@ -115,27 +117,32 @@ public record Sieve(String input, Shape key, int fetch, int mapper, int quaranti
       step.send(mapper, routedKey, 1);
     }
 
-    /** Brings back a record that was set aside. */
-    void restore(RowWriter record, Cursor kept, int keyEnd) {
-      if (countIfChanged(record, keyEnd, kept, keyEnd)) {
-        step.findings().add(Work.atMost(Volume.NONE, new Volume(record.length(), 0)));
-        step.send(mapper, record, 1);
+    /** Has the record of a line, given without its key, set aside. */
+    void setAside(RowWriter routedKey, RowWriter line, QuarantineNote note) {
+      boolean inPlace = partsReadInPlace.containsKey(Scan.partOf(line));
+      QuarantinedRow.appendTrailer(
+          inPlace ? BodyReference.to(routedKey, line, request) : Fetch.request(line, request),
+          note);
+      step.send(inPlace ? quarantine : fetch, request, 1);
+    }
+
+    /** Brings back the record of a quarantined row, whose body the mapper reads for itself. */
+    void restore(RowWriter routedKey, Cursor aside, Cursor kept) {
+      if (countIfChanged(aside.row(), routedKey.length(), kept, routedKey.length())) {
+        Volume record = new Volume(QuarantinedRow.recordLength(aside), 0);
+        step.findings().add(Work.atMost(Volume.NONE, record));
+        step.send(mapper, BodyReference.toQuarantined(routedKey, request), 1);
       }
     }
 
     /** Returns whether the fingerprint at {@code from} in {@code row} is not the kept one. */
-    private boolean countIfChanged(RowWriter row, int from, Cursor kept, int keyEnd) {
+    private boolean countIfChanged(byte[] row, int from, Cursor kept, int keyEnd) {
       if (kept == null) {
         step.findings().born++;
         return true;
       }
       if (Arrays.equals(
-          row.bytes(),
-          from,
-          from + Parts.FINGERPRINT,
-          kept.row(),
-          keyEnd,
-          keyEnd + Parts.FINGERPRINT)) {
+          row, from, from + Parts.FINGERPRINT, kept.row(), keyEnd, keyEnd + Parts.FINGERPRINT)) {
         return false;
       }
       step.findings().edited++;

@@ -16,8 +16,16 @@ public final class WholeLane extends Cursor {
   }
 
   public WholeLane(Step step, SetCursor set) {
-    partition = step.assignment().lanes().first(step.assignment().lane());
-    last = step.assignment().lanes().last(step.assignment().lane());
+    this(
+        set,
+        step.assignment().lanes().first(step.assignment().lane()),
+        step.assignment().lanes().last(step.assignment().lane()));
+  }
+
+  /** Takes the partitions from {@code first} to {@code last} for the lane. */
+  public WholeLane(SetCursor set, int first, int last) {
+    this.last = last;
+    partition = first;
     rows = set.selectPartition(partition);
   }
 

@@ -1,0 +1,80 @@
+package dev.deltaforge.server.routes;
+
+import static dev.deltaforge.store.json.Json.WIRE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.deltaforge.engine.quarantine.QuarantineList;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import io.javalin.http.Context;
+import java.util.List;
+
+/**
+ * Keeps the kept input from every caller but an admin. A job's exception may quote the record that
+ * it failed on, and a group's key may be a field that no table publishes. So both are withheld, and
+ * all that others learn of a record is its key, if it stops runs or is set aside.
+ */
+final class Redaction {
+  private static final String WITHHELD = "(needs the admin token)";
+  private static final String WHERE =
+      "The message may quote a record, so it needs the admin token.";
+
+  private Redaction() {}
+
+  /** Returns a status, a run report, an explanation or a list of such, as the caller may see it. */
+  static Object ofReport(Context request, Object report) {
+    if (Role.heldBy(request) == Role.ADMIN) {
+      return report;
+    }
+    JsonNode copy = copyOf(report);
+    for (String field : List.of("last_failure", "failure")) {
+      for (JsonNode failure : copy.findValues(field)) {
+        String code = failure.path("code").asText();
+        if (failure instanceof ObjectNode fields && !code.equals(ErrorCode.CANCELLED.name())) {
+          fields.put("message", messageFor(code, failure.at("/records/0")));
+        }
+      }
+    }
+    copy.findParents("dearest_key").forEach(step -> withhold(step, "dearest_key"));
+    copy.path("hot_keys").forEach(hot -> withhold(hot, "key"));
+    return copy;
+  }
+
+  static Object ofQuarantined(Context request, QuarantineList list) {
+    if (Role.heldBy(request) == Role.ADMIN) {
+      return list;
+    }
+    JsonNode copy = copyOf(list);
+    copy.path("records").forEach(entry -> withhold(entry, "reason"));
+    return copy;
+  }
+
+  /** Returns the failure of a run, as the caller who asked for that run may see it. */
+  static DeltaForgeException ofRun(Context request, DeltaForgeException failure) {
+    return Role.heldBy(request) == Role.ADMIN || failure.code() == ErrorCode.CANCELLED
+        ? failure
+        : new DeltaForgeException(
+            failure.code(), "The run failed with %s. %s".formatted(failure.code(), WHERE), failure);
+  }
+
+  private static String messageFor(String code, JsonNode record) {
+    String place =
+        record.isObject()
+            ? " in step '%s', at key %s"
+                .formatted(record.path("step").asText(), record.path("key").asText())
+            : "";
+    return "%s%s. %s".formatted(code, place, WHERE);
+  }
+
+  private static void withhold(JsonNode parent, String field) {
+    if (!parent.path(field).asText().isEmpty()) {
+      ((ObjectNode) parent).put(field, WITHHELD);
+    }
+  }
+
+  private static JsonNode copyOf(Object answer) {
+    return WIRE.read(WIRE.write(answer), JsonNode.class);
+  }
+}
