@@ -18,7 +18,7 @@ set aside, or that a pending batch names, replay all their lines (`KeyHistory`).
 snapshot are scanned while anything is in quarantine. Damage in those batches is ignored, since a snapshot is the documented way past it.
 
 A quarantined row is the record's own row plus a short trailer, in the kept set `input/NAME/quarantined`. Compaction, clean-up, backups and
-the audit therefore needed no new code. `QuarantineSieve`, `Fetch` and `QuarantineReader` are the only classes that touch such a body.
+the audit therefore needed no new code. Large bodies [have since moved to blob files](quarantined-bodies.md).
 
 **A wrong guess.** We assumed that no key is ever in both sets, and looked in the quarantined set only for keys that were not live.
 A rollback restores the quarantined set directly but the live set through deletes, so a run can start with a key in both. Once the random

@@ -1,0 +1,71 @@
+package dev.deltaforge.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.client.Client;
+import dev.deltaforge.engine.quarantine.PoisonPolicy;
+import dev.deltaforge.server.http.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What the read and write tokens learn of the kept input. */
+class KeptInputAccessTest extends ServerCase {
+  private static final String SECRET = "private-text";
+
+  private Server server;
+  private Client admin;
+
+  @Test
+  void aFailedRunShowsItsKeyToAllAndItsMessageToAnAdmin() throws IOException {
+    start();
+
+    assertThat(ask("POST /v1/runs", Role.WRITE)).contains("USER_CODE").doesNotContain(SECRET);
+    assertThat(ask("POST /v1/runs", Role.ADMIN)).contains(SECRET);
+    assertThat(ask("GET /v1/status", Role.READ)).contains("at key culprit");
+    assertOnlyAnAdminSeesItIn("GET /v1/status");
+  }
+
+  @Test
+  void aQuarantineShowsItsKeyToAllAndItsReasonToAnAdmin() throws IOException {
+    rig.poison = new PoisonPolicy(1);
+    start();
+    admin.run("auto");
+
+    assertThat(ask("GET /v1/quarantined", Role.READ)).contains("culprit");
+    assertOnlyAnAdminSeesItIn("GET /v1/quarantined");
+  }
+
+  private void assertOnlyAnAdminSeesItIn(String request) throws IOException {
+    assertThat(ask(request, Role.ADMIN)).contains(SECRET);
+    for (var route : server.routes()) {
+      if (route.method().name().equals("GET")) {
+        String other = "GET " + route.path().replaceAll("\\{\\w+}", "1");
+        assertThat(ask(other, Role.READ) + ask(other, Role.WRITE)).as(other).doesNotContain(SECRET);
+      }
+    }
+  }
+
+  private void start() {
+    rig.environment =
+        Map.of(
+            Role.READ.variable(),
+            "READ",
+            Role.WRITE.variable(),
+            "WRITE",
+            Role.ADMIN.variable(),
+            "ADMIN");
+    rig.onMap = text -> Integer.parseInt(text);
+    server = rig.start();
+    admin = new Client(List.of(URI.create(server.url())), "ADMIN", Duration.ofSeconds(30));
+    Rig.submit(admin, "good", "1");
+    Rig.submit(admin, "culprit", SECRET);
+  }
+
+  private String ask(String request, Role role) throws IOException {
+    return Rig.raw(server, request, "Authorization: Bearer " + role).body();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.deltaforge.server.routes;
+
+import static dev.deltaforge.store.json.Json.WIRE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.job.DeploymentReport;
+import dev.deltaforge.engine.report.Explanation;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.server.http.Role;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import io.javalin.http.Context;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RedactionTest {
+  private static final String SECRET = "private-text";
+
+  static Stream<Object> reports() {
+    var step = new RunReport.StepReport("the step", "join", 1, 1, 0, 0, SECRET, 1);
+    var hot = new Explanation.HotKey("the step", SECRET, 1, "none");
+    var failure = DeploymentReport.Failure.of(new DeltaForgeException(ErrorCode.USER_CODE, SECRET));
+    var failed =
+        new DeploymentReport(1, DeploymentReport.Phase.FAILED, "the step", null, "", failure);
+    return Stream.of(
+        RunReport.StageReport.of("stage", 0, 0, LongStream.of(1), List.of(step)),
+        new Explanation(1, 1, List.of(), List.of(hot), null, null),
+        Map.of("deployments", List.of(failed, failed)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("reports")
+  void groupKeysAndADeploymentsFailureAreForAnAdmin(Object report) {
+    assertThat(shownTo(Role.ADMIN, report)).contains(SECRET);
+    assertThat(shownTo(Role.WRITE, report)).contains("the step").doesNotContain(SECRET);
+  }
+
+  private static String shownTo(Role role, Object report) {
+    Context request =
+        (Context)
+            Proxy.newProxyInstance(
+                Context.class.getClassLoader(),
+                new Class<?>[] {Context.class},
+                (proxy, attribute, name) -> role);
+    return new String(WIRE.write(Redaction.ofReport(request, report)), UTF_8);
+  }
+}
