@@ -32,7 +32,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 
 class AccessTest extends ServerCase {
-  private static final Map<String, String> TOKENS =
+  static final Map<String, String> TOKENS =
       Map.of(
           Role.READ.variable(),
           "READ",

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What the read and write tokens learn of the kept input. */
@@ -50,14 +49,7 @@ class KeptInputAccessTest extends ServerCase {
   }
 
   private void start() {
-    rig.environment =
-        Map.of(
-            Role.READ.variable(),
-            "READ",
-            Role.WRITE.variable(),
-            "WRITE",
-            Role.ADMIN.variable(),
-            "ADMIN");
+    rig.environment = AccessTest.TOKENS;
     rig.onMap = text -> Integer.parseInt(text);
     server = rig.start();
     admin = new Client(List.of(URI.create(server.url())), "ADMIN", Duration.ofSeconds(30));

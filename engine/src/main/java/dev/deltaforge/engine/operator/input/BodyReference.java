@@ -12,8 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * A row that the {@link Sieve} sends in place of a large record: the routed
- * key, then the number of the part and of the line that hold the record.
+ * A row that the {@link Sieve} sends in place of a large record: the routed key, then the number of
+ * the part and of the line that hold the record.
  *
  * <p>The mapper reads a page of 100 KB from its batch in one call. Through {@link Fetch} it would
  * be copied into a sort buffer, spilled to disk and read again. A reference is longer than a
