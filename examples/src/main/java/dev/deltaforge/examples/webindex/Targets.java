@@ -70,12 +70,14 @@ final class Targets {
 
   private Optional<String> askJsoup(String href) {
     Element link = new Element(ANCHOR, base).attr("href", href);
+    String absolute;
     try {
-      return Url.parse(Surrogates.mend(link.absUrl("href"))).map(Url::normalForm);
-    } catch (NullPointerException noPath) {
-      // jsoup trips over " jar:#x", which is no target anyway. One such link must not stop a run.
+      absolute = link.absUrl("href");
+    } catch (RuntimeException e) {
+      // By the job's definition, such a link is skipped. jsoup throws on " jar:#x", for example.
       return Optional.empty();
     }
+    return Url.parse(Surrogates.mend(absolute)).map(Url::normalForm);
   }
 
   private static Optional<String> absolute(String href, int pathStart, int end) {

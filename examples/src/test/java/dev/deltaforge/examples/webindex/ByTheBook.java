@@ -28,10 +28,15 @@ final class ByTheBook {
 
   static Page page(String url, String html) {
     String source = mend(url);
-    Document document = Jsoup.parse(html, source);
+    Document document;
+    try {
+      document = Jsoup.parse(html, source);
+    } catch (RuntimeException e) {
+      return new Page(domain(source), List.of(), List.of());
+    }
     Map<String, String> anchors = new LinkedHashMap<>();
     for (Element link : document.select("a[href]")) {
-      Optional<String> target = normalForm(mend(link.absUrl("href")));
+      Optional<String> target = normalForm(mend(absUrl(link)));
       List<String> rel = List.of(Ascii.toLowerCase(link.attr("rel")).split("[ \t\n\f\r]"));
       if (target.isPresent() && !target.equals(normalForm(source)) && !rel.contains("nofollow")) {
         anchors.putIfAbsent(target.get(), mend(link.text()));
@@ -88,6 +93,14 @@ final class ByTheBook {
     String path = parts.group(3).startsWith("/") ? parts.group(3) : "/" + parts.group(3);
     String form = scheme + "://" + host + (usual ? "" : ":" + port) + path;
     return host.isEmpty() ? Optional.empty() : Optional.of(new Normal(host, form));
+  }
+
+  private static String absUrl(Element link) {
+    try {
+      return link.absUrl("href");
+    } catch (RuntimeException e) {
+      return "";
+    }
   }
 
   private static String mend(String text) {

@@ -2,7 +2,7 @@ package dev.deltaforge.examples.webindex;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
@@ -10,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jsoup.Jsoup;
 import org.jsoup.nodes.Element;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -68,20 +70,44 @@ class ExtractionTest {
   @Test
   void linkThatBreaksJsoupIsSkipped() {
     String html = "<a href=' jar:#x'>odd</a> <a href='/b'>fine</a>";
+    Element odd = Jsoup.parse(html, "http://a.com/").expectFirst("a");
 
-    assertThat(breaksJsoup("http://a.com/", html)).isTrue();
+    assertThatRuntimeException().isThrownBy(() -> odd.absUrl("href"));
+    assertThat(Page.parse("http://a.com/", html)).isEqualTo(ByTheBook.page("http://a.com/", html));
     assertThat(Page.parse("http://a.com/", html).links())
         .extracting(Link::target)
         .containsExactly("http://a.com/b");
   }
 
-  @Test
-  void pageThatBreaksJsoupIsEmpty() {
-    String html = "<base href=' jar:#x'>some words <a href='http://b.com/'>link</a>";
+  @ParameterizedTest
+  @CsvSource({"<base href=\" jar:#x\">, 1", "<div><p><b>Item</p>, 600"})
+  void pageThatBreaksJsoupIsEmpty(String markup, int times) {
+    String html = "some words <a href='http://b.com/'>link</a>" + markup.repeat(times);
 
-    assertThat(breaksJsoup("http://a.com/", html)).isTrue();
-    assertThat(Page.parse("http://a.com/", html).links()).isEmpty();
-    assertThat(Page.parse("http://a.com/", html).terms()).isEmpty();
+    assertThatRuntimeException().isThrownBy(() -> Jsoup.parse(html, "http://a.com/"));
+    assertThat(Page.parse("http://a.com/", html))
+        .isEqualTo(new Page("a.com", List.of(), List.of()))
+        .isEqualTo(ByTheBook.page("http://a.com/", html));
+  }
+
+  /** Our parser must leave a page to jsoup before jsoup's limit on depth can make it throw. */
+  @Test
+  void templatesThatForgetEndTagsReadAsDefined() {
+    String[] tags =
+        "div p b a i li ul table tr td span svg form select template nobr button h1 dd".split(" ");
+    Random random = new Random(4);
+    for (int i = 0; i < CASES / 40; i++) {
+      StringBuilder item = new StringBuilder();
+      for (int left = 2 + random.nextInt(5); left > 0; left--) {
+        String form = random.nextInt(3) == 0 ? "</%s>" : "<%s href=/x>item";
+        item.append(form.formatted(tags[random.nextInt(tags.length)]));
+      }
+      int times = 100 + random.nextInt(500);
+      String html = item.toString().repeat(times);
+      assertThat(Page.parse("http://a.com/", html))
+          .as("%d times %s", times, item)
+          .isEqualTo(ByTheBook.page("http://a.com/", html));
+    }
   }
 
   @Test
@@ -127,7 +153,7 @@ class ExtractionTest {
     for (int i = 0; i < CASES; i++) {
       String url = fuzz.absoluteUrl();
       String html = fuzz.html();
-      if (ByTheBook.normalForm(url).isPresent() && !breaksJsoup(url, html)) {
+      if (ByTheBook.normalForm(url).isPresent()) {
         assertThat(Page.parse(url, html))
             .as("%s at %s", html, url)
             .isEqualTo(ByTheBook.page(url, html));
@@ -152,11 +178,5 @@ class ExtractionTest {
       String html = new String(Files.readAllBytes(file), UTF_8);
       assertThat(Page.parse(url, html)).as(url).isEqualTo(ByTheBook.page(url, html));
     }
-  }
-
-  /** jsoup throws on a few "jar:" addresses, and the definition then gives the page no result. */
-  private static boolean breaksJsoup(String url, String html) {
-    return html.contains("jar:")
-        && catchThrowable(() -> ByTheBook.page(url, html)) instanceof NullPointerException;
   }
 }

@@ -16,12 +16,17 @@ record Page(String domain, Set<String> terms, List<Link> links) {
 
   static Page extract(String url, String html) {
     Normal self = Urls.normal(url).orElseThrow();
-    Document document = Jsoup.parse(html, url);
+    Document document;
+    try {
+      document = Jsoup.parse(html, url);
+    } catch (RuntimeException e) {
+      return new Page(self.domain(), Set.of(), List.of());
+    }
     Map<Normal, String> anchors = new LinkedHashMap<>();
     for (Element element : document.select("a[href]")) {
       if (!List.of(Ascii.toLowerCase(element.attr("rel")).split("[ \t\n\f\r]"))
           .contains("nofollow")) {
-        Urls.normal(Text.wellFormed(element.absUrl("href")))
+        Urls.normal(Text.wellFormed(absUrl(element)))
             .filter(target -> !target.url().equals(self.url()))
             .ifPresent(target -> anchors.putIfAbsent(target, Text.wellFormed(element.text())));
       }
@@ -31,5 +36,13 @@ record Page(String domain, Set<String> terms, List<Link> links) {
             .map(kept -> new Link(url, kept.getKey(), kept.getValue(), 1_000_000 / anchors.size()))
             .toList();
     return new Page(self.domain(), Text.terms(document.text()), links);
+  }
+
+  private static String absUrl(Element link) {
+    try {
+      return link.absUrl("href");
+    } catch (RuntimeException e) {
+      return "";
+    }
   }
 }

@@ -36,7 +36,8 @@ public record Html(String text, List<Anchor> anchors) {
   static String resolve(String url, String href) {
     try {
       return Document.createShell(url).attr("href", href).absUrl("href");
-    } catch (NullPointerException noPath) {
+    } catch (RuntimeException e) {
+      // Only jsoup can say whether its parser would have met this too.
       throw new Unsupported();
     }
   }
@@ -45,8 +46,9 @@ public record Html(String text, List<Anchor> anchors) {
     Document document;
     try {
       document = Jsoup.parse(html, url);
-    } catch (NullPointerException noPath) {
-      // jsoup trips over <base href=" jar:#x">. One hostile page must not stop every run.
+    } catch (RuntimeException e) {
+      // By the job's definition, such a page is empty. jsoup throws on <base href=" jar:#x">, and
+      // on some pages that leave over 512 elements open.
       return new Html("", List.of());
     }
     return new Html(
