@@ -28,7 +28,7 @@
       <artifactId>jwarc</artifactId>
       <version>0.37.0</version>
     </dependency>
-    <!-- For jwarc: many of the pages that crawlers get are compressed with Brotli. -->
+    <!-- Many of the pages that crawlers get are compressed with Brotli. -->
     <dependency>
       <groupId>org.brotli</groupId>
       <artifactId>dec</artifactId>

@@ -85,8 +85,12 @@ record Intake(
     int version = checkSchemas(files);
     Parsed lines = Parsed.join(files.stream().map(Staged::lines).toList());
     // A repeat deletes nothing, and must not be told that it was refused.
-    if (submission.kind() == Kind.SNAPSHOT && store.acceptedAs(submission.id()).isEmpty()) {
-      new SnapshotGuard(store, input).check(lines.parts());
+    if (isSnapshot() && store.acceptedAs(submission.id()).isEmpty()) {
+      lines.gaps().checkNoneUnchanged();
+      if (submission.kind() != Kind.CONFIRMED_SNAPSHOT) {
+        lines.gaps().checkNoneFailed();
+        new SnapshotGuard(store, input).check(lines.parts());
+      }
     }
     return new Batch(
         submission.id(),

@@ -14,13 +14,17 @@ import static org.assertj.core.api.Assertions.entry;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.Submission.Kind;
+import dev.deltaforge.engine.ingest.stream.Packing;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,13 +128,67 @@ class JsonLinesTest extends SiteTest {
     assertRefused(() -> site.submit("plain.gz"), BAD_INPUT, "line 1", "not gzip");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 32, 64, 128})
+  void gzipWithAReservedFlagOrAWrongHeaderChecksumIsRefused(int flag) throws IOException {
+    byte[] plain = gzip(page("a", "b"));
+    plain[3] = (byte) flag;
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    packed.write(plain, 0, 10);
+    packed.write(new byte[flag == 2 ? 2 : 0]);
+    packed.write(plain, 10, plain.length - 10);
+    site.file("a.gz", packed.toByteArray());
+
+    assertRefused(() -> site.submit("a.gz"), BAD_INPUT, "header is corrupt");
+  }
+
+  /** The header is changed after the check, as if an older release had accepted it so. */
+  @Test
+  void anAcceptedArchiveIsPublishedWhateverItsHeaderSays() throws IOException {
+    site.file("store/inbox/a.gz", page("a", "b"));
+    site.submit("store/inbox/a.gz");
+    Path kept =
+        site.folder.resolve("store").resolve(site.lastBatch().parts().get(0).original().file());
+    byte[] packed = Files.readAllBytes(kept);
+    packed[3] = 32;
+    Files.write(kept, packed);
+
+    assertThat(site.publish()).containsExactly(entry("a", "b"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a.gz", "a.zst", "a.warc", "a.warc.gz", "a.parquet", "a.GZ", "a.warc.gz.open"})
+  void archiveThatWasCutToNothingIsRefusedHoweverItComes(String name) throws IOException {
+    site.file(name, new byte[0]);
+    site.file("store/inbox/" + name, new byte[0]);
+    InputStream nothing = InputStream.nullInputStream();
+
+    assertRefused(() -> site.submit(name), BAD_INPUT, name);
+    assertRefused(() -> site.submit("store/inbox/" + name), BAD_INPUT, name);
+    assertRefused(
+        () -> site.ingest.stage("pages", name, Packing.UNSTATED, nothing), BAD_INPUT, name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.jsonl", "a.jsonl.gz", "a.jsonl.zst", "from.warc.jsonl"})
+  void aWholeFileMayHaveNoLines(String name) throws IOException {
+    site.file(name, "");
+
+    assertThat(site.submit(name).inputVersion()).isOne();
+  }
+
   @Test
   void gzipMayHaveEveryOptionalHeader() throws IOException {
     byte[] plain = gzip(page("a", "b"));
     plain[3] = 2 | 4 | 8 | 16;
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     packed.write(plain, 0, 10);
-    packed.write("\3\0e\0ename\0comment\0\0\0".getBytes(UTF_8));
+    packed.write("\3\0e\0ename\0comment\0".getBytes(UTF_8));
+    CRC32 header = new CRC32();
+    header.update(packed.toByteArray());
+    packed.write((int) header.getValue());
+    packed.write((int) header.getValue() >> 8);
     packed.write(plain, 10, plain.length - 10);
     site.file("no-suffix", packed.toByteArray());
 

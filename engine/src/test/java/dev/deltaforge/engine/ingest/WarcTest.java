@@ -2,10 +2,14 @@ package dev.deltaforge.engine.ingest;
 
 import static dev.deltaforge.engine.ingest.Site.page;
 import static dev.deltaforge.engine.ingest.Site.pages;
+import static dev.deltaforge.engine.ingest.Submission.Kind.CONFIRMED_SNAPSHOT;
+import static dev.deltaforge.engine.ingest.Submission.Kind.SNAPSHOT;
 import static dev.deltaforge.store.error.ErrorCode.BAD_INPUT;
+import static dev.deltaforge.store.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.api.input.Input;
@@ -16,17 +20,26 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class WarcTest extends SiteTest {
+  private static final String HTML =
+      "HTTP/1.1 200 OK\r\nContent-Type: text/html; charset=iso-8859-1\r\n";
+  private static final String CHUNKED = "Transfer-Encoding: chunked\r\n";
+  private static final String TEXT =
+      "<html><body>" + "the information available in the world, ".repeat(3) + "</body></html>";
+
   /** Wget wrote this, crawling a small site whose index links to each kind of answer. */
   private static byte[] crawl() throws IOException {
     try (InputStream in = WarcTest.class.getResourceAsStream("wget.warc.gz")) {
@@ -90,7 +103,17 @@ class WarcTest extends SiteTest {
                 url("a"),
                 gzip,
                 gzipped("").repeat(100_000) + "\37\213\10" + gzipped("text").substring(3, 13))),
-        named("Brotli", response(url("a"), "Content-Encoding: br\r\n", "plain")),
+        named("an unknown encoding", response(url("a"), "Content-Encoding: dcb\r\n", "plain")),
+        named("cut after a chunk", response(url("a"), CHUNKED, "2\r\nab\r\n")),
+        named("truncated by the crawler", response(url("a\r\nWARC-Truncated: time"), "", "te")),
+        named("only an interim response", record("response", url("a"), "HTTP/1.1 100 Go\r\n\r\n")),
+        named("no Content-Type", record("response", url("a"), "HTTP/1.1 200 OK\r\n\r\ntext")),
+        named("not HTTP", record("response", url("a"), "<html>text")),
+        named("no response at all", record("response", url("a"), "")),
+        named("a resource", record("resource", url("a\r\nContent-Type: text/html"), "text")),
+        named("a server's error", status(url("a"), 503)),
+        named("a rate limit", status(url("a"), 429)),
+        named("a range", status(url("a"), 206)),
         named("bad chunks", response(url("a"), "Transfer-Encoding: chunked\r\n", "9\r\nab")),
         named("refused by the job", response(url("a b"), "", "text")),
         named("a control character in the URL", response(url("a\1 b"), "", "text")),
@@ -107,6 +130,174 @@ class WarcTest extends SiteTest {
 
     assertThat(site.submit("crawl.warc").skipped()).isOne();
     assertThat(site.publish()).isEqualTo(Map.of(url("1"), "one", url("2"), "two"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("badResponses")
+  void aSnapshotWithABadResponseMustBeConfirmed(String bad) throws IOException {
+    site.file("crawl.warc", (response(url("1"), "", "one") + bad).getBytes(ISO_8859_1));
+
+    assertRefused(() -> site.submit(snapshot(SNAPSHOT), "crawl.warc"), BAD_INPUT, "--confirm");
+    assertThat(site.submit(snapshot(CONFIRMED_SNAPSHOT), "crawl.warc").skipped()).isOne();
+  }
+
+  @Test
+  void aConfirmationDoesNotCarryOverToTheNextSnapshot() throws IOException {
+    site.file("crawl.warc", response(url("1"), "", "one") + status(url("a"), 503));
+    site.submit(snapshot(CONFIRMED_SNAPSHOT), "crawl.warc");
+    site.publish();
+
+    assertRefused(
+        () -> site.submit(snapshot(SNAPSHOT), "crawl.warc"), BAD_INPUT, url("a"), "status 503");
+  }
+
+  static Stream<Named<String>> unchangedPages() {
+    return Stream.of(
+        named("a 304", status(url("a"), 304)),
+        named("a revisit with a 304", record("revisit", url("a"), "HTTP/1.1 304 Same\r\n\r\n")),
+        named("a revisit with headers", record("revisit", url("a"), HTML + "\r\n")),
+        named("an empty revisit", record("revisit", url("a"), "")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("unchangedPages")
+  void noSnapshotDeletesAPageThatIsUnchanged(String unchanged) throws IOException {
+    site.file("before", page(url("a"), "kept") + page(url("1"), "") + page(url("2"), ""));
+    site.submit("before");
+    String archive = response(url("1"), "", "one") + unchanged + response(url("2"), "", "two");
+    site.file("crawl.warc", archive);
+    var bytes = new ByteArrayInputStream(archive.getBytes(ISO_8859_1));
+    Staged staged = site.ingest.stage("pages", "crawl.warc", Packing.UNSTATED, bytes);
+    List<Staged> receipts = List.of(WIRE.read(WIRE.write(staged), Staged.class));
+    List<String> files = List.of(site.folder.resolve("crawl.warc").toString());
+
+    for (Submission.Kind kind : List.of(SNAPSHOT, CONFIRMED_SNAPSHOT)) {
+      assertRefused(() -> site.submit(snapshot(kind), "crawl.warc"), BAD_INPUT, url("a"));
+      assertRefused(() -> site.ingest.accept(snapshot(kind), receipts), BAD_INPUT, "unchanged");
+      assertRefused(
+          () -> site.ingest.submit(snapshot(kind), files, Optional.of(site.runner)),
+          BAD_INPUT,
+          "unchanged");
+    }
+    assertThat(site.submit("crawl.warc").skipped()).isOne();
+    assertThat(site.publish()).containsEntry(url("a"), "kept").containsEntry(url("1"), "one");
+  }
+
+  @Test
+  void aSnapshotDeletesWhatIsNoLongerAPage() throws IOException {
+    site.file("before", page(url("moved"), "") + page(url("1"), ""));
+    site.submit("before");
+    String image = "HTTP/1.1 200 OK\r\nContent-Type: image/png\r\n\r\n";
+    site.file(
+        "crawl.warc",
+        record("request", url("1"), "GET /1 HTTP/1.1\r\n\r\n")
+            + response(url("1"), "", "one")
+            + status(url("moved"), 301)
+            + status(url("private"), 403)
+            + record("response", "dns:site.test", "site.test. 1 IN A 10.0.0.1")
+            + record("response", url("logo\r\nWARC-Truncated: length"), image)
+            + record("revisit", url("icon"), image));
+
+    assertThat(site.submit(snapshot(SNAPSHOT), "crawl.warc").skipped()).isEqualTo(6);
+    assertThat(site.publish()).containsOnlyKeys(url("1"));
+  }
+
+  @Test
+  void revisitsOfAnotherUrlAreCountedAndOneOfA404Deletes() throws IOException {
+    site.file("before", page(url("gone"), "") + page(url("copy"), "old"));
+    site.submit("before");
+    String refersTo = "\r\nWARC-Refers-To-Target-URI: ";
+    site.file(
+        "crawl.warc",
+        record("revisit", url("same") + refersTo + "<" + url("same") + ">", HTML + "\r\n")
+            + record("revisit", url("copy") + refersTo + url("same"), HTML + "\r\n")
+            + record("revisit", url("gone") + refersTo + url("x"), "HTTP/1.1 404 No\r\n\r\n"));
+
+    Submitted submitted = site.submit("crawl.warc");
+
+    assertThat(submitted.skipped()).isEqualTo(2);
+    // OTHER
+    assertThat(site.publish()).isEqualTo(Map.of(url("copy"), "old"));
+  }
+
+  @Test
+  void theResponseAfterInterimOnesIsRead() throws IOException {
+    String interim = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Hints\r\nLink: </a.css>\r\n\r\n";
+    site.file(
+        "crawl.warc",
+        record("response", url("1"), interim + HTML + "\r\none")
+            + record("response", url("2"), interim + HTML + "Content-Length: 3\r\n\r\ntwo"));
+
+    site.submit("crawl.warc");
+
+    assertThat(site.publish()).isEqualTo(Map.of(url("1"), "one", url("2"), "two"));
+  }
+
+  static Stream<Arguments> encodedBodies() throws IOException {
+    // The reference encoder made this, with words of Brotli's dictionary.
+    String brotli =
+        latin(
+            HexFormat.of()
+                .parseHex(
+                    "1b9100881c076e4cc7662b37e2350fda1b9d12236b1fb6b63cb001078e291738ad7887"
+                        + "58c5a4114fd0d91208a01dc5150b17"));
+    String zstd = latin(Zstd.compress(TEXT.getBytes(ISO_8859_1)));
+    String gzip = gzipped(TEXT);
+    return Stream.of(
+        arguments("Content-Encoding: br\r\n", brotli),
+        arguments("Content-Encoding: zstd\r\n", zstd),
+        arguments("Content-Encoding: gzip, gzip\r\n", gzipped(gzip)),
+        arguments("Content-Encoding: br\r\nContent-Encoding: GZIP\r\n", gzipped(brotli)),
+        arguments(
+            "Transfer-Encoding: gzip\r\n" + CHUNKED,
+            "%x\r\n%s\r\n0\r\n\r\n".formatted(gzip.length(), gzip)));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("encodedBodies")
+  void anEncodedBodyIsReadWholeOrNotAtAll(String headers, String body) throws IOException {
+    StringBuilder archive = new StringBuilder(response(url("whole"), headers, body));
+    for (int length = 1; length < body.length(); length++) {
+      archive.append(response(url("cut" + length), headers, body.substring(0, length)));
+    }
+    site.file("crawl.warc", archive.toString().getBytes(ISO_8859_1));
+
+    site.submit("crawl.warc");
+
+    assertThat(site.publish())
+        .containsKey(url("whole"))
+        .allSatisfy((url, html) -> assertThat(html).as(url).isEqualTo(TEXT));
+  }
+
+  @Test
+  void anArchiveCutAnywhereInARecordIsRefused() throws IOException {
+    String first = response(url("1"), "", "one");
+    String archive = first + record("request", url("2"), "GET") + response(url("2"), "", "two");
+    int secondEnd = archive.lastIndexOf("WARC/1.0");
+    for (int length = 0; length < archive.length() - 4; length++) {
+      // Nothing tells a cut in the blank lines after a record from the end of the archive.
+      if ((length < first.length() - 4 || length > first.length())
+          && (length < secondEnd - 4 || length > secondEnd)) {
+        site.file("a.warc", archive.substring(0, length));
+        assertRefused(() -> site.submit("a.warc"), BAD_INPUT, "cannot be read");
+      }
+    }
+    for (String damaged :
+        List.of(first + "\0".repeat(99), first + "junk", first.replace("Content-Length", "X"))) {
+      site.file("a.warc", damaged);
+      assertRefused(() -> site.submit("a.warc"), BAD_INPUT, "cannot be read");
+    }
+  }
+
+  @Test
+  void anArchiveThatWasCompressedTwiceIsHeldToItsEndToo() throws IOException {
+    String inner = gzipped(response(url("1"), "", "one"));
+    site.file("whole.warc.gz", gzipped(inner).getBytes(ISO_8859_1));
+    site.file("cut.warc.gz", gzipped(inner + inner.substring(0, 5)).getBytes(ISO_8859_1));
+
+    assertRefused(() -> site.submit("cut.warc.gz"), BAD_INPUT, "cut short");
+    site.submit("whole.warc.gz");
+    assertThat(site.publish()).containsOnlyKeys(url("1"));
   }
 
   @Test
@@ -151,20 +342,33 @@ class WarcTest extends SiteTest {
     }
   }
 
+  private static Submission snapshot(Submission.Kind kind) {
+    return Submission.fresh().withKind(kind);
+  }
+
+  private static String latin(byte[] bytes) {
+    return new String(bytes, ISO_8859_1);
+  }
+
+  private static String status(String url, int status) {
+    return response(url, "", "").replace("200 OK", status + " No");
+  }
+
   private static String response(String url, String headers, String body) {
-    String http =
-        "HTTP/1.1 200 OK\r\nContent-Type: text/html; charset=iso-8859-1\r\n%s\r\n%s"
-            .formatted(headers, body);
+    return record("response", url, HTML + headers + "\r\n" + body);
+  }
+
+  private static String record(String type, String url, String block) {
     return """
         WARC/1.0\r
-        WARC-Type: response\r
+        WARC-Type: %s\r
         WARC-Target-URI: %s\r
         Content-Length: %s\r
         \r
         %s\r
         \r
         """
-        .formatted(url, http.length(), http);
+        .formatted(type, url, block.length(), block);
   }
 
   private static String gzipped(String body) throws IOException {

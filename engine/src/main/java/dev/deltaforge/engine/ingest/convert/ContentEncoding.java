@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.ingest.convert;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.deltaforge.engine.ingest.stream.Packing;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,24 +9,48 @@ import java.util.Locale;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
+import org.brotli.dec.BrotliInputStream;
 
 /**
  * Decompresses the body of an HTTP response. The WARC library can do that too, but it spins for
  * ever on some bodies that are cut short.
  */
 final class ContentEncoding {
+  /** Each layer may cost as much as the largest page does. */
+  private static final int MOST_LAYERS = 5;
+
   private ContentEncoding() {}
 
-  /** Returns at most {@code most} bytes, given the response's Content-Encoding headers. */
+  /**
+   * Undoes the codings that these headers list, the last one first.
+   *
+   * @throws IOException also if any layer has over {@code most} bytes
+   */
   static byte[] decode(byte[] body, List<String> headers, int most) throws IOException {
-    String encoding = String.join(",", headers).toLowerCase(Locale.ROOT);
+    String[] codings = String.join(",", headers).toLowerCase(Locale.ROOT).split(",", -1);
+    if (codings.length > MOST_LAYERS) {
+      throw new IOException("it has over " + MOST_LAYERS + " encodings");
+    }
+    byte[] page = body;
+    for (int i = codings.length - 1; i >= 0; i--) {
+      page = decode(page, codings[i].strip(), most + 1);
+      if (page.length > most) {
+        throw new IOException("it has over " + (most >> 20) + " MiB");
+      }
+    }
+    return page;
+  }
+
+  private static byte[] decode(byte[] body, String coding, int most) throws IOException {
     InputStream packed = new ByteArrayInputStream(body);
-    return switch (encoding) {
-      case "", "identity", "none" -> read(packed, most);
+    return switch (coding) {
+      // The WARC library has joined the chunks already.
+      case "", "identity", "none", "chunked" -> body;
       case "gzip", "x-gzip" -> read(new GZIPInputStream(packed), most);
-      case "zstd" -> read(new ZstdInputStreamNoFinalizer(packed), most);
+      case "br" -> read(new BrotliInputStream(packed), most);
+      case "zstd" -> read(Packing.ZSTD.unpack(packed), most);
       case "deflate" -> inflate(body, most);
-      default -> throw new IOException("the encoding " + encoding + " is not supported");
+      default -> throw new IOException("its encoding is not supported");
     };
   }
 

@@ -106,7 +106,7 @@ public final class Bodies implements AutoCloseable {
     bytes.skipNBytes(kept.start());
     // An upload that is kept inside a file of ours is an archive, and so must be read from its
     // start.
-    return Packing.ofName(kept.file()).unpack(kept.start() > 0 ? bytes.eagerly() : bytes);
+    return Packing.ofName(kept.file()).unpackAccepted(kept.start() > 0 ? bytes.eagerly() : bytes);
   }
 
   private DamagedFileException damaged(String problem) {

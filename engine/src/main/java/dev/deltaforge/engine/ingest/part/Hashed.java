@@ -19,7 +19,7 @@ final class Hashed implements Source {
   Hashed(FileSource file, Recipe recipe) {
     this.file = file;
     byte[] context =
-        String.join("\n", recipe.job(), SourceFormat.of(file).name(), file.packing().name(), "")
+        String.join("\n", recipe.job(), SourceFormat.of(file).revision(), file.packing().name(), "")
             .getBytes(StandardCharsets.UTF_8);
     hash = new Fingerprints(recipe.secret()).add(context, 0, context.length);
   }

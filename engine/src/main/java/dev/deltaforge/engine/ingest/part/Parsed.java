@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest.part;
 
+import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import java.io.Serializable;
@@ -11,16 +12,24 @@ import java.util.TreeMap;
  * The good lines of one file, written as parts.
  *
  * @param skipped how many records of a web archive made no line
+ * @param gaps those of them whose pages may exist
  * @param hash by which the next snapshot may know the file again; empty if it may not
  */
-public record Parsed(List<Part> parts, Content content, long skipped, String hash)
+public record Parsed(List<Part> parts, Content content, long skipped, Gaps gaps, String hash)
     implements Serializable {
+
+  public Parsed {
+    if (gaps == null) {
+      gaps = Gaps.ofFailed(skipped, "one that was staged by an older release");
+    }
+  }
 
   public static Parsed join(List<Parsed> pieces) {
     return new Parsed(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),
         pieces.stream().map(Parsed::content).reduce(Content.EMPTY, Content::then),
         pieces.stream().mapToLong(Parsed::skipped).sum(),
+        pieces.stream().map(Parsed::gaps).reduce(Gaps.NONE, Gaps::plus),
         "");
   }
 
@@ -31,7 +40,7 @@ public record Parsed(List<Part> parts, Content content, long skipped, String has
     for (Batch.File file : snapshot.files()) {
       List<Part> parts = List.copyOf(snapshot.parts().subList(from, from + file.parts()));
       Content content = Content.parse(file.content());
-      files.put(file.hash(), new Parsed(parts, content, file.skipped(), file.hash()));
+      files.put(file.hash(), new Parsed(parts, content, file.skipped(), Gaps.NONE, file.hash()));
       from += file.parts();
     }
     return files;
@@ -41,11 +50,12 @@ public record Parsed(List<Part> parts, Content content, long skipped, String has
     return new Batch.File(hash, parts.size(), content.text(), skipped);
   }
 
-  Parsed withSkipped(long count) {
-    return new Parsed(parts, content, count, hash);
+  Parsed withSkipped(long count, Gaps amongThem) {
+    return new Parsed(parts, content, count, amongThem, hash);
   }
 
+  /** The log does not keep gaps, so a file that has any must be parsed again to find them. */
   Parsed withHash(String fileHash) {
-    return new Parsed(parts, content, skipped, fileHash);
+    return new Parsed(parts, content, skipped, gaps, gaps.equals(Gaps.NONE) ? fileHash : "");
   }
 }

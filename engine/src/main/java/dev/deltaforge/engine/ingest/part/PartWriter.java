@@ -4,6 +4,7 @@ import static dev.deltaforge.engine.ingest.part.Parts.FINGERPRINT;
 import static dev.deltaforge.engine.ingest.part.Parts.HEADER;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.engine.ingest.json.LineReader;
 import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.store.model.Part;
@@ -54,7 +55,7 @@ final class PartWriter {
         index.finish().stream()
             .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes, original))
             .toList();
-    return new Parsed(parts, content, 0, "");
+    return new Parsed(parts, content, 0, Gaps.NONE, "");
   }
 
   private byte[] addUpsert(LineReader line, Chunk chunk) {

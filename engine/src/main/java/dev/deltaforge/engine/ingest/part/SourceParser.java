@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest.part;
 
+import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.engine.ingest.json.BadLineException;
 import dev.deltaforge.engine.ingest.json.Checks;
 import dev.deltaforge.engine.ingest.json.LineReader;
@@ -36,6 +37,7 @@ final class SourceParser {
   private final SourceFormat format;
   private final Optional<Part.Original> original;
   private final Optional<PartWriter> onlyPart;
+  private Gaps gaps = Gaps.NONE;
 
   /** What became of a chunk. If it has a problem, that is in the last of the lines it counts. */
   private record Piece(Optional<Parsed> part, int lines, Optional<String> problem) {
@@ -58,7 +60,8 @@ final class SourceParser {
     List<CompletableFuture<Piece>> pieces = new ArrayList<>();
     try (Chunker chunker =
         new Chunker(
-            () -> format.lines(source, batch.recipe.schema(), batch.input.deleteMarker()),
+            () ->
+                format.lines(source, batch.recipe.schema(), batch.input.deleteMarker(), this::add),
             batch.buffers)) {
       while (chunker.hasNext() && batch.matters(number)) {
         int mib = batch.nextChunkMib();
@@ -74,6 +77,10 @@ final class SourceParser {
       pieces.add(CompletableFuture.failedFuture(e));
     }
     return join(Workers.join(pieces));
+  }
+
+  private synchronized void add(Gaps more) {
+    gaps = gaps.plus(more);
   }
 
   private CompletableFuture<Piece> startNext(Chunker chunker, int mib) {
@@ -102,6 +109,10 @@ final class SourceParser {
           part.add(lines, chunk);
         } else if (format != SourceFormat.WARC) {
           throw new BadLineException(problem.get());
+        } else {
+          add(
+              Gaps.ofFailed(
+                  1, "a record of %s that %.200s".formatted(source.name(), problem.get())));
         }
       }
       Optional<Parsed> parsed = onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
@@ -169,6 +180,7 @@ final class SourceParser {
     }
     onlyPart.ifPresent(part -> parts.add(part.finish()));
     Parsed parsed = Parsed.join(parts);
-    return parsed.withSkipped(format == SourceFormat.WARC ? line - parsed.content().lines() : 0);
+    return parsed.withSkipped(
+        format == SourceFormat.WARC ? line - parsed.content().lines() : 0, gaps);
   }
 }

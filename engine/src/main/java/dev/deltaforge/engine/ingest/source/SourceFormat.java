@@ -1,18 +1,26 @@
 package dev.deltaforge.engine.ingest.source;
 
+import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.engine.ingest.convert.ParquetLines;
 import dev.deltaforge.engine.ingest.convert.WarcLines;
+import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.schema.InputSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** The kinds of file that a batch may have. */
 public enum SourceFormat {
   JSON_LINES("line"),
   WARC("record"),
   PARQUET("row");
+
+  private static final Pattern NEVER_EMPTY =
+      Pattern.compile(
+          "(?i)\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy|warc|parquet)(\\.(open|part|tmp|_COPYING_))?$");
 
   private final String unit;
 
@@ -35,13 +43,27 @@ public enum SourceFormat {
     return this == PARQUET ? Long.MAX_VALUE : lineBytes;
   }
 
-  public InputStream lines(Source source, InputSchema schema, String deleteMarker)
+  /** Returns a word that changes whenever the same file would give other lines. */
+  public String revision() {
+    return this == WARC ? name() + WarcLines.REVISION : name();
+  }
+
+  /** Returns a source as JSON Lines. {@code gaps} hears what a web archive leaves open. */
+  public InputStream lines(
+      Source source, InputSchema schema, String deleteMarker, Consumer<Gaps> gaps)
       throws IOException {
     return switch (this) {
-      case JSON_LINES -> source.unpack();
-      case WARC -> new WarcLines(source.unpack(), deleteMarker);
+      case JSON_LINES -> jsonLines(source);
+      case WARC -> new WarcLines(source.unpack(), deleteMarker, gaps);
       case PARQUET -> new ParquetLines(source.unpackToSeek(), columns(schema, deleteMarker));
     };
+  }
+
+  /** A file of lines may be empty, but {@code a.warc.gz.open} is empty because its writer died. */
+  private static InputStream jsonLines(Source source) throws IOException {
+    return NEVER_EMPTY.matcher(source.name()).find()
+        ? source.packing().unpack(Packing.notEmpty(source.open()))
+        : source.unpack();
   }
 
   private static List<String> columns(InputSchema schema, String deleteMarker) {

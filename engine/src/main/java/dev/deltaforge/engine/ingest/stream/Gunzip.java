@@ -15,16 +15,19 @@ final class Gunzip extends BulkStream {
   private static final int HAS_EXTRA = 4;
   private static final int HAS_NAME = 8;
   private static final int HAS_COMMENT = 16;
+  private static final int RESERVED = 0xE0;
 
   private final InputStream in;
   private final BitInput bits;
   private final Inflate inflate;
   private final CRC32 crc = new CRC32();
+  private final boolean checksHeaders;
   private boolean inMember;
   private long memberBytes;
 
-  Gunzip(InputStream in) {
+  Gunzip(InputStream in, boolean checksHeaders) {
     this.in = in;
+    this.checksHeaders = checksHeaders;
     bits = new BitInput(in);
     inflate = new Inflate(bits);
   }
@@ -52,16 +55,20 @@ final class Gunzip extends BulkStream {
   }
 
   private void startMember() throws IOException {
-    if (number(3) != MAGIC_AND_METHOD) {
+    crc.reset();
+    if (header(3) != MAGIC_AND_METHOD) {
       throw new ZipException("it is not gzip data");
     }
-    int flags = number(1);
-    skipBytes(6);
-    skipBytes((flags & HAS_EXTRA) == 0 ? 0 : number(2));
+    int flags = header(1);
+    skipHeader(6);
+    skipHeader((flags & HAS_EXTRA) == 0 ? 0 : header(2));
     for (int texts = Integer.bitCount(flags & (HAS_NAME | HAS_COMMENT)); texts > 0; ) {
-      texts -= number(1) == 0 ? 1 : 0;
+      texts -= header(1) == 0 ? 1 : 0;
     }
-    skipBytes((flags & HAS_HEADER_CRC) == 0 ? 0 : 2);
+    boolean failsChecksum = (flags & HAS_HEADER_CRC) != 0 && number(2) != (crc.getValue() & 0xFFFF);
+    if (checksHeaders && (failsChecksum || (flags & RESERVED) != 0)) {
+      throw new ZipException("a gzip header is corrupt");
+    }
     inflate.reset();
     memberBytes = 0;
     crc.reset();
@@ -76,10 +83,19 @@ final class Gunzip extends BulkStream {
     inMember = false;
   }
 
-  private void skipBytes(int count) throws IOException {
-    for (int i = 0; i < count; i++) {
-      number(1);
+  private void skipHeader(int bytes) throws IOException {
+    for (int i = 0; i < bytes; i++) {
+      header(1);
     }
+  }
+
+  /** As {@link #number}, and adds the bytes to the header's checksum. */
+  private int header(int bytes) throws IOException {
+    int value = number(bytes);
+    for (int i = 0; i < bytes; i++) {
+      crc.update(value >>> i * Byte.SIZE);
+    }
+    return value;
   }
 
   /** Reads a number of so many bytes, low first. */

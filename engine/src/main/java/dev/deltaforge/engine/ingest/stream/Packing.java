@@ -2,6 +2,7 @@ package dev.deltaforge.engine.ingest.stream;
 
 import com.github.luben.zstd.RecyclingBufferPool;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -23,15 +24,49 @@ public enum Packing {
 
   /** Returns the unpacked bytes. To close them closes {@code packed}. */
   public InputStream unpack(InputStream packed) throws IOException {
+    return unpack(this == UNSTATED ? packed : notEmpty(packed), /* checksHeaders= */ true);
+  }
+
+  /**
+   * As {@link #unpack}, for an archive of a batch that is in the log. Older releases accepted gzip
+   * headers with a wrong checksum or a reserved flag, and their batches must still be published.
+   */
+  public InputStream unpackAccepted(InputStream packed) throws IOException {
+    return unpack(packed, /* checksHeaders= */ false);
+  }
+
+  /** Returns the same bytes, but fails when they are read if there are none. */
+  public static InputStream notEmpty(InputStream archive) {
+    return new BulkStream() {
+      private boolean begun;
+
+      @Override
+      protected int readSome(byte[] into, int offset, int length) throws IOException {
+        int count = archive.read(into, offset, length);
+        if (count < 0 && !begun) {
+          throw new EOFException("it has no bytes, but even an empty archive has some");
+        }
+        begun = true;
+        return count;
+      }
+
+      @Override
+      public void close() throws IOException {
+        archive.close();
+      }
+    };
+  }
+
+  private InputStream unpack(InputStream packed, boolean checksHeaders) throws IOException {
     try {
-      return unpack(new PushbackInputStream(packed));
+      return open(new PushbackInputStream(packed), checksHeaders);
     } catch (IOException e) {
       packed.close();
       throw e;
     }
   }
 
-  private InputStream unpack(PushbackInputStream in) throws IOException {
+  private InputStream open(PushbackInputStream in, boolean checksHeaders) throws IOException {
     int first = in.read();
     if (first < 0) {
       return in;
@@ -39,7 +74,7 @@ public enum Packing {
     in.unread(first);
     return switch (this == UNSTATED ? ofFirstByte(first) : this) {
       case UNSTATED -> in;
-      case GZIP -> new Gunzip(in);
+      case GZIP -> new Gunzip(in, checksHeaders);
       case ZSTD ->
           new ZstdInputStreamNoFinalizer(new LastByteApart(in), RecyclingBufferPool.INSTANCE);
     };

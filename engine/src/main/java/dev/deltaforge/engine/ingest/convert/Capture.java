@@ -1,0 +1,170 @@
+package dev.deltaforge.engine.ingest.convert;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.netpreserve.jwarc.HttpParser;
+import org.netpreserve.jwarc.HttpResponse;
+import org.netpreserve.jwarc.LengthedBody;
+import org.netpreserve.jwarc.MessageHeaders;
+import org.netpreserve.jwarc.WarcRecord;
+
+/**
+ * What one record of a web archive says about the page at its URL.
+ *
+ * @param text the page's HTML, or the reason why it is unchanged or has failed
+ */
+record Capture(Kind kind, String text) {
+  enum Kind {
+    PAGE,
+    GONE,
+    /** The page exists, but the record does not hold it. */
+    UNCHANGED,
+    /** The page may exist, but was not fetched or cannot be read. */
+    FAILED,
+    /** An image, a redirect, a request, the crawler's notes and the like. */
+    NO_PAGE
+  }
+
+  private static final int LARGEST_PAGE = 64 << 20;
+  private static final int LARGEST_RESPONSE = LARGEST_PAGE + (4 << 20);
+
+  /** JSON takes six bytes for a control character, so a page full of them would fill the heap. */
+  private static final int MOST_CONTROL_CHARACTERS = 1 << 20;
+
+  private static final Set<String> HTML = Set.of("text/html", "application/xhtml+xml");
+  private static final Capture GONE = new Capture(Kind.GONE, "");
+  private static final Capture NO_PAGE = new Capture(Kind.NO_PAGE, "");
+  private static final Capture REVISIT = new Capture(Kind.UNCHANGED, "a revisit record");
+
+  /** The final response of a record, whose status line is at {@code start}. */
+  private record Head(int start, int status, MessageHeaders headers) {
+    /** Passes over interim responses, such as 100 Continue and 103 Early Hints. */
+    static Head of(byte[] block) throws IOException {
+      ByteBuffer rest = ByteBuffer.wrap(block);
+      while (true) {
+        int start = rest.position();
+        HttpParser parser = new HttpParser();
+        parser.lenientResponse();
+        parser.parse(channelOf(block, block.length), rest);
+        if (parser.status() / 100 != 1 || parser.status() == 101) {
+          return new Head(start, parser.status(), parser.headers());
+        } else if (!rest.hasRemaining()) {
+          throw new IOException("it has only an interim response");
+        }
+      }
+    }
+  }
+
+  static Capture failed(String reason) {
+    return new Capture(Kind.FAILED, reason);
+  }
+
+  /** Reads a record whose URL is on the web. Only damage to the archive itself throws. */
+  static Capture of(WarcRecord record) throws IOException {
+    return switch (record.headers().first("WARC-Type").orElse("")) {
+      case "response" -> ofResponse(record, false);
+      case "revisit" -> ofResponse(record, true);
+      case "resource" ->
+          HTML.contains(mediaType(record.headers())) ? failed("it has no HTTP response") : NO_PAGE;
+      default -> NO_PAGE;
+    };
+  }
+
+  private static Capture ofResponse(WarcRecord record, boolean isRevisit) throws IOException {
+    byte[] block = record.body().stream().readNBytes(LARGEST_RESPONSE + 1);
+    // The response is in memory now, so whatever fails from here on is the web server's fault.
+    try {
+      Head head = Head.of(block);
+      int status = head.status();
+      String type = mediaType(head.headers());
+      if (status == 404 || status == 410) {
+        return GONE;
+      } else if (status == 304) {
+        return new Capture(Kind.UNCHANGED, "status 304");
+      } else if (hasNoPage(status, type)) {
+        return NO_PAGE;
+      } else if (status != 200 && !(isRevisit && status == 0)) {
+        return failed("status " + status);
+      } else if (isRevisit) {
+        return REVISIT;
+      } else if (type.isEmpty()) {
+        return failed("it has no Content-Type");
+      } else if (block.length > LARGEST_RESPONSE || isPartial(record.headers())) {
+        return failed("it is too large, truncated or in segments");
+      }
+      String html = Charsets.decode(bodyOf(block, head), encodingIn(head.headers()), type);
+      return fits(html) ? new Capture(Kind.PAGE, html) : failed("it is too large");
+    } catch (IOException | RuntimeException | StackOverflowError e) {
+      // A revisit need not repeat the headers. The JDK's gzip recurses once for each empty member.
+      return isRevisit
+          ? REVISIT
+          : failed(Objects.requireNonNullElse(e.getMessage(), "it is cut short or garbled"));
+    }
+  }
+
+  /** A timeout (408), a rate limit (429) and a server's error (5xx) say nothing of the page. */
+  private static boolean hasNoPage(int status, String type) {
+    return switch (status / 100) {
+      case 1, 3 -> true;
+      case 2 -> status == 204 || !(type.isEmpty() || HTML.contains(type));
+      case 4 -> status != 408 && status != 429;
+      default -> false;
+    };
+  }
+
+  private static boolean isPartial(MessageHeaders warc) {
+    return warc.first("WARC-Truncated").or(() -> warc.first("WARC-Segment-Number")).isPresent();
+  }
+
+  /** Of several Content-Type headers, browsers obey the last. */
+  private static String mediaType(MessageHeaders headers) {
+    return headers.all("Content-Type").stream()
+        .map(value -> value.split("[;,]", 2)[0].strip().toLowerCase(Locale.ROOT))
+        .filter(type -> type.contains("/"))
+        .reduce("", (earlier, later) -> later);
+  }
+
+  private static Optional<WebEncoding> encodingIn(MessageHeaders headers) {
+    return headers.all("Content-Type").stream()
+        .flatMap(value -> MetaScanner.inContentType(value).stream())
+        .reduce((earlier, later) -> later);
+  }
+
+  private static byte[] bodyOf(byte[] block, Head head) throws IOException {
+    ReadableByteChannel response = channelOf(block, head.start());
+    // Given the record's length, the parser also reads a body that ends with its connection.
+    // Without, it trusts Content-Length, and so notices a page that was cut short.
+    if (head.headers().first("Content-Length").isEmpty()) {
+      response = LengthedBody.create(response, ByteBuffer.allocate(0), block.length - head.start());
+    }
+    byte[] body = HttpResponse.parse(response).body().stream().readAllBytes();
+    List<String> codings = new ArrayList<>(head.headers().all("Content-Encoding"));
+    codings.addAll(head.headers().all("Transfer-Encoding"));
+    return ContentEncoding.decode(body, codings, LARGEST_PAGE);
+  }
+
+  private static ReadableByteChannel channelOf(byte[] bytes, int start) {
+    return Channels.newChannel(new ByteArrayInputStream(bytes, start, bytes.length - start));
+  }
+
+  /** The limit is on the page as UTF-8, which can be three times the size that it was sent in. */
+  private static boolean fits(String html) {
+    long bytes = 0;
+    int controls = 0;
+    for (int i = 0; i < html.length(); i++) {
+      char c = html.charAt(i);
+      bytes += c < 0x80 ? 1 : c < 0x800 || Character.isSurrogate(c) ? 2 : 3;
+      controls += c < ' ' && c != '\n' && c != '\r' && c != '\t' && c != '\f' ? 1 : 0;
+    }
+    return bytes <= LARGEST_PAGE && controls <= MOST_CONTROL_CHARACTERS;
+  }
+}
