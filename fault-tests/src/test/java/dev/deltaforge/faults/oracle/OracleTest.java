@@ -2,11 +2,13 @@ package dev.deltaforge.faults.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,6 +46,15 @@ class OracleTest {
   void countsATermsLengthInCodePoints() {
     assertThat(Text.terms("𝒘 𝒘𝒘 a Ab-ab " + "x".repeat(41)))
         .containsExactlyInAnyOrder("𝒘𝒘", "ab");
+  }
+
+  @Test
+  void followsTheDefinitionWhereJsoupThrows() {
+    assertThat(Page.extract("http://a.com/", "<div><p><b>Item</p>".repeat(600)))
+        .isEqualTo(new Page("a.com", Set.of(), List.of()));
+    assertThat(Page.extract("http://a.com/", "<a href=' jar:#x'>1</a><a href=/b>2</a>").links())
+        .extracting(Page.Link::anchor, Page.Link::weight)
+        .containsExactly(tuple("2", 1_000_000L));
   }
 
   @Test
