@@ -67,6 +67,28 @@ abstract class TargetContract {
   }
 
   @Test
+  void revisitRecordsAreReportedAndKeptOutOfSnapshots() throws IOException {
+    String revisit =
+        """
+        WARC/1.1\r
+        WARC-Type: revisit\r
+        WARC-Target-URI: http://a.com/\r
+        WARC-Refers-To-Target-URI: %s\r
+        Content-Length: 0\r
+        \r
+        \r
+        \r
+        """;
+    Path same = Files.writeString(folder.resolve("1.warc"), revisit.formatted("http://a.com/"));
+    Path other = Files.writeString(folder.resolve("2.warc"), revisit.formatted("http://b.com/"));
+
+    run("submit", target, same, other, "--snapshot", "--confirm").failed(2, "found unchanged");
+    assertThat(json("submit", target, same, other).toString())
+        .endsWith("\"skipped\":2,\"other_url_revisits\":1}");
+    assertThat(Cli.onTerminal("submit", target, other).out()).contains("1 revisit record that");
+  }
+
+  @Test
   void runAndVerifyReportTheirMachinesAndKeepProgressOffStandardOutput() throws IOException {
     json("submit", target, book.batch("a", "red fox"));
 

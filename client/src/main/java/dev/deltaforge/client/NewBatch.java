@@ -12,7 +12,10 @@ public record NewBatch(String input, String id, Kind kind) {
   public enum Kind {
     /** They stay. */
     CHANGES,
-    /** They are deleted, but the batch is refused if they are most of the input. */
+    /**
+     * They are deleted, but the batch is refused if they are most of the input, or if a web archive
+     * in it has a failed fetch.
+     */
     SNAPSHOT,
     /** They are deleted, however many they are. */
     CONFIRMED_SNAPSHOT

@@ -8,6 +8,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Parallel;
 import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,15 @@ final class Uploads {
   }
 
   private static Request withFile(Request request, Path file) {
+    // Java would send a pipe's size, which is 0, and so an empty batch.
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          Cannot upload %s: it is not a regular file, so it could not be sent again if a server \
+          failed. Nothing was accepted. Save its bytes to a file, and submit that."""
+              .formatted(file));
+    }
     try {
       return request.with("name", file.getFileName()).sending(BodyPublishers.ofFile(file));
     } catch (FileNotFoundException e) {

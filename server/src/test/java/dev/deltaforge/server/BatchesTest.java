@@ -12,6 +12,7 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -44,6 +45,20 @@ class BatchesTest extends ServerCase {
     client.run("auto");
 
     assertThat(words(client)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
+  void aPipeIsNotTakenForAnEmptyFile() throws Exception {
+    Client client = Rig.client(rig.start());
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    // To hold both ends keeps the client from waiting for a writer.
+    try (var ends = new RandomAccessFile(pipe.toFile(), "rw")) {
+      ends.write(document("1", "a"));
+      assertRefused(ErrorCode.BAD_USAGE, () -> client.submit(BATCH, List.of(pipe)));
+    }
+    assertThat(client.status().accepted()).isZero();
   }
 
   @Test

@@ -188,7 +188,11 @@ record ServerTarget(Client client) implements Target {
   }
 
   private static Submitted submitted(Accepted accepted) {
-    return new Submitted(accepted.inputVersion(), accepted.duplicate(), accepted.skipped());
+    return new Submitted(
+        accepted.inputVersion(),
+        accepted.duplicate(),
+        accepted.skipped(),
+        accepted.otherUrlRevisits());
   }
 
   private String onlyInput() {

@@ -24,6 +24,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -216,7 +217,7 @@ class WarcTest extends SiteTest {
     Submitted submitted = site.submit("crawl.warc");
 
     assertThat(submitted.skipped()).isEqualTo(2);
-    // OTHER
+    assertThat(submitted.otherUrlRevisits()).isOne();
     assertThat(site.publish()).isEqualTo(Map.of(url("copy"), "old"));
   }
 
@@ -267,6 +268,24 @@ class WarcTest extends SiteTest {
     assertThat(site.publish())
         .containsKey(url("whole"))
         .allSatisfy((url, html) -> assertThat(html).as(url).isEqualTo(TEXT));
+  }
+
+  @Test
+  void noGarbledResponseHasTheArchiveRefused() throws IOException {
+    Random random = new Random(1);
+    StringBuilder archive = new StringBuilder();
+    for (Arguments encoded : encodedBodies().toList()) {
+      String whole = HTML + encoded.get()[0] + "\r\n" + encoded.get()[1];
+      for (int i = 0; i < 1000; i++) {
+        StringBuilder http = new StringBuilder(whole);
+        http.setCharAt(random.nextInt(http.length()), (char) random.nextInt(256));
+        http.setLength(i % 2 == 0 ? http.length() : random.nextInt(http.length()));
+        archive.append(record("response", url("a"), http.toString()));
+      }
+    }
+    site.file("crawl.warc", archive.toString().getBytes(ISO_8859_1));
+
+    assertThat(site.submit("crawl.warc").skipped()).isPositive();
   }
 
   @Test

@@ -37,7 +37,10 @@ public final class SubmitCommand extends WorkCommand {
   @Option(names = "--snapshot", description = "Also delete every record that it does not mention.")
   boolean snapshot;
 
-  @Option(names = "--confirm", description = "Accept a snapshot that deletes most of the input.")
+  @Option(
+      names = "--confirm",
+      description =
+          "Accept a snapshot that deletes most of the input, or pages whose fetch failed.")
   boolean confirmed;
 
   @Override
@@ -58,7 +61,13 @@ public final class SubmitCommand extends WorkCommand {
             : " Skipped "
                 + Words.count(accepted.skipped(), "archive record")
                 + " that held no usable page.";
-    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped);
+    String revisits =
+        accepted.otherUrlRevisits() == 0
+            ? ""
+            : " That includes "
+                + Words.count(accepted.otherUrlRevisits(), "revisit record")
+                + " that referred to another URL, so the kept pages may be out of date.";
+    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped + revisits);
   }
 
   private Submission submission() {

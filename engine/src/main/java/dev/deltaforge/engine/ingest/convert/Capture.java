@@ -54,11 +54,11 @@ record Capture(Kind kind, String text) {
         int start = rest.position();
         HttpParser parser = new HttpParser();
         parser.lenientResponse();
-        parser.parse(channelOf(block, block.length), rest);
-        if (parser.status() / 100 != 1 || parser.status() == 101) {
+        parser.parse(rest);
+        if (!parser.isFinished()) {
+          throw new IOException("its HTTP header is cut short or garbled");
+        } else if (parser.status() / 100 != 1 || parser.status() == 101) {
           return new Head(start, parser.status(), parser.headers());
-        } else if (!rest.hasRemaining()) {
-          throw new IOException("it has only an interim response");
         }
       }
     }
@@ -92,7 +92,7 @@ record Capture(Kind kind, String text) {
         return new Capture(Kind.UNCHANGED, "status 304");
       } else if (hasNoPage(status, type)) {
         return NO_PAGE;
-      } else if (status != 200 && !(isRevisit && status == 0)) {
+      } else if (status != 200) {
         return failed("status " + status);
       } else if (isRevisit) {
         return REVISIT;
