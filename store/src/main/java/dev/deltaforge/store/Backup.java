@@ -105,15 +105,18 @@ record Backup(Store store, Ledger ledger, Storage target) {
     }
   }
 
-  /** Fails if the pin lapsed, and clean-up freed files that the copied logs still prescribe. */
+  /**
+   * Fails if clean-up freed files that the copied logs still prescribe. It may if the pin lapsed,
+   * or if the pin was written for release 0.1 and a later release has taken the store over since.
+   */
   private void requireSameCheckpoints() {
     Checkpoints copied = Ledger.upkeepOfCopy(target, ASIDE).checkpointsOrAll();
     if (!copied.equals(ledger.upkeep().get().checkpointsOrAll())) {
       throw new DeltaForgeException(
           ErrorCode.EXPIRED,
           """
-          The backup's pin lapsed and clean-up went on, so %s holds no backup. Empty it, see that \
-          the machines' clocks agree, and try again."""
+          The backup's pin lapsed, or the store was upgraded, and clean-up went on. So %s holds no \
+          backup. Empty it, see that the machines' clocks agree, and try again."""
               .formatted(target.location()));
     }
   }

@@ -6,6 +6,7 @@ import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.log.Register;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,9 +14,15 @@ import org.slf4j.LoggerFactory;
  * Keeps a version, and all after it, from expiring, in every process. The lease frees the version
  * if its holder dies. A holder that outstays its lease may get {@code EXPIRED}, but never wrong
  * rows.
+ *
+ * <p>A pin is the only thing that a reader writes to a store, so it never raises the store's
+ * format.
  */
 public final class Pin implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Pin.class);
+
+  /** Release 0.1, whose format is 1, has no checkpoints and refuses a lease that freezes them. */
+  private static final int FIRST_FORMAT_WITH_CHECKPOINTS = 2;
 
   private final Register<Upkeep> upkeep;
   private final Clock clock;
@@ -59,27 +66,28 @@ public final class Pin implements AutoCloseable {
     return upkeep.get().pins().containsKey(name);
   }
 
-  /** Ends this pin in a copy of its store. */
-  void endIn(Register<Upkeep> copy) {
-    copy.update(before -> before.withoutPin(name));
+  /** Ends this pin in the upkeep log of its store, or of a copy. */
+  void endIn(Register<Upkeep> log) {
+    log.updateInSameFormat((before, format) -> before.withoutPin(name));
   }
 
   /** Makes the lease last from now on, or throws {@code EXPIRED}. */
   public void renew(Duration lease) {
-    Upkeep.Lease renewed =
-        new Upkeep.Lease(
-            version,
-            clock.instant().plus(lease),
-            reach == Reach.STORE,
-            reach == Reach.ALL_VERSIONS,
-            null);
-    upkeep.update(before -> before.withPin(name, renewed)).checkKept(version);
+    Instant until = clock.instant().plus(lease);
+    upkeep
+        .updateInSameFormat((before, format) -> before.withPin(name, leaseIn(format, until)))
+        .checkKept(version);
+  }
+
+  private Upkeep.Lease leaseIn(int format, Instant until) {
+    boolean freezes = reach == Reach.ALL_VERSIONS && format >= FIRST_FORMAT_WITH_CHECKPOINTS;
+    return new Upkeep.Lease(version, until, reach == Reach.STORE, freezes, null);
   }
 
   @Override
   public void close() {
     try {
-      upkeep.update(before -> before.withoutPin(name));
+      endIn(upkeep);
     } catch (DeltaForgeException e) {
       LOG.warn("Version {} stays pinned until its lease ends: {}", version, e.getMessage());
     }

@@ -25,7 +25,7 @@ public final class EntryFile implements AutoCloseable {
    * Release 0.1 reads only format 1. It does not know that a version names blob files, so it must
    * stop at these entries before its clean-up takes those files for garbage.
    */
-  private static final int FORMAT = 2;
+  static final int FORMAT = 2;
 
   private static final int OLDEST_FORMAT = 1;
   private static final int HEADER = 32;
@@ -33,6 +33,7 @@ public final class EntryFile implements AutoCloseable {
 
   private final String path;
   private final OpenFile file;
+  private final int format;
   private final long writer;
   private final int summarySize;
   private final int bodySize;
@@ -43,7 +44,9 @@ public final class EntryFile implements AutoCloseable {
     this.file = files.open(path);
     try {
       ByteBuffer header = ByteBuffer.wrap(section(0, HEADER));
-      check(header.getInt(), header.getInt(), header.getLong(), number);
+      int magic = header.getInt();
+      format = header.getInt();
+      check(magic, header.getLong(), number);
       writer = header.getLong();
       summarySize = header.getInt();
       bodySize = header.getInt();
@@ -55,8 +58,12 @@ public final class EntryFile implements AutoCloseable {
 
   /** Returns the bytes of a file. {@code writer} tells it from any other with that number. */
   public static byte[] encode(long number, long writer, byte[] summary, byte[] body) {
+    return encode(FORMAT, number, writer, summary, body);
+  }
+
+  static byte[] encode(int format, long number, long writer, byte[] summary, byte[] body) {
     ByteBuffer header = ByteBuffer.allocate(HEADER);
-    header.putInt(MAGIC).putInt(FORMAT).putLong(number).putLong(writer);
+    header.putInt(MAGIC).putInt(format).putLong(number).putLong(writer);
     header.putInt(summary.length).putInt(body.length);
     ByteBuffer out = ByteBuffer.allocate(HEADER + summary.length + body.length + 3 * CHECKSUM);
     for (byte[] section : new byte[][] {header.array(), summary, body}) {
@@ -73,6 +80,10 @@ public final class EntryFile implements AutoCloseable {
     return section(HEADER + 2L * CHECKSUM + summarySize, bodySize);
   }
 
+  int format() {
+    return format;
+  }
+
   long writer() {
     return writer;
   }
@@ -82,7 +93,7 @@ public final class EntryFile implements AutoCloseable {
     file.close();
   }
 
-  private void check(int magic, int format, long number, long expected) {
+  private void check(int magic, long number, long expected) {
     if (magic == MAGIC && (format < OLDEST_FORMAT || format > FORMAT)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

@@ -90,11 +90,15 @@ public final class Log {
    * entry may yet appear, so nothing that it names may be deleted.
    */
   public Outcome append(long number, byte[] summary, byte[] body) {
+    return append(EntryFile.FORMAT, number, summary, body);
+  }
+
+  Outcome append(int format, long number, byte[] summary, byte[] body) {
     if (number - 1 > knownHead() && number - 1 > head()) {
       throw new IllegalArgumentException("There is no entry before " + slots.path(number));
     }
     long writer = UUID.randomUUID().getLeastSignificantBits();
-    byte[] entry = EntryFile.encode(number, writer, summary, body);
+    byte[] entry = EntryFile.encode(format, number, writer, summary, body);
     DeltaForgeException failure = null;
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       try {

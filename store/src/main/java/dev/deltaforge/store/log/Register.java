@@ -2,6 +2,7 @@ package dev.deltaforge.store.log;
 
 import dev.deltaforge.store.io.Storage;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
@@ -14,7 +15,11 @@ public final class Register<T> {
   private final SharedStep<Void, T> peeks = new SharedStep<>(waiting -> peek());
   private volatile Held<T> held;
 
-  private record Held<T>(long number, T value) {}
+  private record Held<T>(long number, int format, T value) {
+    Held<T> next(int inFormat, T changed) {
+      return new Held<>(number + 1, inFormat, changed);
+    }
+  }
 
   public Register(Storage storage, String folder, Class<T> type) {
     this.log = new Log(storage, folder);
@@ -51,14 +56,28 @@ public final class Register<T> {
    * Commits a change, and returns the value after it. The change is applied anew after each lost
    * race, perhaps to a value that has it already.
    */
-  public synchronized T update(UnaryOperator<T> change) {
+  public T update(UnaryOperator<T> change) {
+    return commit(before -> before.next(EntryFile.FORMAT, change.apply(before.value)));
+  }
+
+  /**
+   * As {@link #update}, for a process that only reads the store. The new entry keeps the format of
+   * the one before it, so the release that wrote that one goes on working. The change is told that
+   * format, and must add nothing that the format lacks.
+   */
+  public T updateInSameFormat(BiFunction<T, Integer, T> change) {
+    return commit(before -> before.next(before.format, change.apply(before.value, before.format)));
+  }
+
+  private synchronized T commit(UnaryOperator<Held<T>> change) {
     while (true) {
       Held<T> before = current(log::head);
-      Held<T> after = new Held<>(before.number + 1, change.apply(before.value));
+      Held<T> after = change.apply(before);
       if (after.value.equals(before.value)) {
         return before.value;
       }
-      if (log.append(after.number, SavedJson.write(after.value), NO_BODY) == Log.Outcome.WON) {
+      byte[] json = SavedJson.write(after.value);
+      if (log.append(after.format, after.number, json, NO_BODY) == Log.Outcome.WON) {
         held = after;
         if (Log.firstSpared(after.number) == after.number) {
           log.dropBefore(after.number);
@@ -76,7 +95,9 @@ public final class Register<T> {
         return last;
       }
       Optional<Held<T>> read =
-          log.read(number, entry -> new Held<>(number, SavedJson.read(entry.summary(), type)));
+          log.read(
+              number,
+              entry -> new Held<>(number, entry.format(), SavedJson.read(entry.summary(), type)));
       if (read.isPresent()) {
         held = read.get();
         return read.get();

@@ -1,0 +1,92 @@
+package dev.deltaforge.store;
+
+import static dev.deltaforge.store.Fixtures.advance;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.log.EntryFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A reader's pin must leave the upkeep log readable for the release that wrote it, which refuses a
+ * later format and any field that it does not know. When you raise the format, add a line here, and
+ * change none.
+ */
+class EarlierFormatsTest {
+  private static final String UPKEEP =
+      """
+      {"oldest_kept":0,"pins":{},"done":{"oldest_kept":0,"version":0,"input_version":0},\
+      "ids":{"slot":0,"segments":[]}}""";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest(name = "format {0}")
+  @CsvSource({"1, version until halts", "2, version until halts freezes"})
+  void pinsAndBackupsAddNothingThatTheFormatLacks(int format, String fieldsOfAPin)
+      throws IOException {
+    Path source = folder.resolve("source");
+    Path copy = folder.resolve("copy");
+    advance(Store.create(new LocalStorage(source), 1), "b", 2);
+    Files.write(source.resolve("logs/upkeep/0/0"), firstEntryIn(format));
+    Store store = Store.open(new LocalStorage(source));
+
+    // These reach into a second epoch.
+    for (int i = 0; i < 14; i++) {
+      store.kept().pin(1, Duration.ofHours(1)).close();
+    }
+    List<JsonNode> entries = new ArrayList<>(upkeepOf(source, format));
+    store.kept().holding(2, () -> Fixtures.wordsOf(store, 2));
+    Backup backup = store.backupTo(new LocalStorage(copy));
+    backup.copyPinned(backup.begin());
+
+    entries.addAll(upkeepOf(source, format));
+    entries.addAll(upkeepOf(copy, format));
+    Set<String> fields = new HashSet<>();
+    for (JsonNode entry : entries) {
+      entry.get("pins").forEach(pin -> pin.fieldNames().forEachRemaining(fields::add));
+      entry.withObject("/pins").removeAll();
+      assertThat(entry).isEqualTo(new ObjectMapper().readTree(UPKEEP));
+    }
+    assertThat(fields).containsExactlyInAnyOrder(fieldsOfAPin.split(" "));
+  }
+
+  private static List<JsonNode> upkeepOf(Path store, int format) throws IOException {
+    List<JsonNode> entries = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(store.resolve("logs/upkeep"))) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        assertThat(ByteBuffer.wrap(Files.readAllBytes(file)).getInt(4)).isEqualTo(format);
+        long slot = Long.parseLong(file.getFileName().toString());
+        String path = store.relativize(file).toString();
+        try (EntryFile entry = new EntryFile(new LocalStorage(store), path, slot)) {
+          entries.add(new ObjectMapper().readTree(entry.summary()));
+        }
+      }
+    }
+    return entries;
+  }
+
+  private static byte[] firstEntryIn(int format) {
+    byte[] entry = EntryFile.encode(0, 0, UPKEEP.getBytes(UTF_8), new byte[0]);
+    ByteBuffer.wrap(entry).putInt(4, format);
+    CRC32C header = new CRC32C();
+    header.update(entry, 0, 32);
+    ByteBuffer.wrap(entry).putInt(32, (int) header.getValue());
+    return entry;
+  }
+}
