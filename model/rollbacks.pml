@@ -3,6 +3,8 @@
  * checked in log.pml. Two operators and two cleaners. Each may stall between any two steps, for
  * ever too. drafts.pml checks that a version which is not behind the fence has its files.
  *
+ * The two operators may be tries of one request, with one id, which the log accepts only once.
+ *
  * Checked: the version of a pending rollback is never behind the fence, and an unconfirmed rollback
  * never follows a pending batch.
  */
@@ -13,6 +15,8 @@
 byte accepted;  /* the batch log */
 byte place[2];  /* where each operator's rollback is in it, or 0 */
 byte target[2];
+bool sameId;
+bool fenced; /* the upload fence has passed both requests */
 
 byte head;      /* the version log */
 byte published; /* the head's input version */
@@ -59,9 +63,9 @@ proctype operator(byte me) {
   d_step {
     if
 #ifdef ANY_PLACE
-    :: accepted < BATCHES ->
+    :: !(sameId && place[1 - me] > 0) && accepted < BATCHES ->
 #else
-    :: accepted < BATCHES && accepted < lastPlace ->
+    :: !(sameId && place[1 - me] > 0) && accepted < BATCHES && accepted < lastPlace && !fenced ->
 #endif
        assert(confirmed || accepted == published);
        accepted++; place[me] = accepted
@@ -78,6 +82,14 @@ proctype operator(byte me) {
     :: place[me] == 0 -> held[me] = NONE; heldUntil[me] = 0
 #endif
     fi
+  };
+  d_step { /* Once the id has its place, no other try under it can get one. */
+#ifdef END_OTHER_TRIES_EARLY
+    sameId ->
+#else
+    sameId && place[me] > 0 ->
+#endif
+    held[1 - me] = NONE; heldUntil[1 - me] = 0
   }
 }
 
@@ -105,6 +117,17 @@ active [2] proctype cleaner() {
   od
 }
 
+/* The part of a clean-up that takes the first request for failed. */
+active proctype impatient() {
+  bool unplaced;
+  held[0] != NONE;
+#ifndef NO_UPLOAD_FENCE
+  fenced = true;
+#endif
+  unplaced = (place[0] == 0);
+  d_step { unplaced -> held[0] = NONE; heldUntil[0] = 0; unplaced = false }
+}
+
 init {
-  atomic { run operator(0); run operator(1) }
+  atomic { if :: sameId = true :: skip fi; run operator(0); run operator(1) }
 }
