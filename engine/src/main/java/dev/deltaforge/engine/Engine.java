@@ -17,25 +17,35 @@ import dev.deltaforge.engine.run.Explainer;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.DiskFullException;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Publishes versions of one store. Any number of engines may try at once, in any process: each
  * version is won by one, and the others go on from there. Thread-safe; runs take turns.
  */
 public final class Engine {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
   private final Store store;
   private final Runner runner;
   private final PoisonPolicy poison;
 
   /** The next version, begun in the quiet after the last; or null. */
   private NextVersion prepared;
+
+  private boolean hasRun;
 
   /** How many bytes the next quiet may merge. Runs earn it, so its cost follows theirs. */
   private final AtomicLong mergeBudget = new AtomicLong(Merger.budgetFor(0));
@@ -132,6 +142,11 @@ public final class Engine {
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;
+      if (!hasRun) {
+        // In a crash loop each run is a first one, so what the killed ones wrote cannot pile up.
+        hasRun = true;
+        freeRoom(OpenDrafts::abandonAllButTheLatest);
+      }
       AutoQuarantine.Result result =
           new AutoQuarantine(
                   store, head, run.job(), poison, (taken, how) -> next.compute(run, taken, how))
@@ -139,8 +154,19 @@ public final class Engine {
       RunReport report = next.commit(run, result.batches(), result.outcome(), startNanos);
       mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
       return report;
+    } catch (DiskFullException e) {
+      freeRoom(OpenDrafts::abandonAll);
+      throw e;
     } finally {
       run.tracker().close();
+    }
+  }
+
+  private void freeRoom(Consumer<OpenDrafts> abandon) {
+    try {
+      abandon.accept(store.openDrafts());
+    } catch (DeltaForgeException e) {
+      LOG.warn("The files of killed runs stay until a later clean-up. {}", e.getMessage());
     }
   }
 

@@ -15,6 +15,9 @@ import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.DiskFullException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
@@ -102,13 +105,19 @@ final class NextVersion implements AutoCloseable {
       Outcome outcome =
           new SavedAnswers(store, run, destination)
               .around(start.state(), from -> run.compute(from, lines, choice, destination));
-      return start.finish(outcome).withOverdueMerges(run.merger(), destination());
+      return start.finish(outcome).withOverdueMerges(run.merger(), state(), destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {
         throw e;
       }
       return compute(run, pending, Choice.full("saved state is damaged: " + e.getMessage()));
+    } catch (DeltaForgeException e) {
+      // A task cannot create a file in a folder that another process has deleted.
+      if (e.code() == ErrorCode.UNAVAILABLE && !(e instanceof DiskFullException)) {
+        draft.checkNotOvertaken();
+      }
+      throw e;
     }
   }
 

@@ -47,22 +47,21 @@ public final class Branch implements AutoCloseable {
 
   private final Ledger ledger;
   private final Clock clock;
-  private final Workspace workspace;
+  private final DraftFolders folders;
   private final String name = Folders.randomPartOf(Folders.uniqueName(0));
   private final Version base;
-  private final String folder;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Branch::daemon);
   private volatile boolean closed;
 
   /** Starts from the newest version. */
-  Branch(Storage storage, Ledger ledger, Clock clock) {
+  Branch(Storage storage, Ledger ledger, OpenDrafts drafts, Clock clock) {
     this.ledger = ledger;
     this.clock = clock;
-    workspace = new Workspace(storage);
     base = leaseHead();
     // A cleaner that has not seen the lease knows no later version than this, so it stays away.
-    folder = (ledger.versions().head().number() + 1) + "-" + name;
+    folders =
+        new DraftFolders(storage, drafts, (ledger.versions().head().number() + 1) + "-" + name);
     long period = RENEWAL.toMillis();
     var unused = timer.scheduleWithFixedDelay(this::renew, period, period, TimeUnit.MILLISECONDS);
   }
@@ -99,12 +98,15 @@ public final class Branch implements AutoCloseable {
    * {@code LOST_RACE} may be followed by another commit.
    */
   public Draft draft(Version head) {
-    return new Draft(workspace, ledger.versions(), head, folder, this);
+    return new Draft(folders, ledger.versions(), head, this);
   }
 
   /** Throws {@code EXPIRED} if the lease is lost, which explains any file that is missing. */
   public void checkHeld() {
     require(ledger.upkeep().get());
+    if (folders.areLost()) {
+      throw lost();
+    }
   }
 
   /**
@@ -112,7 +114,7 @@ public final class Branch implements AutoCloseable {
    * if the version expired before the commit could tell who had written it.
    */
   public boolean mayBePublished() {
-    return workspace.mayBeNamed();
+    return folders.mayBeNamed();
   }
 
   /** Deletes its files and ends its lease, unless it was published, or may have been. */
@@ -120,9 +122,9 @@ public final class Branch implements AutoCloseable {
   public void close() {
     closed = true;
     timer.shutdown();
-    workspace.tidy();
+    folders.close();
     try {
-      if (workspace.mayBeNamed()) {
+      if (folders.mayBeNamed()) {
         change(lease -> Upkeep.Lease.ofBranch(base.number(), Instant.EPOCH, lease.branchAim()));
       } else {
         ledger.upkeep().update(upkeep -> upkeep.withoutPin(name));
@@ -138,10 +140,13 @@ public final class Branch implements AutoCloseable {
 
   /** Must come before each commit. */
   void aimAt(long version) {
-    if (workspace.mayBeNamed()) {
+    if (folders.mayBeNamed()) {
       throw new IllegalStateException("A branch that may have been published is at its end.");
     }
     require(change(lease -> Upkeep.Lease.ofBranch(base.number(), lease.until(), version)));
+    if (!folders.seal()) {
+      throw lost();
+    }
   }
 
   /** Tries again if clean-up has freed the derived files of the version that seemed the newest. */

@@ -8,6 +8,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.BatchLog;
 import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.Receipt;
 import dev.deltaforge.store.ledger.Upkeep;
 import dev.deltaforge.store.ledger.Upkeep.Progress;
 import dev.deltaforge.store.model.Version;
@@ -22,15 +23,20 @@ import java.util.Set;
  * the files that nothing needs any more, record that progress, and shorten the logs.
  */
 final class Cleaner {
-  /** An upload that is not accepted within this time is taken for abandoned. */
+  /** An upload that is not accepted, or a draft that gets no new file, for so long is abandoned. */
   private static final Duration PATIENCE = Duration.ofDays(1);
+
+  /** A rollback writes no files, so its request is short. */
+  private static final Duration PATIENCE_WITH_ROLLBACKS = Duration.ofMinutes(1);
 
   private final Storage storage;
   private final Ledger ledger;
+  private final OpenDrafts open;
   private final Instant now;
   private int deleted;
 
-  Cleaner(Storage storage, Ledger ledger, Instant now) {
+  Cleaner(Storage storage, Ledger ledger, OpenDrafts open, Instant now) {
+    this.open = open;
     this.storage = storage;
     this.ledger = ledger;
     this.now = now;
@@ -99,24 +105,39 @@ final class Cleaner {
   }
 
   /**
-   * Gives up the unused places of an old hold. As for an upload, the clock only chooses when:
-   * behind the upload fence, its rollback is among the accepted batches or never will be.
+   * Ends an old hold at the place of its rollback, or at once if that has none. As for an upload,
+   * the clock only chooses when: behind the upload fence, the rollback is among the accepted
+   * batches or never will be. That fence also refuses all older uploads, so those get their own
+   * time first.
    */
   private void shortenIfAbandoned(String name, Upkeep.Hold hold) {
     long began = Folders.numberIn(name);
     BatchLog batches = ledger.batches();
-    if (began < now.minus(PATIENCE).toEpochMilli()
-        && hold.lastPlace() > batches.head().accepted()) {
-      batches.fenceUploads(began + 1);
-      long accepted = batches.head().accepted();
-      ledger.upkeep().update(upkeep -> upkeep.shorteningHold(name, accepted));
+    if (began >= now.minus(PATIENCE_WITH_ROLLBACKS).toEpochMilli()) {
+      return;
     }
+    if (hold.lastPlace() > batches.head().accepted()) {
+      if (UploadSweep.anyUnderWay(storage, batches, now.minus(PATIENCE).toEpochMilli(), began)) {
+        return;
+      }
+      batches.fenceUploads(began + 1);
+    }
+    // A batch whose entry is gone is published, and needs no hold either.
+    long place =
+        batches.entries().values().stream()
+            .flatMap(entry -> entry.receipts().stream())
+            .filter(receipt -> name.endsWith(receipt.upload()))
+            .mapToLong(Receipt::number)
+            .findAny()
+            .orElse(0);
+    ledger.upkeep().update(upkeep -> upkeep.shorteningHold(name, place));
   }
 
   private void sweep(Progress done, Progress goal, DraftSweep.Branches branches) {
     DraftSweep drafts = new DraftSweep(storage, ledger.versions(), done, goal, branches);
     delete(drafts.garbage());
     drafts.syncFolders();
+    deleted += open.abandonIdleSince(now.minus(PATIENCE));
     delete(new UploadSweep(storage, ledger.batches(), done, goal).garbage(now.minus(PATIENCE)));
     Upkeep swept = ledger.upkeep().update(upkeep -> upkeep.having(goal));
     ledger.versions().dropBefore(swept.done().oldestKept());

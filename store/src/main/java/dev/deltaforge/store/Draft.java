@@ -2,8 +2,6 @@ package dev.deltaforge.store;
 
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import dev.deltaforge.store.io.Folders;
-import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.TableDelta;
 import dev.deltaforge.store.ledger.VersionLog;
 import dev.deltaforge.store.log.Log;
@@ -17,31 +15,24 @@ import java.util.Set;
 
 /**
  * An attempt to publish the version after its base: folders for new files, and one commit. It may
- * stay open for any length of time, and clean-up leaves it alone until that version is published.
+ * stay open for any length of time. If another process {@linkplain OpenDrafts takes it for
+ * abandoned}, it loses as if that version had been published.
  */
 public final class Draft implements AutoCloseable {
   private final VersionLog versions;
-  private final Workspace workspace;
+  private final DraftFolders folders;
   private final Version base;
-  private final String inputFolder;
-  private final String stateFolder;
 
   /** The branch that this draft continues, or null. */
   private final Branch branch;
 
   private boolean offered;
 
-  Draft(Storage storage, VersionLog versions, Version base) {
-    this(new Workspace(storage), versions, base, Folders.uniqueName(base.number() + 1), null);
-  }
-
-  Draft(Workspace workspace, VersionLog versions, Version base, String name, Branch branch) {
+  Draft(DraftFolders folders, VersionLog versions, Version base, Branch branch) {
     this.versions = versions;
-    this.workspace = workspace;
+    this.folders = folders;
     this.base = base;
     this.branch = branch;
-    this.inputFolder = Folders.INPUT + "/" + name;
-    this.stateFolder = Folders.STATE + "/" + name;
   }
 
   public Version base() {
@@ -52,23 +43,26 @@ public final class Draft implements AutoCloseable {
    * Returns the folder for kept input, which cannot be computed again. Files lie directly in it.
    */
   public String inputFolder() {
-    return workspace.made(inputFolder);
+    return folders.input();
   }
 
   /** Returns the folder for all that can be computed again. Files lie directly in it. */
   public String stateFolder() {
-    return workspace.made(stateFolder);
+    return folders.state();
   }
 
   /**
-   * Throws {@code LOST_RACE} if the version has been published. Clean-up may then have taken this
-   * draft's folders and its batches, so ask this before blaming a missing file on damage.
+   * Throws {@code LOST_RACE} if the version has been published, or the draft was abandoned.
+   * Clean-up may then have taken this draft's folders and its batches, so ask this before blaming a
+   * missing file on damage.
    */
   public void checkNotOvertaken() {
     if (branch != null) {
       branch.checkHeld();
     } else if (versions.has(base.number() + 1)) {
       throw lostRace();
+    } else if (folders.areLost()) {
+      throw abandoned();
     }
   }
 
@@ -90,15 +84,17 @@ public final class Draft implements AutoCloseable {
     State before = check(version, state);
     Set<Segment> own = new HashSet<>(written);
     // Clean-up looks for a delta's files in this folder alone.
-    own.removeIf(segment -> !Folders.parentOf(segment.file()).equals(stateFolder));
+    own.removeIf(segment -> !folders.holdsDerived(segment.file()));
     State recorded = TableDelta.recordedIn(state, version.number(), before, own::contains);
     offered = true;
     if (branch != null) {
       branch.aimAt(version.number());
+    } else if (!folders.seal()) {
+      throw versions.has(version.number()) ? lostRace() : abandoned();
     }
-    workspace.mayBeNamed(true);
+    folders.mayBeNamed(true);
     Log.Outcome outcome = versions.append(version, recorded);
-    workspace.mayBeNamed(outcome != Log.Outcome.LOST);
+    folders.mayBeNamed(outcome != Log.Outcome.LOST);
     if (outcome != Log.Outcome.WON) {
       throw lostRace();
     }
@@ -108,7 +104,7 @@ public final class Draft implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (branch == null) {
-      workspace.tidy();
+      folders.close();
     }
   }
 
@@ -129,12 +125,17 @@ public final class Draft implements AutoCloseable {
     State before = versions.state(base.number()).orElseThrow(this::lostRace);
     Set<String> inherited = (branch == null ? before : branch.baseState()).files();
     for (String file : state.files()) {
-      String folder = Folders.parentOf(file);
-      if (!inherited.contains(file) && !folder.equals(inputFolder) && !folder.equals(stateFolder)) {
+      if (!inherited.contains(file) && !folders.holds(file)) {
         throw new IllegalArgumentException(file + " belongs to neither the draft nor its base.");
       }
     }
     return before;
+  }
+
+  private static DeltaForgeException abandoned() {
+    return new DeltaForgeException(
+        ErrorCode.LOST_RACE,
+        "Another process took this run for dead, and deleted its files. Nothing is lost: run again.");
   }
 
   private DeltaForgeException lostRace() {

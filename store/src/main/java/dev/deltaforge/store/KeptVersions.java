@@ -111,7 +111,7 @@ public final class KeptVersions {
       } catch (DeltaForgeException e) {
         long tried = head.number();
         head = ledger.versions().head();
-        if (head.number() == tried) {
+        if (head.number() == tried && e.code() != ErrorCode.LOST_RACE) {
           throw e;
         }
       }

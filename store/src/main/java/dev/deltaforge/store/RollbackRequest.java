@@ -1,5 +1,7 @@
 package dev.deltaforge.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
@@ -11,6 +13,7 @@ import dev.deltaforge.store.model.BatchList;
 import dev.deltaforge.store.model.BatchSummary;
 import dev.deltaforge.store.model.RolledBack;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * 41 batches in the log, the request first commits "keep version 7 until batch 42 is published",
  * and then offers a batch that the log may accept only as number 42 or lower. If the process dies
  * in between, another batch becomes number 42, and the hold ends when that one is published. A
- * confirmed rollback leaves room for many other batches, so {@link Cleaner} also ends its hold
- * after a day.
+ * confirmed rollback leaves room for many other batches, so {@link Cleaner} also ends a hold whose
+ * request seems to have failed.
  *
  * <p>The same limit enforces confirmation. An unconfirmed rollback may only take the place directly
  * after a published input version, so no pending batch can come before it.
@@ -51,7 +54,7 @@ record RollbackRequest(Store store, Ledger ledger, String id, long toVersion, bo
       }
       if (receipt.isPresent()) {
         Receipt found = receipt.get();
-        release(upkeep -> upkeep.shorteningHold(found.upload(), found.number()));
+        release(upkeep -> settled(upkeep, found));
         return answer(found, !found.upload().equals(name));
       }
     }
@@ -64,7 +67,10 @@ record RollbackRequest(Store store, Ledger ledger, String id, long toVersion, bo
       target = new RollbackTarget(toVersion, store.version(toVersion).inputVersion());
       lastPlace = confirmed ? store.accepted() + room : placeAfterPublished(target);
       Hold hold = new Hold(toVersion, lastPlace);
-      ledger.upkeep().update(upkeep -> upkeep.withHold(name, hold)).checkKept(toVersion);
+      ledger
+          .upkeep()
+          .update(upkeep -> upkeep.withHold(holdPrefix() + name, hold))
+          .checkKept(toVersion);
     } catch (DeltaForgeException refused) {
       // An earlier try of this request may have got in meanwhile, and be the very cause.
       return Optional.of(ledger.batches().receipt(id).orElseThrow(() -> reworded(refused)));
@@ -72,9 +78,27 @@ record RollbackRequest(Store store, Ledger ledger, String id, long toVersion, bo
     // If this throws, the batch may yet be accepted, and the hold must stay.
     Optional<Receipt> receipt = ledger.batches().acceptBy(lastPlace, name, target.batch(id));
     if (receipt.filter(it -> it.upload().equals(name)).isEmpty()) {
-      release(upkeep -> upkeep.withoutHold(name));
+      release(upkeep -> upkeep.withoutHold(holdPrefix() + name));
     }
     return receipt;
+  }
+
+  /** The log accepts an id once, so the holds of all other tries under it are needless. */
+  private Upkeep settled(Upkeep upkeep, Receipt accepted) {
+    Upkeep settled = upkeep;
+    for (String hold : upkeep.holds().keySet()) {
+      if (hold.endsWith(accepted.upload())) {
+        settled = settled.shorteningHold(hold, accepted.number());
+      } else if (hold.startsWith(holdPrefix())) {
+        settled = settled.withoutHold(hold);
+      }
+    }
+    return settled;
+  }
+
+  /** Begins the name of each hold for this id, in any process. */
+  private String holdPrefix() {
+    return UUID.nameUUIDFromBytes(id.getBytes(UTF_8)) + "/";
   }
 
   /** Lets go of what is no longer needed. Clean-up does the same in the end, so this may fail. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Charter;
 import dev.deltaforge.store.ledger.Ledger;
@@ -30,12 +31,14 @@ public final class Store implements AutoCloseable {
   private final Clock clock;
   private final Ledger ledger;
   private final KeptVersions kept;
+  private final OpenDrafts drafts;
 
   private Store(Storage storage, Clock clock) {
     this.storage = storage;
     this.clock = clock;
     this.ledger = Ledger.open(storage);
     this.kept = new KeptVersions(ledger, clock);
+    this.drafts = new OpenDrafts(storage, ledger);
   }
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
@@ -200,6 +203,18 @@ public final class Store implements AutoCloseable {
     return ledger.batches().lastSnapshot(input);
   }
 
+  /** Returns the {@link #lastSnapshot} of each input that has one. */
+  public List<Batch> lastSnapshots() {
+    return ledger.batches().head().snapshots().keySet().stream()
+        .flatMap(input -> lastSnapshot(input).stream())
+        .toList();
+  }
+
+  /** Reads the logs and all batch ids from the storage, and throws if anything is damaged. */
+  public void checkLogs() {
+    StoreCheck.run(storage);
+  }
+
   /** Returns the confirmed newest version. */
   public Version head() {
     return ledger.versions().head();
@@ -231,7 +246,8 @@ public final class Store implements AutoCloseable {
 
   /**
    * Runs {@code work} on the confirmed newest version. If it fails while another is published,
-   * clean-up may have taken its files or batches, so it runs again on that one.
+   * clean-up may have taken its files or batches, so it runs again on that one. It also runs again
+   * if its draft was abandoned.
    */
   public <T> T atHead(Function<Version, T> work) {
     return kept.atHead(work);
@@ -244,12 +260,18 @@ public final class Store implements AutoCloseable {
 
   /** Starts an attempt at the version after {@code base}. */
   public Draft draft(Version base) {
-    return new Draft(storage, ledger.versions(), base);
+    String name = Folders.uniqueName(base.number() + 1);
+    return new Draft(new DraftFolders(storage, drafts, name), ledger.versions(), base, null);
+  }
+
+  /** Returns the way to free the drafts of runs that were killed. */
+  public OpenDrafts openDrafts() {
+    return drafts;
   }
 
   /** Starts a state that grows from the newest version, while later ones are published. */
   public Branch branch() {
-    return new Branch(storage, ledger, clock);
+    return new Branch(storage, ledger, drafts, clock);
   }
 
   /** Returns whether some process seems to be at work on a {@link #branch}. May take seconds. */
@@ -264,7 +286,7 @@ public final class Store implements AutoCloseable {
 
   /** Expires all but the retained versions and the pinned, and deletes what nothing can name. */
   public CleanUp clean(Retention retention) {
-    return new Cleaner(storage, ledger, clock.instant()).clean(retention);
+    return new Cleaner(storage, ledger, drafts, clock.instant()).clean(retention);
   }
 
   /** Copies the store to an empty directory while it is in use, and returns the copy's head. */

@@ -17,6 +17,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Upkeep.Hold;
 import dev.deltaforge.store.model.BatchSummary;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.RolledBack;
 import java.time.Clock;
 import java.time.Duration;
@@ -155,6 +156,43 @@ class RollbackTest {
 
     assertThat(store.clean(1).oldestKept()).isEqualTo(1);
     assertThat(twoDaysLater().clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  @Test
+  void aRepeatEndsTheHoldOfAFailedTryButNotThatOfAnotherId() {
+    advance(store, "b", 3);
+    dieAfterTheHold("back", 1);
+    dieAfterTheHold("other", 2);
+
+    store.rollBack("back", 1, true);
+    run(store);
+
+    assertThat(store.clean(1).oldestKept()).isEqualTo(2);
+  }
+
+  @Test
+  void theHoldOfARequestThatDiedEndsAfterAMinuteUnlessThatWouldRefuseAnUpload() {
+    advance(store, "b", 3);
+    Store later =
+        Store.open(disk.connect(), Clock.offset(Clock.systemUTC(), Duration.ofMinutes(2)));
+    try (Upload slow = store.upload()) {
+      Part part = Fixtures.part(store, slow, "slow");
+      dieAfterTheHold("back", 1);
+
+      assertThat(later.clean(1).oldestKept()).isEqualTo(1);
+      slow.accept(Fixtures.batch("slow", part));
+    }
+    assertThat(later.clean(1).oldestKept()).isEqualTo(3);
+  }
+
+  private void dieAfterTheHold(String id, long version) {
+    int holds = holdsOn(disk).size();
+    for (int step = 0; holdsOn(disk).size() == holds; step++) {
+      HostileStorage storage = disk.connect();
+      Store operator = Store.open(storage);
+      storage.faults().crashAt(step);
+      assertThatThrownBy(() -> operator.rollBack(id, version, true)).isInstanceOf(Crash.class);
+    }
   }
 
   @Test

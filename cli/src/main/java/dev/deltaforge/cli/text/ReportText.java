@@ -24,17 +24,20 @@ public final class ReportText {
                   .formatted(count(table.expectedRows(), "row"), table.expectedDigest());
       tables.add(table.name(), table.rows(), table.digest(), verdict);
     }
+    boolean equal = found.tables().stream().allMatch(Verification.Comparison::ok);
     StringBuilder text =
         new StringBuilder(
             "Version %s %s a run from scratch over input version %s.\n"
                 .formatted(
-                    found.version(),
-                    found.ok() ? "equals" : "DOES NOT equal",
-                    found.inputVersion()));
+                    found.version(), equal ? "equals" : "DOES NOT equal", found.inputVersion()));
     text.append(found.tables().isEmpty() ? "" : tables);
-    found.damage().forEach(damage -> text.append("  ").append(damage).append('\n'));
+    if (!found.damage().isEmpty()) {
+      text.append("The store is DAMAGED:\n");
+      found.damage().forEach(damage -> text.append("  ").append(damage).append('\n'));
+      text.append("A file outside state/ cannot be computed again: copy it from a backup.\n");
+    }
     return text
-        + (found.ok() ? "" : "To build it again from the kept input, run with --mode full.");
+        + (found.ok() ? "" : "To compute the tables and state/ again, run with --mode full.");
   }
 
   public static String of(Explanation job) {

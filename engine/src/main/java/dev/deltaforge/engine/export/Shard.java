@@ -5,6 +5,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.state.KeptRecords;
@@ -125,7 +126,10 @@ public record Shard(
     RowWriter record = new RowWriter();
     RowWriter row = new RowWriter();
     try (SegmentReader reader = new SegmentReader(files)) {
-      BlobReader bodies = new BlobReader(reader, blobs);
+      BlobReader bodies =
+          isInput
+              ? new BlobReader(reader, blobs, KeyText.ofRecords(table.name(), schema.key()))
+              : null;
       ResumingCursor rows = new ResumingCursor(reader, segments, current);
       byte[] prefix = new byte[Partitions.PREFIX];
       for (int partition = first; partition < end; partition++) {

@@ -31,6 +31,10 @@ final class BlobPolicy {
   /** A file is joined only with so many times its size in smaller ones. */
   private static final int GROWTH = 2;
 
+  /** A few bodies are moved out of a file that has so many times their size in other dead bytes. */
+  private static final int STRANDED = 4;
+
+  private final DeadBytes deadBytes;
   private final double leastLiveShare;
   private final int fanIn;
   private final long mergeBytes;
@@ -44,7 +48,9 @@ final class BlobPolicy {
   private double scannedBytes;
   private long copiedBytes;
 
-  private BlobPolicy(State state, String set, boolean overdue, Thresholds thresholds) {
+  private BlobPolicy(
+      State state, DeadBytes deadBytes, String set, boolean overdue, Thresholds thresholds) {
+    this.deadBytes = deadBytes;
     Thresholds.Blobs blobs = thresholds.blobs();
     leastLiveShare = overdue ? blobs.overdueLiveShare() : blobs.idleLiveShare();
     fanIn = overdue ? 2 * blobs.fanIn() : blobs.fanIn();
@@ -69,8 +75,9 @@ final class BlobPolicy {
   static List<BlobJob> choose(State state, boolean overdue, long budget, Thresholds thresholds) {
     List<BlobJob> jobs = new ArrayList<>();
     long left = budget;
+    DeadBytes dead = new DeadBytes(state);
     for (String set : state.blobs().keySet()) {
-      Set<BlobFile> victims = new BlobPolicy(state, set, overdue, thresholds).choose(left);
+      Set<BlobFile> victims = new BlobPolicy(state, dead, set, overdue, thresholds).choose(left);
       if (!victims.isEmpty()) {
         jobs.add(BlobJob.of(state, set, victims));
         left -= jobs.get(jobs.size() - 1).bytes();
@@ -100,7 +107,7 @@ final class BlobPolicy {
         tiers.add(tier);
       }
     }
-    mostlyDead.sort(Comparator.comparingDouble(BlobPolicy::liveShare));
+    mostlyDead.sort(Comparator.comparingDouble(this::liveShare));
     mostlyDead.forEach(file -> take(List.of(file), budget));
     tiers.sort(Comparator.comparingInt(tier -> -tier.size()));
     tiers.forEach(tier -> take(withinMergeBytes(tier), budget));
@@ -130,7 +137,7 @@ final class BlobPolicy {
   }
 
   private boolean isWorthAScan(List<BlobFile> group, int partition, int mostCost) {
-    double bytes = group.stream().mapToDouble(BlobPolicy::density).sum();
+    double bytes = group.stream().mapToDouble(this::density).sum();
     return !group.isEmpty() && mostCost * bytes >= rowBytes[partition];
   }
 
@@ -148,11 +155,20 @@ final class BlobPolicy {
     }
   }
 
-  private static double liveShare(BlobFile file) {
-    return (double) file.live().bytes() / file.bytes();
+  /**
+   * Returns how much disk its bodies hold: their own, and that of a file in which they are
+   * stranded.
+   */
+  private long heldBytes(BlobFile file) {
+    long others = deadBytes.in(file.file());
+    return file.bytes() + (others > STRANDED * file.bytes() ? others : 0);
   }
 
-  private static double density(BlobFile file) {
-    return (double) file.bytes() / (file.lastPartition() - file.firstPartition() + 1);
+  private double liveShare(BlobFile file) {
+    return (double) file.live().bytes() / heldBytes(file);
+  }
+
+  private double density(BlobFile file) {
+    return (double) heldBytes(file) / (file.lastPartition() - file.firstPartition() + 1);
   }
 }

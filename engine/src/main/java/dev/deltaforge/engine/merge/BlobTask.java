@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.merge;
 
+import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.BlobChanges;
 import dev.deltaforge.engine.state.Destination;
@@ -45,7 +46,8 @@ record BlobTask(int lane, Destination destination, long segmentBytes, List<BlobJ
   private static void moveBodies(BlobJob job, RecordWriter records, TaskContext context) {
     try (SegmentReader reader = new SegmentReader(context.files())) {
       SetCursor rows = reader.set(job.segments());
-      BlobReader bodies = new BlobReader(reader, job.files());
+      BlobReader bodies =
+          new BlobReader(reader, job.files(), KeyText.ofRecords(job.set(), context.graph()));
       long count = 0;
       for (int partition : job.partitions().stream().toArray()) {
         for (rows.selectPartition(partition); rows.next(); ) {

@@ -13,10 +13,10 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * How much of each named file has been merged away. A file goes only with its last segment, so a
- * small one can keep a big file on disk. This is committed with the state that it describes.
+ * How much of each named file is no longer used. A file goes only with its last segment, so a small
+ * one can keep a big file on disk. This is committed with the state that it describes.
  */
-final class DeadBytes {
+public final class DeadBytes {
   private static final Note<List<Entry>> NOTE =
       Note.lasting("dead bytes", Codec.of(Entry.class).list());
 
@@ -29,6 +29,29 @@ final class DeadBytes {
 
   DeadBytes(State state) {
     NOTE.readFrom(state).orElse(List.of()).forEach(e -> byFile.put(e.file(), e.bytes()));
+  }
+
+  /**
+   * Returns {@code after}, having counted all that a run let go of: the blob files whose last body
+   * it released, and the segments of the sets that it dropped.
+   */
+  public static State noted(State before, State after) {
+    Set<Segment> segments = new HashSet<>();
+    after.sets().values().forEach(segments::addAll);
+    Set<Long> blobs = new HashSet<>();
+    after.blobs().values().forEach(ofSet -> ofSet.forEach(file -> blobs.add(file.id())));
+    DeadBytes dead = new DeadBytes(after);
+    for (List<Segment> ofSet : before.sets().values()) {
+      dead.add(ofSet.stream().filter(segment -> !segments.contains(segment)).toList());
+    }
+    for (List<BlobFile> ofSet : before.blobs().values()) {
+      dead.addBlobs(ofSet.stream().filter(file -> !blobs.contains(file.id())).toList());
+    }
+    return dead.byFile.isEmpty() ? after : dead.notedIn(after);
+  }
+
+  long in(String file) {
+    return byFile.getOrDefault(file, 0L);
   }
 
   void add(List<Segment> merged) {

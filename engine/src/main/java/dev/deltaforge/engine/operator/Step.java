@@ -145,8 +145,9 @@ public final class Step {
   }
 
   /** Returns a new reader of the bodies that the set's saved rows point to. */
-  public BlobReader bodies(String set) {
-    return new BlobReader(reader, assignment.blobs().getOrDefault(set, List.of()));
+  public BlobReader bodies(String set, String input, Shape key) {
+    return new BlobReader(
+        reader, assignment.blobs().getOrDefault(set, List.of()), KeyText.ofRecords(input, key));
   }
 
   /** As {@link #changes}, for a set of kept records. The caller must finish it. */

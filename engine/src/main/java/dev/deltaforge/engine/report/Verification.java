@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * A version's tables beside a from-scratch run over its input.
  *
- * @param damage what is wrong with the version's files, if anything
+ * @param damage what is wrong with the version's files or the rest of the store, if anything
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record Verification(

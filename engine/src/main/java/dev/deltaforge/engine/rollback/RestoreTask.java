@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.rollback;
 
 import dev.deltaforge.engine.exchange.Lanes;
+import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.state.BlobChanges;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.RecordWriter;
@@ -88,7 +89,9 @@ record RestoreTask(
       List<Written> written = new ArrayList<>();
       for (SetDifference difference : differences) {
         Difference rows = new Difference(reader, difference.from(), difference.to());
-        BlobReader bodies = new BlobReader(reader, difference.blobs());
+        BlobReader bodies =
+            new BlobReader(
+                reader, difference.blobs(), KeyText.ofRecords(difference.set(), context.graph()));
         written.add(
             difference.input() == null
                 ? copy(difference.set(), rows, bodies, kept, context)

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.merge.DeadBytes;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.state.Destination;
@@ -64,10 +65,15 @@ public final class Outcome {
     return tally.written();
   }
 
-  /** Returns the same sets, after those merges that can wait no longer for a quiet time. */
-  public Outcome withOverdueMerges(Merger merger, Destination destination) {
+  /**
+   * Returns the same sets, after those merges that can wait no longer for a quiet time.
+   *
+   * @param before the state that the run started from, before any rollback or rebuild
+   */
+  public Outcome withOverdueMerges(Merger merger, State before, Destination destination) {
     long written = tally.bytesWritten();
-    State merged = merger.overdue(kept, state, Merger.budgetFor(written), destination);
+    State noted = DeadBytes.noted(before, state);
+    State merged = merger.overdue(kept, noted, Merger.budgetFor(written), destination);
     return new Outcome(State.EMPTY, merged, choice, tally, tasks, prelude);
   }
 

@@ -13,10 +13,12 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.sorted.Digest;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Holds a version against a from-scratch run over its kept input, and its files to their digests.
+ * It also reads all else that the store needs to go on: see {@link RestoreCheck}.
  */
 public record Verifier(Store store, Run run) {
   public Verification verify(long number) {
@@ -41,7 +43,8 @@ public record Verifier(Store store, Run run) {
             .state();
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
-    List<String> damage = damageIn(version, state);
+    List<String> damage = new ArrayList<>(damageIn(version, state));
+    damage.addAll(new RestoreCheck(store, run).damage());
     boolean ok = damage.isEmpty() && tables.stream().allMatch(Verification.Comparison::ok);
     return new Verification(version.number(), version.inputVersion(), ok, tables, damage);
   }

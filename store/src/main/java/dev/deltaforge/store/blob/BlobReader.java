@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Turns the stored rows of one set back into records, and returns no body that fails its checksum.
@@ -22,10 +23,18 @@ public final class BlobReader {
   private final Map<Long, BlobFile> byId = new HashMap<>();
   private final Map<Long, ReadAhead> windows = new HashMap<>();
   private final Map<BlobDictionary, DictionaryCodec> codecs = new HashMap<>();
+  private final Function<byte[], String> recordOf;
   private byte[] raw = {};
   private int partition;
 
+  /** Makes one for a set whose keys the caller cannot read. */
   public BlobReader(SegmentReader reader, List<BlobFile> files) {
+    this(reader, files, row -> "a record");
+  }
+
+  /** {@code recordOf} says whose row this is, for an error. It must not show more than the key. */
+  public BlobReader(SegmentReader reader, List<BlobFile> files, Function<byte[], String> recordOf) {
+    this.recordOf = recordOf;
     this.reader = reader;
     files.forEach(file -> byId.put(file.id(), file));
   }
@@ -54,7 +63,7 @@ public final class BlobReader {
     record.truncate(0).writeBytes(row, 0, BlobPointer.headEnd(length));
     record.writeBytes(raw, 0, pointer.rawSize());
     if (Digest.hashOf(record.bytes(), record.length()) != pointer.recordHash()) {
-      throw damaged(pointer, "is not the one that was written for its record");
+      throw naming(row, damaged(pointer, "is not the one that was written for its record"));
     }
     return record;
   }
@@ -75,6 +84,14 @@ public final class BlobReader {
 
   /** Returns the body of a row with a pointer as it is stored, having checked it. */
   ByteBuffer stored(byte[] row, int length) {
+    try {
+      return checked(row, length);
+    } catch (DamagedFileException e) {
+      throw naming(row, e);
+    }
+  }
+
+  private ByteBuffer checked(byte[] row, int length) {
     BlobPointer pointer = BlobPointer.in(row, length);
     ReadAhead window = windowOn(pointer, Partitions.of(row));
     int size = pointer.storedSize() - BlobPointer.CHECKSUM;
@@ -105,6 +122,11 @@ public final class BlobReader {
       codecs.computeIfAbsent(file.dictionary(), dictionary -> dictionary.load(reader.files()));
     }
     return new ReadAhead(reader, file);
+  }
+
+  private DamagedFileException naming(byte[] row, DamagedFileException damage) {
+    return new DamagedFileException(
+        damage, "That keeps %s from being read.".formatted(recordOf.apply(row)));
   }
 
   private DamagedFileException damaged(BlobPointer pointer, String problem) {

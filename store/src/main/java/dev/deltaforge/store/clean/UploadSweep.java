@@ -79,6 +79,13 @@ public final class UploadSweep {
     return garbage;
   }
 
+  /** Returns whether an upload that began in this span of milliseconds may still be accepted. */
+  public static boolean anyUnderWay(Storage storage, BatchLog batches, long from, long to) {
+    List<String> uploads = new ArrayList<>(Sweeps.numberedIn(storage, Folders.UPLOADS));
+    batches.entries().values().forEach(entry -> uploads.removeAll(entry.uploads()));
+    return uploads.stream().mapToLong(Folders::numberIn).anyMatch(it -> from <= it && it <= to);
+  }
+
   private boolean isNeeded(String upload) {
     return pending.contains(upload) || inSnapshots.contains(upload);
   }

@@ -11,6 +11,12 @@ public final class DamagedFileException extends DeltaForgeException {
     this.path = path;
   }
 
+  /** Adds a sentence to what was found. */
+  public DamagedFileException(DamagedFileException found, String sentence) {
+    super(ErrorCode.DAMAGED_FILE, found.getMessage() + " " + sentence, found);
+    this.path = found.path;
+  }
+
   /** Returns the file's path within the store. */
   public String path() {
     return path;

@@ -24,7 +24,7 @@ public record BatchEntry(
   static final BatchEntry FIRST = new BatchEntry(0, List.of(), 0, Map.of(), Set.of());
 
   /** Returns every upload that it speaks of. */
-  Set<String> uploads() {
+  public Set<String> uploads() {
     Set<String> uploads = new HashSet<>(claimed);
     receipts.forEach(receipt -> uploads.add(receipt.upload()));
     snapshots.values().forEach(snapshot -> uploads.addAll(snapshot.uploads()));

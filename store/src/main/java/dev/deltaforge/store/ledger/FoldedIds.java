@@ -84,6 +84,17 @@ public record FoldedIds(long slot, List<Segment> segments) {
     return found;
   }
 
+  /** Reads every id, and throws if a file is damaged. */
+  public void check(FileSystem files) {
+    try (SegmentReader reader = new SegmentReader(files)) {
+      for (Segment segment : segments) {
+        for (Cursor rows = reader.cursor(segment); rows.next(); ) {
+          // Each block is checked as it is read.
+        }
+      }
+    }
+  }
+
   private static Receipt receiptIn(Cursor rows, RowReader in) {
     in.reset(rows.row(), Partitions.PREFIX);
     return new Receipt(

@@ -15,9 +15,9 @@ import java.util.function.LongPredicate;
  *
  * @param oldestKept the version fence: all versions before it have expired
  * @param pins the leases that readers hold, by a name of their choice
- * @param holds the versions that rollbacks need, by the upload name of each offer. They are left
- *     out of the log when there are none, so version 0.1 can read the record unless it would ignore
- *     one.
+ * @param holds the versions that rollbacks need, by a name that ends in that of the offer's upload.
+ *     They are left out of the log when there are none, so version 0.1 can read the record unless
+ *     it would ignore one.
  * @param checkpoints null while every version is one. Version 0.1 refuses a record that has them,
  *     and so neither cleans such a store nor reads its older versions.
  */

@@ -9,6 +9,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.export.Exporter;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.engine.report.Mode;
@@ -46,6 +47,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,25 @@ class BlobsTest {
         .hasMessageContaining(file)
         .hasMessageContaining("fails its checksum");
     assertThat(store.head().number()).isEqualTo(1);
+  }
+
+  @Test
+  void theErrorForADamagedBodyNamesItsKeyAndNothingOfTheBody() throws IOException {
+    publish(77, 78, 1, 0);
+    overwriteBodies();
+    Exporter exporter = new Exporter(store, runner(), driver.job());
+    String out = folder.resolve("out").toString();
+
+    for (ThrowingCallable read :
+        List.<ThrowingCallable>of(
+            () -> driver.engine().verify(driver.job(), 1),
+            () -> new Merger(runner(), driver.job(), store.partitions()).check(state()),
+            () -> exporter.exportInputs(1, List.of("pages"), out),
+            () -> publish(77, 78, 1, 1))) {
+      assertThatThrownBy(read)
+          .hasMessageContaining("the record with key 77 of input 'pages'")
+          .hasMessageNotContaining(markup(77, 1).substring(0, 8));
+    }
   }
 
   @Test

@@ -1,10 +1,12 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.RecordWriter;
+import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.sorted.Cursor;
@@ -23,9 +25,10 @@ final class KeptInput {
   private final RowWriter replaced = new RowWriter();
   private Digest change = Digest.EMPTY;
 
-  KeptInput(Step step, String set) {
+  KeptInput(Step step, String input, Shape key) {
+    String set = Sets.records(input);
     rows = step.saved(set);
-    bodies = step.bodies(set);
+    bodies = step.bodies(set, input, key);
     changes = step.recordChanges(set);
     leastBlobBytes = step.thresholds().blobs().leastBytes();
   }

@@ -113,7 +113,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
       step.divertTo(made);
       sink = output.open(step);
       bodies = new BodyDecoder(step.assignment().schemas().of(source), source.shape());
-      kept = new KeptInput(step, Sets.records(input()));
+      kept = new KeptInput(step, input(), key);
       fingerprints = step.saved(Sets.fingerprints(input()));
       fingerprintChanges = step.changes(Sets.fingerprints(input()));
     }

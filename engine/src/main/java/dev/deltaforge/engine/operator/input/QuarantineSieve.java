@@ -45,7 +45,7 @@ final class QuarantineSieve {
     anyQuarantined = step.assignment().saved().containsKey(set);
     quarantined = step.saved(set);
     records = step.saved(Sets.records(sieve.input()));
-    bodies = step.bodies(Sets.records(sieve.input()));
+    bodies = step.bodies(Sets.records(sieve.input()), sieve.input(), sieve.key());
   }
 
   /** Settles a key and returns true, unless quarantine has nothing to do with it. */

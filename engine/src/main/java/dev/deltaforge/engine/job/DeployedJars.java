@@ -1,0 +1,28 @@
+package dev.deltaforge.engine.job;
+
+import dev.deltaforge.engine.job.DeploymentReport.Phase;
+import dev.deltaforge.store.Store;
+
+/** Checks the jars in a store, without loading a class of theirs. */
+public final class DeployedJars {
+  private DeployedJars() {}
+
+  /**
+   * Throws if a jar of the live job, or of one that waits to be built, is damaged.
+   *
+   * @param ofAllJobs whether the other jobs that the store remembers count too, as they do while
+   *     one may have to lend its input to a pending batch
+   */
+  public static void check(Store store, boolean ofAllJobs) {
+    Deployment.of(store).stream()
+        .flatMap(newest -> newest.andEarlier().stream())
+        .filter(it -> ofAllJobs || isNeeded(it.rollout().phase()))
+        .flatMap(it -> it.jars().stream())
+        .distinct()
+        .forEach(jar -> StoredJar.at(jar).read(store.storage()));
+  }
+
+  private static boolean isNeeded(Phase phase) {
+    return phase == Phase.LIVE || phase == Phase.BUILDING;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.job.DeployedJars;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.engine.task.Stage;
+import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.store.model.Rewind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Reads all that a store needs to go on besides its newest version's files: the logs and batch ids,
+ * the jobs' jars, the pending batches, the snapshots whose parts the next one may name again, and
+ * the input that a pending rollback returns to. So a backup that passes {@code verify} can be
+ * restored.
+ *
+ * <p>On a store in use, clean-up may delete a batch while it is read. So damage counts only if the
+ * store still needs that batch afterwards.
+ */
+record RestoreCheck(Store store, Run run) {
+  /** Returns a sentence for each damaged thing. */
+  List<String> damage() {
+    List<String> damage = new ArrayList<>();
+    try {
+      store.checkLogs();
+      run.schemas().get();
+      List<Batch> pending = pending();
+      DeployedJars.check(store, pending.stream().anyMatch(this::isOfAnotherJob));
+      damage.addAll(damageInBatches());
+      Rewind.of(pending).toVersion().ifPresent(this::checkInputOf);
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() != ErrorCode.Blame.DATA) {
+        throw e;
+      }
+      damage.add(e.getMessage());
+    }
+    return damage;
+  }
+
+  private boolean isOfAnotherJob(Batch batch) {
+    return !batch.parts().isEmpty() && !run.job().hasInput(batch.input());
+  }
+
+  private List<Batch> pending() {
+    return store.atHead(head -> store.batches(head.inputVersion(), store.accepted()));
+  }
+
+  /** Returns them by their ids. */
+  private Map<String, Batch> neededBatches() {
+    Map<String, Batch> needed = new LinkedHashMap<>();
+    pending().forEach(batch -> needed.put(batch.id(), batch));
+    store.lastSnapshots().forEach(batch -> needed.put(batch.id(), batch));
+    return needed;
+  }
+
+  private List<String> damageInBatches() {
+    Map<Part, String> byPart =
+        read(
+            neededBatches().values().stream()
+                .flatMap(it -> it.parts().stream())
+                .distinct()
+                .toList());
+    List<String> damage = new ArrayList<>();
+    if (!byPart.isEmpty()) {
+      for (Batch batch : neededBatches().values()) {
+        batch.parts().stream()
+            .map(byPart::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .ifPresent(it -> damage.add("%s It holds batch '%s'.".formatted(it, batch.id())));
+      }
+    }
+    return damage;
+  }
+
+  private Map<Part, String> read(List<Part> parts) {
+    Map<Part, String> damage = new HashMap<>();
+    if (parts.isEmpty()) {
+      return damage;
+    }
+    int lanes =
+        run.runner().lanes(parts.stream().mapToLong(Part::rawBytes).sum(), run.partitions());
+    List<BatchCheck> tasks =
+        IntStream.range(0, Math.min(lanes, parts.size()))
+            .mapToObj(lane -> new BatchCheck(lane, new ArrayList<>()))
+            .toList();
+    for (int i = 0; i < parts.size(); i++) {
+      tasks.get(i % tasks.size()).parts().add(parts.get(i));
+    }
+    try (Workflow workflow = run.runner().open(run.job(), lanes)) {
+      run.tracker()
+          .runExtra(workflow, new Stage<>(0, "check the batches", List.of(), tasks))
+          .forEach(damage::putAll);
+    }
+    return damage;
+  }
+
+  private void checkInputOf(long version) {
+    try {
+      run.merger().check(StateEdit.inputOf(store.state(version)));
+    } catch (DeltaForgeException e) {
+      // It can expire only once the rollback is published.
+      if (Rewind.of(pending()).toVersion().orElse(-1) == version
+          || version >= store.kept().oldest()) {
+        throw e;
+      }
+    }
+  }
+}

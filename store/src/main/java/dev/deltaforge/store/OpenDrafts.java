@@ -1,0 +1,132 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.Ledger;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * Frees what killed runs wrote for a version that nobody has published yet.
+ *
+ * <p>A draft's folder for kept input holds markers, which are empty folders. Its writer makes
+ * {@code open} at the start. Before it commits, it makes {@code sealed} and then looks for {@code
+ * abandoned}. Whoever wants to delete its files makes {@code abandoned} and then looks for {@code
+ * sealed}. At least one of the two sees the other's marker, and gives way. So to take a living run
+ * for dead makes it start again, and never leaves a version without its files. Earlier releases do
+ * not look, and their drafts are told by the lack of {@code open}. Thread-safe.
+ */
+public final class OpenDrafts {
+  private static final String OPEN = "/open";
+  private static final String SEALED = "/sealed";
+  private static final String ABANDONED = "/abandoned";
+
+  private final Storage storage;
+  private final Ledger ledger;
+
+  /** The drafts that this process is known to be at work on. */
+  private final Set<String> own = ConcurrentHashMap.newKeySet();
+
+  private record Found(String name, long changedNanos) {}
+
+  OpenDrafts(Storage storage, Ledger ledger) {
+    this.storage = storage;
+    this.ledger = ledger;
+  }
+
+  /** Abandons the drafts of all other processes. */
+  public void abandonAll() {
+    ofOthers().forEach(this::abandon);
+  }
+
+  /** As {@link #abandonAll}, but spares the one that is likeliest to be alive. */
+  public void abandonAllButTheLatest() {
+    ofOthers().stream().skip(1).forEach(this::abandon);
+  }
+
+  /** Abandons the drafts that have got no new file since then, and returns how many paths went. */
+  int abandonIdleSince(Instant time) {
+    return ofOthers().stream()
+        .filter(draft -> Instant.EPOCH.plusNanos(draft.changedNanos).isBefore(time))
+        .mapToInt(this::abandon)
+        .sum();
+  }
+
+  /** Marks a draft of this process, whose folder for kept input must exist. */
+  void open(String name) {
+    own.add(name);
+    storage.makeFolder(inputFolder(name) + OPEN);
+  }
+
+  /** Returns whether the draft is now safe from being abandoned, and so may be committed. */
+  boolean seal(String name) {
+    return storage.makeFolder(inputFolder(name) + SEALED) && !isAbandoned(name);
+  }
+
+  /** Confirmed. */
+  boolean isAbandoned(String name) {
+    return storage.confirm(() -> has(name, ABANDONED));
+  }
+
+  void close(String name) {
+    own.remove(name);
+  }
+
+  static String inputFolder(String name) {
+    return Folders.INPUT + "/" + name;
+  }
+
+  static String stateFolder(String name) {
+    return Folders.STATE + "/" + name;
+  }
+
+  /** Returns them latest first. A branch is spared for as long as it has a lease. */
+  private List<Found> ofOthers() {
+    List<String> names = new ArrayList<>(storage.list(Folders.INPUT));
+    long head = ledger.versions().peek();
+    names.removeIf(name -> Folders.numberIn(name) <= head || own.contains(name));
+    List<Found> found = new ArrayList<>();
+    for (String name : names) {
+      if (has(name, OPEN)
+          && !ledger.upkeep().peek().branches().containsKey(Folders.randomPartOf(name))) {
+        found.add(new Found(name, has(name, ABANDONED) ? 0 : lastChangeOf(name)));
+      }
+    }
+    found.sort(Comparator.comparingLong(Found::changedNanos).reversed());
+    return found;
+  }
+
+  private long lastChangeOf(String name) {
+    return Stream.of(inputFolder(name), stateFolder(name))
+        .flatMap(folder -> storage.status(folder).stream())
+        .mapToLong(FileStatus::modifiedNanos)
+        .reduce(0, Math::max);
+  }
+
+  /** The markers stay until the version is published, since the writer may yet wake up. */
+  private int abandon(Found draft) {
+    String folder = inputFolder(draft.name);
+    if (!storage.makeFolder(folder + ABANDONED)
+        || storage.confirm(() -> has(draft.name, SEALED))
+        // The clean-up after a version deletes its markers, so a missing one proves nothing then.
+        || ledger.versions().has(Folders.numberIn(folder))) {
+      return 0;
+    }
+    List<String> garbage = new ArrayList<>();
+    storage.list(folder).forEach(name -> garbage.add(folder + "/" + name));
+    garbage.removeAll(List.of(folder + OPEN, folder + SEALED, folder + ABANDONED));
+    storage.stamp(stateFolder(draft.name)).ifPresent(it -> garbage.add(stateFolder(draft.name)));
+    storage.delete(garbage);
+    return garbage.size();
+  }
+
+  private boolean has(String name, String marker) {
+    return storage.stamp(inputFolder(name) + marker).isPresent();
+  }
+}

@@ -1,0 +1,68 @@
+package dev.deltaforge.store;
+
+import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.ledger.BatchLog;
+import dev.deltaforge.store.ledger.FoldedIds;
+import dev.deltaforge.store.ledger.Ledger;
+import dev.deltaforge.store.ledger.VersionLog;
+
+/**
+ * Reads all of a store's own records that a run, a batch or a clean-up can come to need: the
+ * charter, the four logs and the folded ids. It may run beside any writer, and reads nothing from
+ * the caches of an open {@link Store}.
+ */
+record StoreCheck(Storage storage, Ledger ledger) {
+  /** Throws at the first damage. */
+  static void run(Storage storage) {
+    Ledger ledger = Ledger.open(storage);
+    try (BatchLog batches = ledger.batches()) {
+      StoreCheck check = new StoreCheck(storage, ledger);
+      ledger.deployment().get();
+      check.keptVersions();
+      check.batches(batches);
+      check.foldedIds();
+    }
+  }
+
+  private void keptVersions() {
+    VersionLog versions = ledger.versions();
+    long oldest = ledger.upkeep().get().oldestKept();
+    long head = versions.head().number();
+    if (oldest > head) {
+      throw new DamagedFileException(Folders.LOGS, "it lacks version " + oldest);
+    }
+    for (long number = oldest; number <= head; number++) {
+      boolean isThere = versions.version(number).isPresent() && versions.state(number).isPresent();
+      if (!isThere && number >= ledger.upkeep().get().oldestKept()) {
+        throw new DamagedFileException(Folders.LOGS, "it lacks version " + number);
+      }
+    }
+  }
+
+  private void batches(BatchLog batches) {
+    long published = ledger.versions().head().inputVersion();
+    long accepted = batches.head().accepted();
+    if (accepted < published) {
+      throw new DamagedFileException(Folders.LOGS, "it lacks batch " + published);
+    }
+    batches.stillLogged(0, accepted);
+  }
+
+  /** A clean-up that folds more ids deletes the files that it has merged. */
+  private void foldedIds() {
+    while (true) {
+      FoldedIds ids = ledger.upkeep().get().ids();
+      try {
+        ids.check(storage);
+        return;
+      } catch (DeltaForgeException e) {
+        if (ledger.upkeep().get().ids().equals(ids)) {
+          throw e;
+        }
+      }
+    }
+  }
+}
