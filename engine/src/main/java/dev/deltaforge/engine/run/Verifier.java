@@ -24,10 +24,7 @@ public record Verifier(Store store, Run run) {
   public Verification verify(long number) {
     Version version = store.version(number);
     if (number > 0 && !version.job().equals(run.job().identity())) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Version %d was computed by other code than the job's present one (%s). Verify a later one."
-              .formatted(number, Identity.difference(version.job(), run.job().identity())));
+      throw cannotRecompute(version);
     }
     Verification found = store.kept().reading(number, () -> verify(version, store.state(number)));
     if (!found.ok()) {
@@ -37,14 +34,36 @@ public record Verifier(Store store, Run run) {
     return found;
   }
 
+  /** The files are checked all the same, since a backup made before an upgrade has no later one. */
+  private DeltaForgeException cannotRecompute(Version version) {
+    String refusal =
+        "Version %d was computed by other code than the job's present one (%s). Verify a later one."
+            .formatted(version.number(), Identity.difference(version.job(), run.job().identity()));
+    if (version.number() < store.head().number()) {
+      return new DeltaForgeException(ErrorCode.BAD_USAGE, refusal);
+    }
+    List<String> damage = allDamage(version, store.state(version.number()));
+    store.kept().require(version.number());
+    return damage.isEmpty()
+        ? new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            refusal + " All files that a restore needs were read, and are sound.")
+        : new DeltaForgeException(ErrorCode.DAMAGED_FILE, String.join(" ", damage));
+  }
+
+  private List<String> allDamage(Version version, State state) {
+    List<String> damage = new ArrayList<>(damageIn(version, state));
+    damage.addAll(new RestoreCheck(store, run).damage());
+    return damage;
+  }
+
   private Verification verify(Version version, State state) {
     State expected =
         run.compute(state, Pending.of(List.of()), Choice.full("verify"), Destination.NOWHERE)
             .state();
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
-    List<String> damage = new ArrayList<>(damageIn(version, state));
-    damage.addAll(new RestoreCheck(store, run).damage());
+    List<String> damage = allDamage(version, state);
     boolean ok = damage.isEmpty() && tables.stream().allMatch(Verification.Comparison::ok);
     return new Verification(version.number(), version.inputVersion(), ok, tables, damage);
   }

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
@@ -68,6 +69,21 @@ class DecimalInputTest {
       assertThat(publish(site, "batch", sale("1.50", "100.00")))
           .containsExactly("1.50 100.00", "2 -0.25", "3 1E+900", "4 0", "5 7.7");
       assertThat(publish(site, "batch", sale("5.0", "7.70"))).contains("5.0 7.70").hasSize(5);
+    }
+  }
+
+  @Test
+  void verifyChecksTheFilesOfAVersionThatItCannotRecompute() throws IOException {
+    unzip("store-0.1-decimals.zip");
+    try (Site site =
+        new Site(folder, Store.open(new LocalStorage(folder.resolve("store"))), SALES, "id")) {
+      Engine engine = new Engine(site.store, site.runner);
+      assertThatThrownBy(() -> engine.verify(site.job, 1)).hasMessageContaining("are sound");
+
+      String pending = site.store.batches(1, 2).get(0).parts().get(0).bodies().file();
+      site.store.storage().delete(List.of(pending));
+
+      assertThatThrownBy(() -> engine.verify(site.job, 1)).hasMessageContaining(pending);
     }
   }
 

@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
 @Command(
     name = "verify",
     header = "Compute a version again from its input, and compare.",
-    description = "Exits with 1 if they differ.")
+    description = {
+      "It also reads the logs, batch ids, jars and pending batches that a restore would need.",
+      "Exits with 1 if they differ, or if a file is damaged."
+    })
 public final class VerifyCommand extends WorkCommand {
   @Option(names = "--version", paramLabel = "N", description = "Default: the newest.")
   Long version;
