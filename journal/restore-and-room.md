@@ -24,7 +24,7 @@ We ran every reading command on stores of 0.1 and of `e80d6dd2`. Only `pin` chan
 
 ## Killed runs filled the disk
 
-Three killed runs of a batch of 40 MB each left about 18 MB, which only a published version could free. Now they leave 18, 37 and 37 MB in all, and further ones add nothing.
+Three killed runs of a batch of 40 MB each left about 18 MB, which only a published version could free. Now they leave 18, 37 and 37 MB in all.
 
 | option | verdict |
 | --- | --- |

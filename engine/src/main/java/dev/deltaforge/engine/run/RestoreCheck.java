@@ -33,7 +33,7 @@ record RestoreCheck(Store store, Run run) {
     List<String> damage = new ArrayList<>();
     try {
       store.checkLogs();
-      run.schemas().get();
+      var unused = run.schemas().get();
       List<Batch> pending = pending();
       DeployedJars.check(store, pending.stream().anyMatch(this::isOfAnotherJob));
       damage.addAll(damageInBatches());
