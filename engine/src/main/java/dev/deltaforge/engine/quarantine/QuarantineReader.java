@@ -7,6 +7,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parts;
+import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.operator.input.KeyHistory;
 import dev.deltaforge.engine.operator.input.WholeLane;
 import dev.deltaforge.engine.schema.InputSchema;
@@ -44,7 +45,11 @@ final class QuarantineReader implements AutoCloseable {
     this.input = input;
     segments = state.segments(Sets.quarantined(input.name()));
     reader = new SegmentReader(store.storage());
-    bodies = new BlobReader(reader, state.blobFiles(Sets.quarantined(input.name())));
+    bodies =
+        new BlobReader(
+            reader,
+            state.blobFiles(Sets.quarantined(input.name())),
+            KeyText.ofRecords(input.name(), input.keyShape()));
     partitions = store.partitions();
   }
 

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.QuarantinedRow;
@@ -18,11 +19,11 @@ final class KeptBodies {
   private final SetCursor quarantined;
   private final BlobReader quarantinedBodies;
 
-  KeptBodies(Step step, String input) {
-    live = step.saved(Sets.records(input));
-    liveBodies = step.bodies(Sets.records(input));
-    quarantined = step.saved(Sets.quarantined(input));
-    quarantinedBodies = step.bodies(Sets.quarantined(input));
+  KeptBodies(Step step, Input<?> input) {
+    live = step.saved(Sets.records(input.name()));
+    liveBodies = step.bodies(Sets.records(input.name()), input);
+    quarantined = step.saved(Sets.quarantined(input.name()));
+    quarantinedBodies = step.bodies(Sets.quarantined(input.name()), input);
   }
 
   /** Makes {@code record} the key's live record, and returns whether it has one. */
