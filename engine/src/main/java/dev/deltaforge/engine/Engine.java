@@ -146,7 +146,8 @@ public final class Engine {
 
   private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
     JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
-    boolean isSafe = able.borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
+    boolean isSafe =
+        able.graph().borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
     return Run.on(store, runner, isSafe ? able : job, new Tracker(head.number() + 1, progress));
   }
 

@@ -98,7 +98,7 @@ final class NextVersion implements AutoCloseable {
       Pending lines = Pending.of(start.batches());
       Destination destination =
           new Dictionaries(store.storage(), run.runner().thresholds().blobs(), run.schemas())
-              .addTo(destination(), run.job().graph().inputs(), start.state(), lines, choice);
+              .addTo(destination(), run.job().graph().storedInputs(), start.state(), lines, choice);
       Outcome outcome =
           new SavedAnswers(store, run, destination)
               .around(start.state(), from -> run.compute(from, lines, choice, destination));

@@ -59,17 +59,17 @@ public final class Rebuilds {
 
   /**
    * As {@link Engine#run}, for a process that makes a single run. It builds a new deployment first,
-   * unless another process is at it. If that job fails, the old one publishes the pending batches,
-   * and then the failure is thrown.
+   * unless another process is at it. If the build fails for any reason, the old job publishes the
+   * pending batches, and then the failure is thrown.
    */
   public RunReport runOnce(Mode mode, Progress progress) {
     long accepted = store.accepted();
     Optional<RunReport> switched;
     try {
       switched = buildUnlessOthersDo(mode, progress);
-    } catch (DeltaForgeException e) {
-      if (endsTheDeployment(e)) {
-        LOG.warn("The new job has failed, so the old one stays live.");
+    } catch (RuntimeException | Error e) {
+      if (!isCancellation(e)) {
+        LOG.warn("The new job could not be built, so the old one stays live.");
         runOldJob();
       }
       throw e;
@@ -81,12 +81,13 @@ public final class Rebuilds {
   }
 
   private Optional<RunReport> buildUnlessOthersDo(Mode mode, Progress progress) {
-    Optional<Build> build = deployments.toBuild();
-    if (build.isPresent() && store.hasLivingBranch()) {
+    if (deployments.seemsToBuild() && store.hasLivingBranch()) {
       LOG.warn("Another process is building the new job, so this run uses the old one.");
       return Optional.empty();
     }
-    return build.flatMap(it -> build(it, mode, !hasBatchesUnknownTo(it.job()), progress));
+    return deployments
+        .toBuild()
+        .flatMap(it -> build(it, mode, !hasBatchesUnknownTo(it.job()), progress));
   }
 
   private Optional<RunReport> build(
@@ -163,6 +164,11 @@ public final class Rebuilds {
 
   private JobCode publisher() {
     return deployments.publisher().orElseGet(() -> Jobs.current(store));
+  }
+
+  private static boolean isCancellation(Throwable failure) {
+    return failure instanceof CancellationException
+        || (failure instanceof DeltaForgeException known && known.code() == ErrorCode.CANCELLED);
   }
 
   /** Returns whether another attempt with the same code would fail in the same way. */

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Describes accepted batches, from the log while it has them and from their receipts after. */
 record BatchHistory(Store store, Ledger ledger) {
+  private static final int RECEIPTS_IN_MEMORY = 250_000;
+
   /** Lists the newest of the batches numbered above {@code after}, up to and with {@code upTo}. */
   BatchList list(long after, long upTo, int limit) {
     Version head = store.head();
@@ -50,6 +52,15 @@ record BatchHistory(Store store, Ledger ledger) {
               batch.map(it -> it.parts().stream().mapToLong(Part::lines).sum()).orElse(null)));
     }
     return new BatchList(last - after, batches);
+  }
+
+  /** Returns the receipt of every batch that was accepted before the call. */
+  Stream<Receipt> allReceipts() {
+    long accepted = store.accepted();
+    return Stream.iterate(0L, after -> after < accepted, after -> after + RECEIPTS_IN_MEMORY)
+        .flatMap(
+            after ->
+                receipts(after, Math.min(accepted, after + RECEIPTS_IN_MEMORY)).values().stream());
   }
 
   /** The content of every batch but one of changes starts with its kind. */

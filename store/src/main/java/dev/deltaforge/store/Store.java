@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * The accepted batches and the published versions in one directory. Thread-safe, and any number of
@@ -185,6 +186,19 @@ public final class Store implements AutoCloseable {
   /** Returns the {@link Batch#content} of the accepted batch with this id, if there is one. */
   public Optional<String> contentOf(String id) {
     return ledger.batches().receipt(id).map(Receipt::content);
+  }
+
+  /** Returns the {@link Batch#content} of every batch that an input has had. Reads all receipts. */
+  public Stream<String> contentsOf(String input) {
+    return new BatchHistory(this, ledger)
+        .allReceipts()
+        .filter(receipt -> receipt.input().equals(input))
+        .map(Receipt::content);
+  }
+
+  /** Returns once no upload with a {@linkplain Upload#number number} below this can be accepted. */
+  public void fenceUploads(long fence) {
+    ledger.batches().fenceUploads(fence);
   }
 
   /**

@@ -38,6 +38,11 @@ public final class Upload implements AutoCloseable {
     return workspace.made(folder);
   }
 
+  /** Returns the number by which it can be {@linkplain Store#fenceUploads fenced}. */
+  public long number() {
+    return Folders.numberIn(folder);
+  }
+
   /** Returns a path in the folder that it has not returned before. */
   public String newPath() {
     return folder() + "/" + files.incrementAndGet() + ".seg";

@@ -4,13 +4,33 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a job declared. Steps are found by walking back from the tables.
  *
  * @param loader the job's class loader, under which all of its code must run
+ * @param borrowed inputs of other jobs, whose records this one keeps without using them. For
+ *     example, a new job's input "memos" takes batches from {@code deploy} on. The old job
+ *     publishes batches in order, so it borrows that input for each run that meets one
  */
-public record Graph(List<Input<?>> inputs, List<Table<?>> tables, ClassLoader loader) {
+public record Graph(
+    List<Input<?>> inputs, List<Table<?>> tables, ClassLoader loader, List<InputLayout> borrowed) {
+  /** Makes a graph that borrows no input. */
+  public Graph(List<Input<?>> inputs, List<Table<?>> tables, ClassLoader loader) {
+    this(inputs, tables, loader, List.of());
+  }
+
+  /** Returns the same pipeline with these as its borrowed inputs. */
+  public Graph borrowing(List<InputLayout> others) {
+    return new Graph(inputs, tables, loader, List.copyOf(others));
+  }
+
+  /** Returns the inputs whose records a run stores: the declared ones, then the borrowed. */
+  public List<InputLayout> storedInputs() {
+    return Stream.concat(inputs.stream().map(InputLayout::of), borrowed.stream()).toList();
+  }
+
   /** An output table, whose key is the first {@code keyFields} fields of its rows. */
   public record Table<T>(String name, Node<T> rows, Codec<T> codec, int keyFields) {
     /** Returns the layout of its rows. */

@@ -28,6 +28,7 @@ import dev.deltaforge.store.sorted.Layout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -55,7 +56,7 @@ public final class Ingest implements AutoCloseable {
   private volatile boolean hasBatches;
 
   /** The last job that was found to have no outgoing job beside it, which is for good. */
-  private volatile JobCode soleJob;
+  private volatile WeakReference<JobCode> soleJob = new WeakReference<>(null);
 
   /** Checks each batch against the job that the store has at that time. */
   public Ingest(Store store, int threads) {
@@ -102,7 +103,7 @@ public final class Ingest implements AutoCloseable {
       } catch (DeltaForgeException e) {
         return Submitted.of(inbox.settled().orElseThrow(() -> e), List.of());
       }
-      return Submitted.of(inbox.takeOver(batch), parsed);
+      return Submitted.of(intake.accept(batch, inbox::takeOver), parsed);
     }
   }
 
@@ -176,14 +177,13 @@ public final class Ingest implements AutoCloseable {
 
   private Optional<JobName> outgoingBeside(JobCode now) {
     // The same code may be deployed again after other code, so equal is not enough.
-    @SuppressWarnings("ReferenceEquality")
-    boolean isSole = now == soleJob;
+    boolean isSole = soleJob.refersTo(now);
     Optional<JobCode> outgoing =
         isSole
             ? Optional.empty()
             : Jobs.outgoing(store).filter(it -> !it.identity().equals(now.identity()));
-    if (outgoing.isEmpty()) {
-      soleJob = now;
+    if (outgoing.isEmpty() && !isSole) {
+      soleJob = new WeakReference<>(now);
     }
     return outgoing.map(JobName::of);
   }
@@ -233,7 +233,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Submitted accept(Intake intake, List<Staged> files) {
-    Accepted accepted = intake.upload().accept(intake.batch(files));
+    Accepted accepted = intake.accept(intake.batch(files), intake.upload()::accept);
     hasBatches = true;
     return Submitted.of(accepted, files.stream().map(Staged::lines).toList());
   }

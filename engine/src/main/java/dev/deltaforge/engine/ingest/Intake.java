@@ -7,9 +7,12 @@ import dev.deltaforge.engine.ingest.part.Recipe;
 import dev.deltaforge.engine.ingest.source.FileSource;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.schema.BatchContent;
 import dev.deltaforge.engine.schema.BatchSchema;
 import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.Retirement;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -77,7 +81,7 @@ record Intake(
   }
 
   Staged staged(Parsed lines) {
-    return new Staged(input.name(), schema.format(), schema.number(), lines);
+    return new Staged(input.name(), schema.format(), schema.number(), input.deleteMarker(), lines);
   }
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
@@ -87,6 +91,9 @@ record Intake(
     // A repeat deletes nothing, and must not be told that it was refused.
     if (submission.kind() == Kind.SNAPSHOT && store.acceptedAs(submission.id()).isEmpty()) {
       new SnapshotGuard(store, input).check(lines.parts());
+    }
+    if (!Retirement.claim(store, input.name(), version, upload.number())) {
+      throw retired(version);
     }
     return new Batch(
         submission.id(),
@@ -114,6 +121,13 @@ record Intake(
         parts);
   }
 
+  /** Puts the batch in the log in the given way. */
+  Accepted accept(Batch batch, Function<Batch, Accepted> offer) {
+    Accepted accepted = offer.apply(batch);
+    Retirement.noteWritten(store, input.name(), BatchContent.versionOf(batch.content()));
+    return accepted;
+  }
+
   @Override
   public void close() {
     upload.close();
@@ -132,17 +146,21 @@ record Intake(
 
   private int checkSchemas(List<Staged> files, Input<?> declared) {
     InputSchema now = Schemas.peek(store).of(declared);
-    files.forEach(file -> file.checkFits(declared.name(), now));
+    for (Staged file : files) {
+      if (file.input().equals(input.name())
+          && now.usage().retired().contains(file.schemaVersion())) {
+        throw retired(file.schemaVersion());
+      }
+      file.checkFits(declared, now);
+    }
     Optional<Integer> firstTry = firstTry(store, submission, now);
     if (firstTry.isPresent()) {
       return firstTry.get();
     }
     for (Staged file : files) {
       if (!now.losesNothingIn(file.schemaVersion())) {
-        // To repeat the request helps only if the request itself has brought the lines.
-        boolean parsedNow = file.schemaVersion() == schema.number();
         throw new DeltaForgeException(
-            parsedNow ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_USAGE,
+            codeIfOvertaken(file.schemaVersion()),
             """
             The input '%s' gained a field while batch '%s' was being sent, and the batch would \
             lack it. None of the batch was accepted. Send its files again."""
@@ -152,14 +170,25 @@ record Intake(
     return files.stream().mapToInt(Staged::schemaVersion).max().orElse(now.number());
   }
 
+  private DeltaForgeException retired(int version) {
+    return new DeltaForgeException(
+        codeIfOvertaken(version),
+        """
+        Batch '%s' was read in a schema of the input '%s' that has since been retired with its \
+        deployment. None of the batch was accepted. Send its files again."""
+            .formatted(submission.id(), input.name()));
+  }
+
+  /** To repeat the request helps only if the request itself has brought the lines. */
+  private ErrorCode codeIfOvertaken(int version) {
+    return version == schema.number() ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_USAGE;
+  }
+
   /** Returns the schema version in which this id was accepted, if that can make a difference. */
   private static Optional<Integer> firstTry(Store store, Submission submission, InputSchema now) {
     return now.number() == 0
         ? Optional.empty()
-        : store
-            .contentOf(submission.id())
-            .map(BatchContent::versionOf)
-            .filter(version -> version <= now.number());
+        : store.contentOf(submission.id()).map(BatchContent::versionOf).filter(now::has);
   }
 
   private String contentOf(Parsed lines, int version) {

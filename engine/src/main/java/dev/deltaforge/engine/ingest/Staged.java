@@ -1,9 +1,11 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.util.Objects;
 
 /**
  * Checked and durable lines that wait to be accepted, by any process. It names files of the store,
@@ -11,11 +13,14 @@ import dev.deltaforge.store.error.ErrorCode;
  *
  * @param format how the input's records were encoded
  * @param schemaVersion the number of that format among the input's
+ * @param deleteMarker the field that made a line a delete; null if an older release staged the file
  */
-public record Staged(String input, String format, int schemaVersion, Parsed lines) {
-  void checkFits(String wanted, InputSchema schema) {
+public record Staged(
+    String input, String format, int schemaVersion, String deleteMarker, Parsed lines) {
+  void checkFits(Input<?> declared, InputSchema schema) {
+    String wanted = declared.name();
     if (!input.equals(wanted)
-        || schemaVersion > schema.number()
+        || !schema.has(schemaVersion)
         || !format.equals(schema.asOf(schemaVersion).format())) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -23,6 +28,15 @@ public record Staged(String input, String format, int schemaVersion, Parsed line
           A file was read for the input '%s' as %s, but the batch is for '%s' as %s. \
           None of the batch was accepted. Send its files again."""
               .formatted(input, format, wanted, schema.format()));
+    }
+    String marker = Objects.requireNonNullElse(schema.deleteMarker(), declared.deleteMarker());
+    if (deleteMarker != null && !deleteMarker.equals(marker)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          A file was read with the delete marker '%s', but the input '%s' now has '%s'. \
+          None of the batch was accepted. Send its files again."""
+              .formatted(deleteMarker, wanted, marker));
     }
   }
 }

@@ -1,17 +1,20 @@
 package dev.deltaforge.engine.job;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.InputFormat;
+import dev.deltaforge.engine.schema.Retirement;
 import dev.deltaforge.engine.schema.SchemaChange;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.model.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.module.ModuleDescriptor.Version;
+import java.lang.module.ModuleDescriptor;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.stream.Stream;
  *
  * @param jars the copies of the jars at its origin
  * @param inputs the format in which this job, or else the latest earlier one, declared each input
+ * @param deleteMarkers likewise their delete markers, which older releases did not record
  * @param codes this job's code and that of the latest ones before it, newest first
  * @param rollout whether it is live yet, and the deployments before it
  */
@@ -38,6 +42,7 @@ record Deployment(
     String className,
     List<String> jars,
     Map<String, String> inputs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> deleteMarkers,
     List<String> codes,
     Rollout rollout) {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -47,6 +52,7 @@ record Deployment(
 
   Deployment {
     rollout = Objects.requireNonNullElse(rollout, Rollout.FIRST);
+    deleteMarkers = Objects.requireNonNullElse(deleteMarkers, Map.of());
   }
 
   static Optional<Deployment> of(Store store) {
@@ -68,7 +74,7 @@ record Deployment(
     while (true) {
       Optional<Deployment> last = of(store);
       if (last.isEmpty()) {
-        Deployment first = after(last, Map.of(), store, job);
+        Deployment first = after(last, false, store.head(), store, job);
         store.deploy(first.json());
         return first;
       }
@@ -92,40 +98,54 @@ record Deployment(
   /** Commits the job and its schemas together, unless either has been changed meanwhile. */
   private Optional<Deployment> tryToReplace(Store store, Candidate job) {
     Optional<byte[]> seen = store.schemas();
-    SchemaChange change = schemaChange(store, seen, job);
-    Optional<byte[]> schemas = change.applyTo(seen);
-    Deployment next = after(Optional.of(this), change.formats(), store, job);
-    return store.deployIf(current -> parse(current).equals(this), seen, next.json(), schemas)
-        ? Optional.of(next)
-        : Optional.empty();
+    boolean mayHaveRecords = mayHaveRecords(store, seen);
+    Version head = store.head();
+    Optional<byte[]> schemas =
+        mayHaveRecords ? schemaChange(job, head, new Retirement(store, false)).applyTo(seen) : seen;
+    Deployment next = after(Optional.of(this), mayHaveRecords, head, store, job);
+    return replaceWith(store, seen, next, schemas) ? Optional.of(next) : Optional.empty();
   }
 
   /** Throws if {@code job} could not take this one's place. It writes nothing. */
   void checkReplacement(Store store, Candidate job) {
     Optional<byte[]> seen = store.schemas();
-    var unused = schemaChange(store, seen, job).applyTo(seen);
+    if (mayHaveRecords(store, seen)) {
+      var unused = schemaChange(job, store.head(), new Retirement(store, true)).applyTo(seen);
+    }
   }
 
-  private SchemaChange schemaChange(Store store, Optional<byte[]> schemas, Candidate job) {
-    // Schemas are saved before the first batch is accepted, except in a store of version 0.1.
-    boolean mayHaveRecords = schemas.isPresent() || store.accepted() > 0;
-    return new SchemaChange(
-        job.graph(), mayHaveRecords ? inputs : Map.of(), hasCodeOf(store.head().job()));
+  /** Schemas are saved before the first batch is accepted, except in a store of version 0.1. */
+  private static boolean mayHaveRecords(Store store, Optional<byte[]> schemas) {
+    return schemas.isPresent() || store.accepted() > 0;
   }
 
-  /** Commits {@code next} if this is still the store's record, and returns whether it did. */
-  boolean replaceWith(Store store, Deployment next) {
-    Optional<byte[]> schemas = store.schemas();
-    return store.deployIf(current -> parse(current).equals(this), schemas, next.json(), schemas);
+  private SchemaChange schemaChange(Candidate job, Version head, Retirement retirement) {
+    var past = new EarlierJobs(new Deployments(retirement.store()), this, head);
+    return new SchemaChange(job.graph(), past, retirement);
+  }
+
+  /** Commits both if this and {@code seen} are still the store's, and returns whether it did. */
+  boolean replaceWith(
+      Store store, Optional<byte[]> seen, Deployment next, Optional<byte[]> schemas) {
+    return store.deployIf(current -> parse(current).equals(this), seen, next.json(), schemas);
+  }
+
+  /**
+   * Each deployment is defined anew, even of the same jars, since its settings may have changed.
+   */
+  String key() {
+    return deployedAtMillis + " " + className + " " + jars + origin.parameters();
   }
 
   Deployment with(Rollout other) {
-    return new Deployment(origin, deployedAtMillis, className, jars, inputs, codes, other);
+    return new Deployment(
+        origin, deployedAtMillis, className, jars, inputs, deleteMarkers, codes, other);
   }
 
   /** Returns this without the list of codes, which only the newest deployment needs. */
   Deployment asEarlier() {
-    return new Deployment(origin, deployedAtMillis, className, jars, inputs, List.of(), rollout);
+    return new Deployment(
+        origin, deployedAtMillis, className, jars, inputs, deleteMarkers, List.of(), rollout);
   }
 
   /** Returns this deployment and the earlier ones, newest first, each without earlier ones. */
@@ -142,15 +162,16 @@ record Deployment(
   }
 
   /**
-   * Returns whether this installation's built-in job should take this one's place. An older release
-   * never does, and nor does code that was here before, so that machines settle during a rolling
-   * upgrade.
+   * Returns whether this installation's built-in job should take the place of {@code old}, which is
+   * this deployment or an earlier one. An older release never does, and nor does code that was here
+   * before, so that machines settle during a rolling upgrade.
    */
-  boolean isUpgradedBy(Candidate job) {
-    Optional<Version> deployed = releaseOf(jars.stream().map(StoredJar::at).toList());
+  boolean isUpgrade(Deployment old, Candidate job) {
+    Optional<ModuleDescriptor.Version> deployed =
+        releaseOf(old.jars.stream().map(StoredJar::at).toList());
     boolean older =
         deployed
-            .flatMap(old -> releaseOf(job.jars()).filter(now -> now.compareTo(old) < 0))
+            .flatMap(then -> releaseOf(job.jars()).filter(now -> now.compareTo(then) < 0))
             .isPresent();
     return !older && !codes.contains(job.code());
   }
@@ -158,38 +179,47 @@ record Deployment(
   /** Throws if {@code graph} would read or write an input's records in another format. */
   void checkInputsOf(Graph graph) {
     for (Input<?> input : graph.inputs()) {
-      String format = InputFormat.of(input);
-      if (!format.equals(inputs.get(input.name()))) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            """
-            In this process %s declares its input '%s' as %s, but it was deployed with %s. \
-            Nothing was accepted or published. Give this process the settings that define() read \
-            when the job was deployed, or deploy it again."""
-                .formatted(
-                    className,
-                    input.name(),
-                    format,
-                    inputs.getOrDefault(input.name(), "no such input")));
-      }
+      String name = input.name();
+      checkSame(name, "as", InputFormat.of(input), inputs.getOrDefault(name, "no such input"));
+      String marker = input.deleteMarker();
+      checkSame(name, "with the delete marker", marker, deleteMarkers.getOrDefault(name, marker));
+    }
+  }
+
+  private void checkSame(String input, String how, String declared, String deployed) {
+    if (!declared.equals(deployed)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          In this process %s declares its input '%s' %s %s, but it was deployed with %s. \
+          Nothing was accepted or published. Give this process the settings that define() read \
+          when the job was deployed, or deploy it again."""
+              .formatted(className, input, how, declared, deployed));
     }
   }
 
   private static Deployment after(
-      Optional<Deployment> last, Map<String, String> keptInputs, Store store, Candidate job) {
-    Map<String, String> inputs = new TreeMap<>(keptInputs);
-    job.graph().inputs().forEach(input -> inputs.put(input.name(), InputFormat.of(input)));
+      Optional<Deployment> last, boolean mayHaveRecords, Version head, Store store, Candidate job) {
+    Optional<Deployment> kept = last.filter(it -> mayHaveRecords);
+    Map<String, String> inputs = new TreeMap<>(kept.map(Deployment::inputs).orElse(Map.of()));
+    Map<String, String> markers =
+        new TreeMap<>(kept.map(Deployment::deleteMarkers).orElse(Map.of()));
+    for (Input<?> input : job.graph().inputs()) {
+      inputs.put(input.name(), InputFormat.of(input));
+      markers.put(input.name(), input.deleteMarker());
+    }
     return new Deployment(
         job.origin(),
         System.currentTimeMillis(),
         job.className(),
         job.copyTo(store.storage(), last.map(Deployment::jars).orElse(List.of())),
         inputs,
+        markers,
         Stream.concat(Stream.of(job.code()), last.stream().flatMap(old -> old.codes.stream()))
             .distinct()
             .limit(REMEMBERED_CODES)
             .toList(),
-        Rollout.after(last, store.head()));
+        Rollout.after(last, head));
   }
 
   /** Returns the earlier deployment whose code made the newest version, if there is one. */
@@ -201,17 +231,18 @@ record Deployment(
     return rollout.earlier().stream().filter(it -> it.hasCodeOf(maker)).findFirst();
   }
 
-  private boolean hasCodeOf(String identity) {
+  /** Returns whether its jars and parameters are those in a job's identity. It loads no job. */
+  boolean hasCodeOf(String identity) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     String own = Identity.of(className, stored, origin.parameters(), PlanFingerprint.NONE);
     return Identity.withoutPlan(own).equals(Identity.withoutPlan(identity));
   }
 
-  private static Optional<Version> releaseOf(Collection<StoredJar> jars) {
+  private static Optional<ModuleDescriptor.Version> releaseOf(Collection<StoredJar> jars) {
     return jars.stream()
         .map(jar -> OUR_JAR.matcher(jar.name()))
         .filter(Matcher::matches)
-        .map(name -> Version.parse(name.group(1)))
+        .map(name -> ModuleDescriptor.Version.parse(name.group(1)))
         .findFirst();
   }
 

@@ -2,6 +2,8 @@ package dev.deltaforge.engine.job;
 
 import dev.deltaforge.engine.job.DeploymentReport.Failure;
 import dev.deltaforge.engine.job.DeploymentReport.Phase;
+import dev.deltaforge.engine.schema.Retirement;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -9,7 +11,9 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -62,23 +66,29 @@ public record Deployments(Store store) {
   }
 
   /**
-   * Returns {@code job} with the inputs that it lacks for these batches. Each is borrowed from the
-   * latest deployment that declares it, if the store remembers one.
+   * Returns {@code job} with the inputs that it lacks for these batches. They are borrowed as the
+   * store has recorded them, so no code of the job that declared them is loaded or run.
    */
   public JobCode ableToKeep(JobCode job, List<Batch> batches) {
-    JobCode able = job;
-    for (String input : batches.stream().map(Batch::input).distinct().toList()) {
-      if (!job.hasInput(input)) {
-        Optional<JobCode> lender = lenderOf(input);
-        able = lender.isPresent() ? able.borrowing(lender.get(), input) : able;
-      }
+    List<String> lacking =
+        batches.stream().map(Batch::input).distinct().filter(it -> !job.hasInput(it)).toList();
+    if (lacking.isEmpty()) {
+      return job;
     }
-    return able;
+    Map<String, String> formats = Deployment.of(store).map(Deployment::inputs).orElse(Map.of());
+    Schemas schemas = Schemas.in(store);
+    return job.borrowing(
+        lacking.stream()
+            .filter(formats::containsKey)
+            .map(input -> schemas.layoutOf(input, formats.get(input)))
+            .toList());
   }
 
-  /** Returns whether {@link #toBuild} may have something. Cheap enough to poll. */
+  /** Returns whether {@link #toBuild} may have something to do. Cheap enough to poll. */
   public boolean seemsToBuild() {
-    return Deployment.peek(store).filter(it -> phaseOf(it) == Phase.BUILDING).isPresent();
+    Optional<Deployment> newest = Deployment.peek(store);
+    newest.ifPresent(this::unloadRetired);
+    return newest.filter(it -> phaseOf(it) == Phase.BUILDING || isLiveAfterAll(it)).isPresent();
   }
 
   /**
@@ -136,7 +146,9 @@ public record Deployments(Store store) {
 
   /** As {@link #underWay()}, given the newest version. Cheap enough to poll, and so it may lag. */
   public Optional<DeploymentReport> peekUnderWay(Version head) {
-    return Deployment.peek(store)
+    Optional<Deployment> peeked = Deployment.peek(store);
+    peeked.ifPresent(this::unloadRetired);
+    return peeked
         .map(newest -> reports(newest, head).get(0))
         .filter(it -> it.state() != Phase.LIVE);
   }
@@ -151,12 +163,32 @@ public record Deployments(Store store) {
     return phaseOf(newest) == Phase.FAILED ? live(newest).orElse(newest) : newest;
   }
 
-  private Optional<JobCode> lenderOf(String input) {
-    return Deployment.of(store).stream()
-        .flatMap(newest -> newest.andEarlier().stream())
-        .map(it -> tryLoad(it).map(Loaded::job).filter(job -> job.hasInput(input)))
-        .flatMap(Optional::stream)
-        .findFirst();
+  /** Lets go of every job that is neither live nor being built. */
+  void unloadRetired(Deployment newest) {
+    LoadedJobs.keepOnly(
+        store,
+        newest.andEarlier().stream()
+            .filter(it -> phaseOf(it) == Phase.LIVE || phaseOf(it) == Phase.BUILDING)
+            .map(Deployment::key)
+            .toList());
+  }
+
+  /** Returns the job that goes on if no deployment is built, unless it cannot be loaded. */
+  Optional<JobCode> liveJob(Deployment newest) {
+    Optional<Deployment> live = live(newest);
+    return phaseOf(newest) == Phase.LIVE
+        ? jobOf(newest)
+        : makerOfHead(newest).map(Loaded::job).or(() -> live.flatMap(this::jobOf));
+  }
+
+  Optional<JobCode> jobOf(Deployment deployment) {
+    return tryLoad(deployment).map(Loaded::job);
+  }
+
+  /** Returns whether it was cancelled just as it was published, which is yet to be recorded. */
+  private boolean isLiveAfterAll(Deployment newest) {
+    return phaseOf(newest) == Phase.FAILED
+        && store.version(store.peekHead()).job().equals(newest.rollout().job());
   }
 
   private Build buildOf(Deployment newest) {
@@ -191,7 +223,9 @@ public record Deployments(Store store) {
   private Optional<Loaded> makerOfHead(Deployment newest) {
     String job = store.version(store.peekHead()).job();
     Stream<Deployment> later =
-        newest.andEarlier().stream().takeWhile(it -> phaseOf(it) != Phase.LIVE);
+        newest.andEarlier().stream()
+            .takeWhile(it -> phaseOf(it) != Phase.LIVE)
+            .filter(it -> it.hasCodeOf(job));
     return Stream.concat(live(newest).stream(), later)
         .map(this::tryLoad)
         .filter(loaded -> loaded.isPresent() && loaded.get().job().identity().equals(job))
@@ -215,11 +249,29 @@ public record Deployments(Store store) {
     Optional<Deployment> newest;
     do {
       newest = Deployment.of(store);
+      newest.ifPresent(this::unloadRetired);
     } while (newest.isPresent() && !commit(newest.get(), change.apply(newest.get())));
   }
 
+  /** A deployment that ends takes its unused schema versions with it, in the same commit. */
   private boolean commit(Deployment before, Deployment after) {
-    return after.equals(before) || before.replaceWith(store, after);
+    Optional<byte[]> seen = store.knownSchemas();
+    boolean hasEnded = phaseOf(before) != Phase.LIVE && phaseOf(after) != Phase.BUILDING;
+    Optional<byte[]> schemas =
+        hasEnded && Schemas.anyChanged(seen) ? schemasAfterEndOf(after, seen) : seen;
+    boolean isSame = after.equals(before) && Arrays.equals(seen.orElse(null), schemas.orElse(null));
+    if (!isSame && !before.replaceWith(store, seen, after, schemas)) {
+      return false;
+    }
+    unloadRetired(after);
+    return true;
+  }
+
+  private Optional<byte[]> schemasAfterEndOf(Deployment newest, Optional<byte[]> seen) {
+    boolean hasFailed = phaseOf(newest) == Phase.FAILED;
+    return liveJob(newest)
+        .map(live -> new Retirement(store, false).leaving(live.graph(), hasFailed, seen))
+        .orElse(seen);
   }
 
   private static List<DeploymentReport> reports(Deployment newest, Version head) {

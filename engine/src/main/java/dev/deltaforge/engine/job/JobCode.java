@@ -3,11 +3,11 @@ package dev.deltaforge.engine.job;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.Names;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +20,6 @@ import java.util.Optional;
  * @param className what another process loads to get the same job
  * @param jars the paths, within the store, of the jars that it loads that class from
  * @param parameters what its {@code define} was given
- * @param borrowed the inputs of {@code graph} that the job itself does not declare
  */
 public record JobCode(
     String identity,
@@ -28,19 +27,7 @@ public record JobCode(
     String className,
     List<String> jars,
     PlanFingerprint plan,
-    Map<String, String> parameters,
-    List<BorrowedInput> borrowed) {
-  /** Makes a job that borrows no input. */
-  public JobCode(
-      String identity,
-      Graph graph,
-      String className,
-      List<String> jars,
-      PlanFingerprint plan,
-      Map<String, String> parameters) {
-    this(identity, graph, className, jars, plan, parameters, List.of());
-  }
-
+    Map<String, String> parameters) {
   /** Makes a job whose identity the caller vouches for. */
   public JobCode(String identity, Graph graph, String className, List<String> jars) {
     this(identity, graph, className, jars, PlanFingerprint.NONE, Map.of());
@@ -62,22 +49,14 @@ public record JobCode(
         parameters);
   }
 
-  /** Returns whether its graph has an input with this name. */
+  /** Returns whether it declares an input with this name. */
   public boolean hasInput(String name) {
     return graph.inputs().stream().anyMatch(input -> input.name().equals(name));
   }
 
-  /** Returns whether this input of its graph is another job's. */
-  public boolean borrows(Input<?> input) {
-    return borrowed.stream().anyMatch(it -> it.name().equals(input.name()));
-  }
-
-  /** Returns the same job, which also keeps the records of one of the lender's inputs. */
-  JobCode borrowing(JobCode lender, String input) {
-    List<BorrowedInput> all = new ArrayList<>(borrowed);
-    all.add(new BorrowedInput(JobName.of(lender), input));
-    Graph wider = BorrowedInput.addTo(graph, lender.input(Optional.of(input)));
-    return new JobCode(identity, wider, className, jars, plan, parameters, List.copyOf(all));
+  /** Returns the same job, which also keeps the records of these inputs of other jobs. */
+  JobCode borrowing(List<InputLayout> inputs) {
+    return new JobCode(identity, graph.borrowing(inputs), className, jars, plan, parameters);
   }
 
   /** Returns the input with this name, which may be left out if the job has only one. */

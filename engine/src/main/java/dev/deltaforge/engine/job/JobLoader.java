@@ -47,8 +47,18 @@ final class JobLoader extends ClassLoader implements JobClasses {
   private volatile String jobClass;
   private volatile Map<String, String> parameters;
 
+  /**
+   * Whatever uses its classes keeps the job from being unloaded, and so from being loaded twice.
+   */
+  @SuppressWarnings("UnusedVariable")
+  private volatile JobCode job;
+
   JobLoader() {
     super("job", getPlatformClassLoader());
+  }
+
+  void hold(JobCode loaded) {
+    job = loaded;
   }
 
   /** Returns a loader of the same jars that has loaded nothing yet. */

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.FileSystem;
@@ -12,6 +13,8 @@ import java.util.Map;
  * What an executor needs to load the driver's job from the store.
  *
  * @param steps the hashes of the driver's steps, by which an executor says where its plan differs
+ * @param heldByDriver the identities of the jobs that are live or being built. An executor unloads
+ *     any other
  */
 public record JobName(
     String identity,
@@ -19,7 +22,8 @@ public record JobName(
     List<String> jars,
     Map<String, String> parameters,
     List<Long> steps,
-    List<BorrowedInput> borrowed)
+    List<InputLayout> borrowed,
+    List<String> heldByDriver)
     implements Serializable {
   public static JobName of(JobCode job) {
     return new JobName(
@@ -28,18 +32,21 @@ public record JobName(
         List.copyOf(job.jars()),
         Map.copyOf(job.parameters()),
         job.plan().hashes(),
-        job.borrowed());
+        job.graph().borrowed(),
+        LoadedJobs.identities());
   }
 
   /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
   public Graph load(FileSystem files) {
-    Graph graph =
-        Jobs.cached(identity, () -> checked(Jobs.define(files, className, jars, parameters)))
-            .graph();
-    for (BorrowedInput input : borrowed) {
-      graph = BorrowedInput.addTo(graph, input.load(files));
-    }
-    return graph;
+    return LoadedJobs.named(
+            identity, heldByDriver, () -> checked(Jobs.define(files, className, jars, parameters)))
+        .graph()
+        .borrowing(borrowed);
+  }
+
+  /** As {@link #load}, but spares the driver's own process a second copy of the job. */
+  public Graph findOrLoad(FileSystem files) {
+    return LoadedJobs.find(identity).map(JobCode::graph).orElseGet(() -> load(files));
   }
 
   private JobCode checked(JobCode job) {

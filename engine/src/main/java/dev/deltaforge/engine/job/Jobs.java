@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.graph.Graph;
-import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.job.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -10,16 +10,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deploys and loads jobs. Thread-safe. */
 public final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
-  private static final int CACHED_JOBS = 8;
-  private static final Map<String, JobCode> LOADED = new ConcurrentHashMap<>();
 
   private Jobs() {}
 
@@ -66,7 +62,9 @@ public final class Jobs {
    * failed, the live one. It only reads the store.
    */
   public static JobCode current(Store store) {
-    return load(store, Deployments.accepting(deployed(store)));
+    Deployment newest = deployed(store);
+    new Deployments(store).unloadRetired(newest);
+    return load(store, Deployments.accepting(newest));
   }
 
   /**
@@ -90,11 +88,16 @@ public final class Jobs {
   /**
    * Deploys this installation's version of a built-in job, if DeltaForge has been upgraded. Only a
    * process that is about to publish versions calls this. A user's own job is left as it is, with a
-   * warning if its jars have been rebuilt. A failure does not stop a store that has a good job.
+   * warning if its jars have been rebuilt. A failure does not stop a store that has a good job. A
+   * deployment that has failed or was cancelled is passed over for the live one.
    */
   public static void followUpgrade(Store store) {
     try {
-      Deployment deployed = deployed(store);
+      if (deployed(store).rollout().phase() == Phase.FAILED) {
+        new Deployments(store).settle(); // It may have been cancelled just as it went live.
+      }
+      Deployment newest = deployed(store);
+      Deployment deployed = Deployments.accepting(newest);
       if (!deployed.differsFromOrigin()) {
         return;
       } else if (!deployed.origin().isBuiltIn()) {
@@ -104,7 +107,7 @@ public final class Jobs {
         return;
       }
       Candidate installed = new Candidate(deployed.origin());
-      if (deployed.isUpgradedBy(installed) && deployed.replaceWith(store, installed)) {
+      if (newest.isUpgrade(deployed, installed) && newest.replaceWith(store, installed)) {
         LOG.info("DeltaForge was upgraded, and its {} is now deployed.", installed.className());
       }
     } catch (DeltaForgeException e) {
@@ -120,33 +123,17 @@ public final class Jobs {
     stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
     Graph graph = loader.graphOf(className, parameters);
     PlanFingerprint plan = PlanFingerprint.of(graph, className);
-    return new JobCode(
-        Identity.of(className, stored, parameters, plan), graph, className, jars, plan, parameters);
+    String identity = Identity.of(className, stored, parameters, plan);
+    JobCode job = new JobCode(identity, graph, className, jars, plan, parameters);
+    loader.hold(job);
+    return job;
   }
 
-  static JobCode cached(String key, Supplier<JobCode> load) {
-    if (LOADED.size() > CACHED_JOBS && !LOADED.containsKey(key)) {
-      LOADED.clear();
-    }
-    JobCode known = LOADED.get(key);
-    if (known != null && JobClasses.areTainted(known.graph().loader())) {
-      LOADED.remove(key, known);
-    }
-    return LOADED.computeIfAbsent(key, absent -> load.get());
-  }
-
-  /**
-   * Each deployment is defined anew, even of the same jars, since its settings may have changed.
-   */
   static JobCode load(Store store, Deployment deployed) {
     Map<String, String> parameters = deployed.origin().parameters();
-    return cached(
-        deployed.deployedAtMillis()
-            + " "
-            + deployed.className()
-            + " "
-            + deployed.jars()
-            + parameters,
+    return LoadedJobs.deployed(
+        store,
+        deployed.key(),
         () -> {
           JobCode job = define(store.storage(), deployed.className(), deployed.jars(), parameters);
           deployed.checkInputsOf(job.graph());

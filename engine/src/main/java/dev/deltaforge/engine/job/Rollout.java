@@ -29,7 +29,7 @@ record Rollout(long number, Phase phase, String job, Failure failure, List<Deplo
     if (last.isEmpty()) {
       return FIRST;
     }
-    boolean waits = head.inputVersion() > 0;
+    boolean waits = waitsForBuild(head);
     List<Deployment> earlier = new ArrayList<>();
     for (Deployment old : last.get().andEarlier()) {
       Rollout was = old.rollout();
@@ -43,6 +43,10 @@ record Rollout(long number, Phase phase, String job, Failure failure, List<Deplo
     earlier.replaceAll(Deployment::asEarlier);
     long number = last.get().rollout().number + 1;
     return new Rollout(number, waits ? Phase.BUILDING : Phase.LIVE, null, null, earlier);
+  }
+
+  static boolean waitsForBuild(Version head) {
+    return head.inputVersion() > 0;
   }
 
   Rollout in(Phase next) {

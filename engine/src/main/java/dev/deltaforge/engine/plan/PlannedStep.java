@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.plan;
 
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.state.Sets;
 import java.util.Collections;
@@ -10,7 +11,8 @@ import java.util.List;
  * The operators that carry out one of a job's declarations, such as a join and its helpers for hot
  * keys. Their state belongs together, so a changed job keeps or rebuilds it as a whole.
  *
- * @param declaration an {@code Input}, a {@code Graph.Table}, or a {@code Node} that saves state
+ * @param declaration an {@code Input}, a borrowed {@code InputLayout}, a {@code Graph.Table}, or a
+ *     {@code Node} that saves state
  */
 public record PlannedStep(Object declaration, List<Plan.Station> stations) {
   /** Returns the operator that the others help, and after which they are named. */
@@ -24,7 +26,11 @@ public record PlannedStep(Object declaration, List<Plan.Station> stations) {
   }
 
   public boolean isInput() {
-    return declaration instanceof Input;
+    return declaration instanceof Input || isBorrowed();
+  }
+
+  public boolean isBorrowed() {
+    return declaration instanceof InputLayout;
   }
 
   public boolean has(int channel) {
@@ -41,6 +47,8 @@ public record PlannedStep(Object declaration, List<Plan.Station> stations) {
   public boolean owns(String set) {
     if (declaration instanceof Input<?> input) {
       return set.equals(Sets.fingerprints(input.name()));
+    } else if (declaration instanceof InputLayout borrowed) {
+      return set.equals(Sets.fingerprints(borrowed.name()));
     }
     return stations.stream()
         .anyMatch(station -> (set + "/").startsWith(station.operator().set() + "/"));

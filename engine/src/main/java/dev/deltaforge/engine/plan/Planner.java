@@ -3,6 +3,7 @@ package dev.deltaforge.engine.plan;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
 import dev.deltaforge.api.input.Input;
@@ -35,6 +36,7 @@ final class Planner implements Upstream {
 
   Plan plan(Graph graph) {
     graph.inputs().forEach(input -> stations.declare(input, () -> input(input)));
+    graph.borrowed().forEach(it -> stations.declare(it, () -> input(it, Optional.empty())));
     graph.tables().stream()
         .filter(table -> table.rows() instanceof Node.Totals<?, ?, ?> of && of.keyFields() > 0)
         .forEach(table -> publishedTotals.putIfAbsent(table.rows(), table));
@@ -43,10 +45,14 @@ final class Planner implements Upstream {
   }
 
   private <T extends Record> void input(Input<T> input) {
+    input(InputLayout.of(input), Optional.of(Codec.of(input.type())));
+  }
+
+  private <T> void input(InputLayout input, Optional<Codec<T>> codec) {
     String name = input.name();
     Shape key = input.keyShape();
     Flow<T> records = new Flow<>();
-    int mapper = stations.add(new Mapper<>(input, key, Codec.of(input.type()), records), records);
+    int mapper = stations.add(new Mapper<>(input, key, codec, records), records);
     int quarantine = stations.add(new QuarantineWriter(name));
     int fetch = stations.add(new Fetch(input, key, mapper, quarantine), mapper, quarantine);
     int sieve =

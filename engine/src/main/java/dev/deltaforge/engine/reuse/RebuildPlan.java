@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.reuse;
 
 import dev.deltaforge.api.graph.Node;
-import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.plan.Plan;
@@ -49,10 +48,7 @@ public final class RebuildPlan {
         .forEach(it -> saved.put(it.signature().name(), it));
     List<StepSignature> own = Signatures.of(job);
     // A borrowed input has no signature, so its state is never kept and never recorded.
-    List<PlannedStep> declared =
-        plan.steps().stream()
-            .filter(step -> !(step.declaration() instanceof Input<?> input && job.borrows(input)))
-            .toList();
+    List<PlannedStep> declared = plan.steps().stream().filter(step -> !step.isBorrowed()).toList();
     for (int i = 0; i < own.size(); i++) {
       signatures.put(declared.get(i), own.get(i));
     }

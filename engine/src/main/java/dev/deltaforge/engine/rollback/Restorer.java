@@ -1,6 +1,6 @@
 package dev.deltaforge.engine.rollback;
 
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.RunReport;
@@ -114,7 +114,7 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
   private void dropFingerprintsOfUndeclaredInputs(State state, StateEdit edit) {
     Set<String> unused = new HashSet<>(state.sets().keySet());
     unused.removeIf(set -> !Sets.isFingerprints(set));
-    job.graph().inputs().forEach(input -> unused.remove(Sets.fingerprints(input.name())));
+    job.graph().storedInputs().forEach(input -> unused.remove(Sets.fingerprints(input.name())));
     unused.forEach(set -> edit.remove(set, state.segments(set)));
   }
 
@@ -135,8 +135,8 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
    * the pointers of that state, which may not be those that were published.
    */
   private List<SetDifference> differences(State from, State compacted, State to) {
-    Map<String, Input<?>> declared = new HashMap<>();
-    job.graph().inputs().forEach(input -> declared.put(Sets.records(input.name()), input));
+    Map<String, InputLayout> declared = new HashMap<>();
+    job.graph().storedInputs().forEach(input -> declared.put(Sets.records(input.name()), input));
     return Stream.concat(from.sets().keySet().stream(), to.sets().keySet().stream())
         .filter(Sets::isInput)
         .distinct()

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.rollback;
 
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.blob.BlobUsage;
 import dev.deltaforge.store.model.State;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 record SetDifference(
     String set, String input, Shape key, List<Segment> from, List<Segment> to, List<BlobFile> blobs)
     implements Serializable {
-  static SetDifference of(String set, Input<?> input, State from, State to) {
+  static SetDifference of(String set, InputLayout input, State from, State to) {
     return new SetDifference(
         set,
         input == null ? null : input.name(),

@@ -28,7 +28,7 @@ public record Choice(Mode mode, String reason, boolean jobChanged) {
       return new Choice(Mode.NONE, "no batch is pending");
     } else if (head.number() == 0) {
       return full("this is the first version");
-    } else if (!job.borrowed().isEmpty()) {
+    } else if (!job.graph().borrowed().isEmpty()) {
       // Runs that did not borrow the input have not kept its fingerprints up to date.
       return new Choice(wish, "batches are pending for another job's input", true);
     } else if (wish == Mode.INCREMENTAL) {

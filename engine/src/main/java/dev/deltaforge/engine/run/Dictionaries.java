@@ -2,7 +2,7 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.schema.Schemas;
@@ -43,9 +43,13 @@ public record Dictionaries(
 
   /** Returns the destination with dictionaries. A new one is written to its folder for input. */
   public Destination addTo(
-      Destination destination, List<Input<?>> inputs, State state, Pending pending, Choice choice) {
+      Destination destination,
+      List<InputLayout> inputs,
+      State state,
+      Pending pending,
+      Choice choice) {
     Map<String, BlobDictionary> found = new HashMap<>();
-    for (Input<?> input : inputs) {
+    for (InputLayout input : inputs) {
       String set = Sets.records(input.name());
       List<Part> parts = pending.parts().getOrDefault(input.name(), List.of());
       // A full run also moves large bodies that are still inline.
@@ -94,13 +98,13 @@ public record Dictionaries(
 
   /** The bodies that would use a dictionary, among the first records of an input. */
   private final class Samples {
-    private final Input<?> input;
+    private final InputLayout input;
     private final List<byte[]> bodies = new ArrayList<>();
     private final RowReader in = new RowReader();
     private long seenBytes;
     private long takenBytes;
 
-    Samples(Input<?> input) {
+    Samples(InputLayout input) {
       this.input = input;
     }
 

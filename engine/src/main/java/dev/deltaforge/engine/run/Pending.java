@@ -68,7 +68,7 @@ public record Pending(
   /** Refuses a job that would count lines as done without a place to keep them. */
   void checkDeclaredIn(Graph graph) {
     Set<String> strays = new TreeSet<>(parts.keySet());
-    graph.inputs().forEach(input -> strays.remove(input.name()));
+    graph.storedInputs().forEach(input -> strays.remove(input.name()));
     if (!strays.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

@@ -83,7 +83,7 @@ record Rebuild(Run run, Destination destination) {
   }
 
   private boolean wouldMapMuchTwice(RebuildPlan plan, State base, Pending pending) {
-    return plan.steps(Action.REMAP).size() == run.job().graph().inputs().size()
+    return plan.steps(Action.REMAP).size() == run.job().graph().storedInputs().size()
         && pending.bytes() > LARGE_SHARE * Costs.inputBytesIn(base);
   }
 
@@ -104,14 +104,14 @@ record Rebuild(Run run, Destination destination) {
             Map.of(),
             destination,
             base,
-            run.schemas().get(),
+            run.schemasFor(base, none),
             run.salt(),
             true);
     CallingStage calls = new CallingStage(plan.plan(), runner.slots(), run.newAnswers());
     try (Stages stages =
         new Stages(tasks, runner.open(run.job(), lanes.count()), run.tracker(), calls)) {
       Outcome outcome = stages.rebuild(replays, keptOf(base, plan), choice);
-      if (remapped == run.job().graph().inputs().size()) {
+      if (remapped == run.job().graph().storedInputs().size()) {
         costs = costs.remapped(outcome.tally().mapped().fresh());
       }
       return withSteps(plan, outcome, costs.savedIn(outcome.state()));

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
@@ -73,7 +74,7 @@ public record Run(
             pending.byLane(runner, lanes, base),
             destination,
             base,
-            schemas.get(),
+            schemasFor(base, pending),
             salt,
             wish.isFull());
     Choice choice = wish;
@@ -98,6 +99,17 @@ public record Run(
       givenUp = stages.givenUp();
     }
     return compute(base, pending, choice, destination, wider.get()).after(givenUp);
+  }
+
+  Schemas schemasFor(State base, Pending pending) {
+    Schemas now = schemas.get();
+    for (InputLayout input : job.graph().storedInputs()) {
+      if (pending.parts().containsKey(input.name())
+          || !base.segments(Sets.records(input.name())).isEmpty()) {
+        now.checkKeyOf(input);
+      }
+    }
+    return now;
   }
 
   /** Estimates what the maps will read, if the changed lines are as long as the average line. */

@@ -28,8 +28,12 @@ public record BatchSchema(Store store, String job, Input<?> input) {
     }
     return Schemas.update(
             store,
-            now ->
-                now.of(input).equals(schema) ? now.with(input.name(), schema.afterSwitch()) : now)
+            now -> {
+              InputSchema saved = now.of(input);
+              boolean isSame =
+                  saved.number() == schema.number() && saved.deployed().equals(schema.deployed());
+              return isSame ? now.with(input.name(), saved.afterSwitch()) : now;
+            })
         .of(input);
   }
 

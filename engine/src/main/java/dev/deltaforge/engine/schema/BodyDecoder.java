@@ -5,6 +5,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import java.util.Arrays;
 
 /** Reads stored bodies of any schema version as the fields of one record type. For one thread. */
 public final class BodyDecoder {
@@ -21,7 +22,8 @@ public final class BodyDecoder {
     this.schema = schema;
     this.wanted = wanted;
     tag = new VersionTag(schema);
-    converters = schema.versions().stream().map(this::converterFrom).toArray(Converter[]::new);
+    converters = new Converter[schema.number() + 1];
+    Arrays.setAll(converters, this::converterFrom);
   }
 
   /** Appends the fields of the body that starts at {@code start}, and whatever follows them. */
@@ -45,8 +47,11 @@ public final class BodyDecoder {
     }
   }
 
-  private Converter converterFrom(Shape.Struct stored) {
-    Shape from = schema.bodyOf(stored);
+  private Converter converterFrom(int version) {
+    if (!schema.has(version) || wanted.fields().size() < schema.keyFields()) {
+      return (source, in, out) -> false;
+    }
+    Shape from = schema.bodyOf(schema.version(version));
     Shape to = schema.bodyOf(wanted);
     return from.equals(to) ? null : Converter.between(from, to, Converter.ExtraFields.DROP);
   }

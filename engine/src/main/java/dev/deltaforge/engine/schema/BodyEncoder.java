@@ -13,6 +13,8 @@ import java.util.Arrays;
  * if it was there.
  */
 public final class BodyEncoder {
+  private static final Converter RETIRED = (source, in, out) -> false;
+
   private final InputSchema schema;
   private final VersionTag tag;
   private final Converter[] toOlder;
@@ -27,8 +29,10 @@ public final class BodyEncoder {
     Arrays.setAll(
         toOlder,
         i ->
-            Converter.between(
-                body, schema.bodyOf(schema.version(i)), Converter.ExtraFields.REFUSE));
+            schema.has(i)
+                ? Converter.between(
+                    body, schema.bodyOf(schema.version(i)), Converter.ExtraFields.REFUSE)
+                : RETIRED);
   }
 
   public InputSchema schema() {

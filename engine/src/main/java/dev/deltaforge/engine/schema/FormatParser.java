@@ -23,7 +23,7 @@ final class FormatParser {
     Shape.Struct record = (Shape.Struct) parser.shape();
     for (int keyFields = 1; keyFields <= record.fields().size(); keyFields++) {
       if (InputFormat.of(record, keyFields).equals(format)) {
-        return new InputSchema(List.of(record), keyFields, record);
+        return InputSchema.of(record, keyFields);
       }
     }
     throw parser.unreadable();

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -7,25 +8,57 @@ import dev.deltaforge.store.error.ErrorCode;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The schema versions of one input. Their keys are all encoded alike, so a record's partition and
  * its place in the sort order never change.
  *
- * @param versions every schema that its records may have, oldest first. The last is for new batches
- * @param deployed the schema that the last deployed job declares
+ * @param versions every schema that it has had, by number. The last that is not retired is for new
+ *     batches
+ * @param deployed the schema that the last deployed job declares, or the live job once that one's
+ *     versions are retired
+ * @param usage which versions are retired, and which may still be
+ * @param deleteMarker that of its versions, if a deployment may have given it a new one; else null
  */
-public record InputSchema(List<Shape.Struct> versions, int keyFields, Shape.Struct deployed)
+public record InputSchema(
+    List<Shape.Struct> versions,
+    int keyFields,
+    Shape.Struct deployed,
+    Usage usage,
+    @JsonInclude(JsonInclude.Include.NON_NULL) String deleteMarker)
     implements Serializable {
+  public InputSchema {
+    usage = Objects.requireNonNullElse(usage, Usage.OF_FIRST_VERSION);
+  }
+
   /** Returns the schema of an input that has never changed. */
   public static InputSchema of(Input<?> input) {
-    return new InputSchema(List.of(input.shape()), input.keyFields(), input.shape());
+    return of(input.shape(), input.keyFields());
+  }
+
+  static InputSchema of(Shape.Struct shape, int keyFields) {
+    return new InputSchema(List.of(shape), keyFields, shape, Usage.OF_FIRST_VERSION, null);
+  }
+
+  /** Returns the schema of an input that a deployment adds, and that so has no batch yet. */
+  static InputSchema ofNew(Input<?> input) {
+    Shape.Struct shape = input.shape();
+    return new InputSchema(
+        List.of(shape), input.keyFields(), shape, Usage.NONE, input.deleteMarker());
   }
 
   /** Returns the number of the version for new batches. The first is 0. */
   public int number() {
-    return versions.size() - 1;
+    return lastBefore(versions.size());
+  }
+
+  /** Returns whether records may have this version. */
+  public boolean has(int version) {
+    return version < versions.size() && !usage.retired().contains(version);
   }
 
   /** Returns the fields that new batches keep. */
@@ -50,7 +83,8 @@ public record InputSchema(List<Shape.Struct> versions, int keyFields, Shape.Stru
   /** Returns the schema as it was while this version was the one for new batches. */
   public InputSchema asOf(int version) {
     Shape.Struct then = version(version);
-    return new InputSchema(List.copyOf(versions.subList(0, version + 1)), keyFields, then);
+    List<Shape.Struct> known = List.copyOf(versions.subList(0, version + 1));
+    return new InputSchema(known, keyFields, then, usage, deleteMarker);
   }
 
   /** Returns whether lines that were parsed in this version have all that is kept now. */
@@ -64,11 +98,11 @@ public record InputSchema(List<Shape.Struct> versions, int keyFields, Shape.Stru
   }
 
   Shape.Struct version(int version) {
-    if (version > number()) {
+    if (!has(version)) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
-          "A record has schema version %d, but this process knows only those up to %d. Try again."
-              .formatted(version, number()));
+          "A record has schema version %d, which this process does not know. Try again."
+              .formatted(version));
     }
     return versions.get(version);
   }
@@ -80,7 +114,9 @@ public record InputSchema(List<Shape.Struct> versions, int keyFields, Shape.Stru
 
   /** Says why a job that declares this input could not read all versions, if it could not. */
   Optional<String> problemWith(Input<?> input) {
-    return versions.stream()
+    return IntStream.range(0, versions.size())
+        .filter(this::has)
+        .mapToObj(versions::get)
         .flatMap(
             kept ->
                 Evolution.keyProblem(kept.first(keyFields), input.keyShape())
@@ -99,11 +135,58 @@ public record InputSchema(List<Shape.Struct> versions, int keyFields, Shape.Stru
     return then(deployed, deployed);
   }
 
+  /**
+   * Retires the newest versions that no batch was written in, and that the live job can do without.
+   * Only the newest can go, since a batch stores each record in the oldest version that can hold
+   * it.
+   */
+  InputSchema retiringUnwritten(Shape.Struct live) {
+    int previous = lastBefore(number());
+    boolean isSpare =
+        number() > usage.written()
+            && previous >= 0
+            && !current().equals(live)
+            && Evolution.hasAllFields(versions.get(previous), live);
+    return isSpare ? retiringCurrent(live).retiringUnwritten(live) : this;
+  }
+
+  /** As {@link #retiringUnwritten}, if no live job reads the input. It may leave no version. */
+  InputSchema retiringAllUnwritten() {
+    if (number() <= usage.written()) {
+      return this;
+    }
+    int previous = lastBefore(number());
+    return retiringCurrent(previous < 0 ? deployed : versions.get(previous)).retiringAllUnwritten();
+  }
+
+  /** Starts again with the next number, once all versions are retired. */
+  InputSchema restartedAs(Input<?> input) {
+    List<Shape.Struct> all = Stream.concat(versions.stream(), Stream.of(input.shape())).toList();
+    return new InputSchema(all, input.keyFields(), input.shape(), usage, input.deleteMarker());
+  }
+
+  InputSchema with(Usage other) {
+    return new InputSchema(versions, keyFields, deployed, other, deleteMarker);
+  }
+
+  private InputSchema retiringCurrent(Shape.Struct declared) {
+    return new InputSchema(versions, keyFields, declared, usage.retiring(number()), deleteMarker);
+  }
+
+  /** Returns the last version before this one that is not retired, or -1. */
+  private int lastBefore(int version) {
+    int last = version - 1;
+    while (last >= 0 && !has(last)) {
+      last--;
+    }
+    return last;
+  }
+
   private InputSchema then(Shape.Struct next, Shape.Struct declared) {
     List<Shape.Struct> all = new ArrayList<>(versions);
     if (!next.equals(current())) {
       all.add(next);
     }
-    return new InputSchema(List.copyOf(all), keyFields, declared);
+    return new InputSchema(List.copyOf(all), keyFields, declared, usage, deleteMarker);
   }
 }

@@ -4,18 +4,34 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
-import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * What deploying a job does to the schemas of a store's inputs. From then on, batches keep the
  * fields of both the new job and those before it, until {@link BatchSchema} finds that the new one
- * has published a version. If it never does, they keep both until a later job has.
- *
- * @param formats the {@link InputFormat} in which each input was last deployed
- * @param lastIsLive whether the job that was last deployed has made the newest version
+ * has published a version. The versions of earlier deployments that no batch was written in are
+ * {@linkplain Retirement retired} first, and so do not constrain the new job.
  */
-public record SchemaChange(Graph job, Map<String, String> formats, boolean lastIsLive) {
+public record SchemaChange(Graph job, Past past, Retirement retirement) {
+  /** What the earlier deployments declared. Only what is asked for is worked out. */
+  public interface Past {
+    /** Returns the {@link InputFormat} in which the input was last deployed, if it ever was. */
+    Optional<String> formatOf(String input);
+
+    /** Returns the input's delete marker, if that is known. */
+    Optional<String> deleteMarkerOf(String input);
+
+    /** Returns whether the job that was last deployed has made the newest version. */
+    boolean lastIsLive();
+
+    /** Returns whether the job that is live goes on publishing while the new one is built. */
+    boolean goesOnPublishing();
+
+    /** Returns the job that is live, unless this process cannot load it. */
+    Optional<Graph> live();
+  }
+
   /**
    * Returns the schemas to save with the job, or throws if it could not read the store's records.
    */
@@ -29,29 +45,75 @@ public record SchemaChange(Graph job, Map<String, String> formats, boolean lastI
     Schemas after = before;
     for (Input<?> input : job.inputs()) {
       InputSchema schema = before.changed().get(input.name());
-      String format = formats.get(input.name());
-      if (schema == null && (format == null || format.equals(InputFormat.of(input)))) {
-        continue;
+      Optional<String> format = past.formatOf(input.name());
+      if (schema != null) {
+        after = after.with(input.name(), evolve(withoutUnwritten(schema, input), input));
+      } else if (format.isEmpty()) {
+        after = after.with(input.name(), InputSchema.ofNew(input));
+      } else if (!format.get().equals(InputFormat.of(input))) {
+        after = after.with(input.name(), evolve(FormatParser.parse(format.get()), input));
+      } else {
+        checkDeleteMarker(input);
       }
-      after =
-          after.with(
-              input.name(), evolve(schema == null ? FormatParser.parse(format) : schema, input));
     }
     return after;
   }
 
+  /** A job that declares the same as the last one leaves the uploads under way alone. */
+  private InputSchema withoutUnwritten(InputSchema schema, Input<?> input) {
+    boolean isSame =
+        InputFormat.of(schema.deployed(), schema.keyFields()).equals(InputFormat.of(input))
+            && changedDeleteMarker(input).isEmpty();
+    if (isSame || schema.number() <= schema.usage().written()) {
+      return schema;
+    } else if (!past.goesOnPublishing()) {
+      return retirement.retire(input.name(), schema, InputSchema::retiringAllUnwritten);
+    }
+    return past.live()
+        .map(live -> retirement.retire(input.name(), schema, retiringBeside(live, input.name())))
+        .orElse(schema);
+  }
+
+  private static UnaryOperator<InputSchema> retiringBeside(Graph live, String input) {
+    Optional<Input<?>> read =
+        live.inputs().stream().filter(it -> it.name().equals(input)).findAny();
+    return schema ->
+        read.isPresent()
+            ? schema.retiringUnwritten(read.get().shape())
+            : schema.retiringAllUnwritten();
+  }
+
   private InputSchema evolve(InputSchema schema, Input<?> input) {
+    if (schema.number() < 0) {
+      return schema.restartedAs(input);
+    }
+    checkDeleteMarker(input);
     Optional<String> problem = schema.problemWith(input);
     if (problem.isPresent()) {
       throw refusal(input, problem.get());
     }
     // No batch may have come since the switch. If so, the job before it can still be brought back.
     boolean switched =
-        lastIsLive
+        past.lastIsLive()
             && InputFormat.of(schema.deployed(), schema.keyFields())
-                .equals(formats.get(input.name()))
+                .equals(past.formatOf(input.name()).orElse(null))
             && schema.afterSwitch().problemWith(input).isEmpty();
     return (switched ? schema.afterSwitch() : schema).alsoFor(input.shape());
+  }
+
+  /** Lines with the old marker, which producers go on sending, would be accepted as upserts. */
+  private void checkDeleteMarker(Input<?> input) {
+    Optional<String> old = changedDeleteMarker(input);
+    if (old.isPresent()) {
+      throw refusal(
+          input,
+          "the delete marker is '%s', but the store's batches mark deletes with '%s'. Keep that marker"
+              .formatted(input.deleteMarker(), old.get()));
+    }
+  }
+
+  private Optional<String> changedDeleteMarker(Input<?> input) {
+    return past.deleteMarkerOf(input.name()).filter(old -> !old.equals(input.deleteMarker()));
   }
 
   private static DeltaForgeException refusal(Input<?> input, String problem) {

@@ -1,7 +1,11 @@
 package dev.deltaforge.engine.schema;
 
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.log.SavedJson;
 import java.io.Serializable;
 import java.util.Map;
@@ -13,7 +17,8 @@ import java.util.function.UnaryOperator;
  * The schemas of a store's inputs. Read them after the batches or the version whose records are to
  * be decoded: a schema version is saved before the first record that has it.
  *
- * @param changed the inputs whose schema has ever changed. Any other has the one its job declares
+ * @param changed the inputs that a deployment has changed or added. Any other has the one its job
+ *     declares
  */
 public record Schemas(Map<String, InputSchema> changed) implements Serializable {
   public static final Schemas UNCHANGED = new Schemas(Map.of());
@@ -40,9 +45,40 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
     }
   }
 
+  /** Returns whether these saved schemas have any input. */
+  public static boolean anyChanged(Optional<byte[]> saved) {
+    return !parse(saved).changed.isEmpty();
+  }
+
   public InputSchema of(Input<?> input) {
+    return of(InputLayout.of(input));
+  }
+
+  public InputSchema of(InputLayout input) {
     InputSchema schema = changed.get(input.name());
-    return schema == null ? InputSchema.of(input) : schema;
+    return schema == null ? InputSchema.of(input.shape(), input.keyFields()) : schema;
+  }
+
+  /** Returns the layout of an input that was last deployed in this {@link InputFormat}. */
+  public InputLayout layoutOf(String input, String format) {
+    InputSchema schema =
+        changed.containsKey(input) ? changed.get(input) : FormatParser.parse(format);
+    return new InputLayout(input, schema.current(), schema.keyFields());
+  }
+
+  /**
+   * Throws if the input's records have another key than a job declares. They may if the input had
+   * no batch when a later job was deployed, while a run of this one was beginning or ending.
+   */
+  public void checkKeyOf(InputLayout input) {
+    Shape.Struct stored = of(input).key();
+    if (Evolution.keyProblem(stored, input.keyShape()).isPresent()
+        && Evolution.keyProblem(input.keyShape(), stored).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "A later job has given the input '%s' another key. Nothing was published. Try again."
+              .formatted(input.name()));
+    }
   }
 
   /** Commits a change, which is applied anew after each lost race, and returns the result. */

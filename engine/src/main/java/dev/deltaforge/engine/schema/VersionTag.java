@@ -17,11 +17,7 @@ final class VersionTag {
   private final byte escape;
 
   VersionTag(InputSchema schema) {
-    Shape.Struct first = schema.version(0);
-    // A record that is only a key can still have a body: the scales of the key's decimals.
-    boolean descending =
-        startsDescending(schema.bodyOf(first)).or(() -> startsDescending(first)).orElse(false);
-    escape = (byte) (descending ? 0 : ~0);
+    escape = (byte) (schema.has(0) && untaggedStartsDescending(schema) ? 0 : ~0);
   }
 
   void write(int version, RowWriter out) {
@@ -39,6 +35,12 @@ final class VersionTag {
     }
     in.reset(row, start);
     return 0;
+  }
+
+  private static boolean untaggedStartsDescending(InputSchema schema) {
+    Shape.Struct first = schema.version(0);
+    // A record that is only a key can still have a body: the scales of the key's decimals.
+    return startsDescending(schema.bodyOf(first)).or(() -> startsDescending(first)).orElse(false);
   }
 
   /** Returns nothing for a shape that takes no bytes. */

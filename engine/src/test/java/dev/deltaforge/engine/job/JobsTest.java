@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,35 @@ class JobsTest {
     Jobs.followUpgrade(store);
 
     assertThat(table(Jobs.current(store))).isEqualTo("new");
+  }
+
+  @Test
+  void anUpgradeFollowsTheLiveJobAndNotOneThatWasCancelled() throws IOException {
+    build(folder.resolve("old/lib/jobs/mine.jar"), "String id", "old");
+    build(folder.resolve("new/lib/jobs/mine.jar"), "String id", "new");
+    build(folder.resolve("newer/lib/jobs/mine.jar"), "String id", "newer");
+    List<Path> own = List.of(build(jar, "String id", "own"));
+    try (WordStore process = new WordStore(Store.open(new LocalStorage(folder.resolve("store"))))) {
+      beOn("old");
+      Jobs.deploy(store, "Mine", own);
+      process.put(Jobs.current(store).input(Optional.empty()).name(), "a", "");
+      process.run();
+      Jobs.deploy(store, "mine", List.of());
+      process.deployments.cancel();
+
+      beOn("new");
+      Jobs.followUpgrade(store);
+      assertThat(table(Jobs.current(store))).isEqualTo("own");
+
+      Jobs.deploy(store, "mine", List.of());
+      process.run();
+      Jobs.deploy(store, "Mine", own);
+      process.deployments.cancel();
+
+      beOn("newer");
+      Jobs.followUpgrade(store);
+      assertThat(table(Jobs.current(store))).isEqualTo("newer");
+    }
   }
 
   @Test

@@ -33,19 +33,23 @@ public final class LineReader {
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
-    this(input, new BodyEncoder(schema), bytes, length);
+    this(input.deleteMarker(), new BodyEncoder(schema), bytes, length);
   }
 
-  /** As the other constructor, with an encoder that many short-lived readers share. */
-  public LineReader(Input<?> input, BodyEncoder bodies, byte[] bytes, int length) {
+  /** Reads accepted upserts again, with an encoder that many short-lived readers share. */
+  public static LineReader ofUpserts(BodyEncoder bodies, byte[] bytes, int length) {
+    return new LineReader(null, bodies, bytes, length);
+  }
+
+  private LineReader(String markerName, BodyEncoder bodies, byte[] bytes, int length) {
     Shape.Struct shape = bodies.schema().current();
     this.bodies = bodies;
     in = new Scanner(bytes);
     end = length;
     object = new ObjectEncoder(shape);
-    markerName = input.deleteMarker();
-    deleteMarker = ObjectEncoder.encoded(markerName);
-    keyFields = input.keyFields();
+    this.markerName = markerName;
+    deleteMarker = markerName == null ? null : ObjectEncoder.encoded(markerName);
+    keyFields = bodies.schema().keyFields();
     fields = shape.fields().size();
     keyScales = new KeyScales(shape, bodies.schema().key());
     rest = new Shape.Struct(shape.fields().subList(keyFields, fields));

@@ -5,7 +5,7 @@ import static dev.deltaforge.engine.ingest.part.Parts.HEADER;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.ingest.json.LineReader;
 import dev.deltaforge.engine.ingest.stream.FileStream;
 import dev.deltaforge.engine.ingest.stream.Packing;
@@ -22,7 +22,7 @@ import java.io.InputStream;
 public final class Bodies implements AutoCloseable {
   private final SegmentReader reader;
   private final Part part;
-  private final Input<?> input;
+  private final InputLayout input;
   private final Schemas schemas;
   private final SegmentCursor rows;
   private final RowWriter header = new RowWriter();
@@ -30,7 +30,7 @@ public final class Bodies implements AutoCloseable {
   private InputStream original;
   private long position;
 
-  public Bodies(SegmentReader reader, Part part, Input<?> input, Schemas schemas) {
+  public Bodies(SegmentReader reader, Part part, InputLayout input, Schemas schemas) {
     this.schemas = schemas;
     this.reader = reader;
     this.part = part;
@@ -62,7 +62,7 @@ public final class Bodies implements AutoCloseable {
       int version = in.position() < rows.length() ? (int) in.readLong() : 0;
       encoder = new BodyEncoder(schemas.of(input).asOf(version));
     }
-    LineReader parsed = new LineReader(input, encoder, text, text.length - LineReader.PADDING);
+    LineReader parsed = LineReader.ofUpserts(encoder, text, text.length - LineReader.PADDING);
     parsed.next();
     if (keepsScales) {
       parsed.writeRest(out);

@@ -59,7 +59,7 @@ public final class Parser {
     this.files = files;
     this.buffers = buffers;
     this.workers = workers;
-    outgoing = Optional.ofNullable(recipe.outgoing()).map(job -> job.load(files));
+    outgoing = Optional.ofNullable(recipe.outgoing()).map(job -> job.findOrLoad(files));
   }
 
   /** Returns the checks of each job that will read the batch, for one thread. */

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
@@ -39,7 +39,7 @@ final class BodyReference {
   /**
    * Makes {@code record} the one that the group's row refers to, as {@link Fetch} would send it.
    */
-  static void read(Group change, Input<?> input, Step step, RowWriter record) {
+  static void read(Group change, InputLayout input, Step step, RowWriter record) {
     int keyEnd = change.key().length();
     ByteBuffer place = ByteBuffer.wrap(change.row(), keyEnd, BYTES);
     Part part = step.assignment().parts().get(input.name()).get(place.getInt()).part();

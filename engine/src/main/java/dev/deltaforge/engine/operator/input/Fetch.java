@@ -3,7 +3,7 @@ package dev.deltaforge.engine.operator.input;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.part.Bodies;
@@ -19,7 +19,7 @@ import java.util.List;
  * Reads the bodies that the sieve asked for, in file order, and sends each to its key. A request
  * that ends in the trailer of a {@link QuarantinedRow} is for a record that is to be set aside.
  */
-public record Fetch(Input<?> input, Shape key, int mapper, int quarantine) implements Operator {
+public record Fetch(InputLayout input, Shape key, int mapper, int quarantine) implements Operator {
   private static final int REQUEST = Partitions.PREFIX + 2 * Scan.ORDINAL;
 
   /** Fills {@code out} with the request for a scanned line, which is given without its key. */

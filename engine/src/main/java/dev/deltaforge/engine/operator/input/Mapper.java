@@ -4,7 +4,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.cost.Volume;
 import dev.deltaforge.engine.cost.Work;
 import dev.deltaforge.engine.ingest.json.KeyScales;
@@ -25,14 +25,18 @@ import dev.deltaforge.store.sorted.Partitions;
 import dev.deltaforge.store.sorted.SetCursor;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
  * with -1. What a record mapped to is not saved, only a {@link Trace}, which the old record must
  * give again. If the new record gives it, nothing is sent and the old is not even read. A full run
  * maps every record that is left, and takes nothing back.
+ *
+ * @param codec none for a borrowed input, whose records are stored and never decoded
  */
-public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory<T> output)
+public record Mapper<T>(
+    InputLayout source, Shape key, Optional<Codec<T>> codec, Sink.Factory<T> output)
     implements Operator {
   @Override
   public String name() {
@@ -102,7 +106,7 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
     private final RowWriter newPrint = new RowWriter();
     private final RowWriter fields = new RowWriter();
     private final RowReader in = new RowReader();
-    private final KeyScales keyScales = new KeyScales(codec.shape(), key);
+    private final KeyScales keyScales = new KeyScales(source.shape(), key);
     private Sink<T> sink;
 
     Pass(Step step) {
@@ -174,13 +178,25 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
         return Volume.NONE;
       }
       int rest = keyEnd + Parts.FINGERPRINT;
+      if (codec.isPresent() && !runMaps(record, keyEnd, weight)) {
+        return Volume.NONE;
+      }
+      Volume volume = new Volume(record.length(), made.rows());
+      print.writeBytes(record.bytes(), 0, rest);
+      Trace.write(print, made.hash(), volume);
+      return volume;
+    }
+
+    /** Returns false if the job's code fails on the record. */
+    private boolean runMaps(RowWriter record, int keyEnd, int weight) {
       fields.truncate(0).writeBytes(record.bytes(), Partitions.PREFIX, keyEnd);
-      bodies.decode(record.bytes(), rest, record.length(), fields);
+      bodies.decode(record.bytes(), keyEnd + Parts.FINGERPRINT, record.length(), fields);
       keyScales.restore(fields);
       failed.enter(record, keyEnd, weight < 0);
       try {
-        sink.accept(codec.read(in.reset(fields.bytes(), 0)), weight);
+        sink.accept(codec.orElseThrow().read(in.reset(fields.bytes(), 0)), weight);
         failed.leave();
+        return true;
       } catch (Throwable e) {
         if (!failed.blame(e)) {
           throw e;
@@ -188,12 +204,8 @@ public record Mapper<T>(Input<?> source, Shape key, Codec<T> codec, Sink.Factory
         // The task has failed. It sends nothing more, and goes on only to find other such records.
         made.discardAll();
         sink = output.open(step);
-        return Volume.NONE;
+        return false;
       }
-      Volume volume = new Volume(record.length(), made.rows());
-      print.writeBytes(record.bytes(), 0, rest);
-      Trace.write(print, made.hash(), volume);
-      return volume;
     }
 
     private void count(Work work) {

@@ -1,0 +1,36 @@
+package dev.deltaforge.engine.schema;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What is known of the schema versions that an input's batches have. {@link Retirement} has the
+ * protocol. The numbers only rise, and -1 stands for no version.
+ *
+ * @param written the log has a batch of this version, so neither it nor an earlier one can be
+ *     retired. It may lag behind the log
+ * @param claimed the newest version that an upload may have offered to the log
+ * @param lastUpload the highest number among the uploads that made a claim
+ * @param retired the versions that no record has or will have
+ */
+public record Usage(int written, int claimed, long lastUpload, List<Integer> retired)
+    implements Serializable {
+  static final Usage NONE = new Usage(-1, -1, 0, List.of());
+
+  /** An input's first version takes batches without a claim until the input's schema is saved. */
+  static final Usage OF_FIRST_VERSION = NONE.writtenIn(0);
+
+  Usage writtenIn(int version) {
+    return new Usage(Math.max(written, version), claimed, lastUpload, retired);
+  }
+
+  Usage claimedBy(long upload, int version) {
+    return new Usage(written, Math.max(claimed, version), Math.max(lastUpload, upload), retired);
+  }
+
+  Usage retiring(int version) {
+    List<Integer> all = Stream.concat(retired.stream(), Stream.of(version)).sorted().toList();
+    return new Usage(written, claimed, lastUpload, all);
+  }
+}
