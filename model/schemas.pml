@@ -22,6 +22,12 @@ active proctype checker() {
   assert(!(retired && hasBatch) && !(written && !hasBatch))
 }
 
+#ifdef ONE_CLAIM_FOR_ALL
+#define isClaimed (knownUpload > 0)
+#else
+#define isClaimed (knownUpload >= upload)
+#endif
+
 active [3] proctype writer() {
   byte upload, knownUpload;
   bool knownWritten, knownRetired, accepted;
@@ -29,10 +35,7 @@ active [3] proctype writer() {
   d_step { knownUpload = lastUpload; knownWritten = written; knownRetired = retired }
 #ifndef NO_CLAIM
   if
-  :: knownRetired || knownWritten || knownUpload >= upload /* the commit would change nothing */
-#ifdef ONE_CLAIM_FOR_ALL
-     || knownUpload > 0
-#endif
+  :: knownRetired || knownWritten || isClaimed /* the commit would change nothing */
   :: else ->
      d_step {
        if
@@ -43,7 +46,11 @@ active [3] proctype writer() {
      }
   fi;
 #endif
-  d_step { accepted = !knownRetired && upload >= fence; hasBatch = hasBatch || accepted }
+  d_step {
+    accepted = !knownRetired && upload >= fence;
+    hasBatch = hasBatch || accepted;
+    upload = 0; knownUpload = 0; knownWritten = false; knownRetired = false
+  }
   d_step { if :: accepted && !written && !retired -> written = true; revision++ :: else fi }
 }
 

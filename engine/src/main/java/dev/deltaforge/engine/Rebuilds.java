@@ -156,7 +156,10 @@ public final class Rebuilds {
   /** Its failure says nothing about the new job, and the next run will report it. */
   private void runOldJob() {
     try {
-      engine.run(this::publisher, Mode.AUTO, Progress.IGNORED);
+      RunReport report = engine.run(this::publisher, Mode.AUTO, Progress.IGNORED);
+      LOG.warn(
+          "The old job's version {} has all batches. The error below is of the new job alone.",
+          report.version());
     } catch (DeltaForgeException e) {
       LOG.warn("The old job could not publish the pending batches. {}", e.getMessage());
     }

@@ -185,7 +185,24 @@ public final class Ingest implements AutoCloseable {
     if (outgoing.isEmpty() && !isSole) {
       soleJob = new WeakReference<>(now);
     }
+    outgoing.ifPresent(old -> checkDeleteMarkers(old, now));
     return outgoing.map(JobName::of);
+  }
+
+  /** {@code deploy} refuses such a job, but an older release may have left one to be built. */
+  private void checkDeleteMarkers(JobCode old, JobCode now) {
+    for (Input<?> input : old.graph().inputs()) {
+      if (now.hasInput(input.name())
+          && !now.input(Optional.of(input.name())).deleteMarker().equals(input.deleteMarker())
+          && store.head().inputVersion() > 0) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            The job that is being built has another delete marker for the input '%s' than the live \
+            one. None of the batch was accepted. Let that job go live, or cancel its deployment."""
+                .formatted(input.name()));
+      }
+    }
   }
 
   private List<Parsed> parse(Intake intake, List<FileSource> files, Optional<Runner> runner) {

@@ -93,6 +93,19 @@ class JobsThatAreNotLiveTest {
   }
 
   @Test
+  void batchesWaitWhileAnOlderReleasesDeploymentChangesTheMarker() throws IOException {
+    start();
+    deploy("rows=AsText");
+    ObjectNode saved = (ObjectNode) JSON.readTree(store.deployment().orElseThrow());
+    saved.remove("deleteMarkers");
+    ((ObjectNode) saved.at("/origin/parameters")).put("marker", "gone");
+    store.deploy(JSON.writeValueAsBytes(saved));
+
+    assertThatThrownBy(() -> submit("rows", "{'id':'a','deleted':true}"))
+        .hasMessageContaining("another delete marker");
+  }
+
+  @Test
   void aCancelledFieldIsRetiredWithItsStagedFilesAndItsNumber() {
     start();
     deploy("rows=AsLong");
