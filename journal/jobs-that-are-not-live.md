@@ -18,7 +18,7 @@ and so was the corrected job, for good. To drop the version, we must know that n
 
 We compared these on paper and built only the last, since they differ in what a crash leaves and not in speed. It costs two commits to the deployment log for the first batch of a version,
 and one for each upload that overlaps that batch. [The store's page](../docs/store.md#retiring-a-schema-version) has the protocol. `model/schemas.pml` finds a counterexample for each of
-five changes: no claim, one claim for all writers, no fence, the search before the fence, and an unconditional commit.
+five changes: no claim, one claim for all writers, no fence, the search before the fence, and an unconditional commit. `RetirementEveryStepIT` fails on the real code without the claim, the fence or the search.
 
 Only the newest versions can be retired. A batch stores each record in the oldest version that can hold it, so a version may have records though no batch was parsed in it.
 
@@ -37,4 +37,4 @@ would have left `define` and the static initializers, which may also throw or fi
 
 The cache of jobs was emptied when it had more than eight. A smaller limit cannot know which job is the retired one, and soft references would keep dead jobs until the heap is full.
 Now a process holds the jobs whose deployments are live or building, and refers to the others weakly, so that a `verify` under way shares one copy. An executor does not read the deployments,
-so each task names the jobs that its driver holds.
+so each task names the jobs that its driver holds. On a cluster of one worker, the leader and the executor each had one job's class loader after each of four deployments, and after a `verify` of the first job and one more run.

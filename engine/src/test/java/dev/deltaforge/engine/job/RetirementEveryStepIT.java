@@ -25,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * A batch of a new schema version races with that version's retirement. Whatever happens, either
  * the batch is in the log and keeps its field, or it is not and the corrected job is accepted.
  */
+@Tag("long")
 class RetirementEveryStepIT {
   private static final String OLD_ROW = "{'id':'a','lang':null}";
   private static final String ROW = "{'id':'b','lang':1}";
