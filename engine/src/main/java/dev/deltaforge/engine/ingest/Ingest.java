@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.part.Recipe;
@@ -16,6 +17,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.Layout;
 import java.io.InputStream;

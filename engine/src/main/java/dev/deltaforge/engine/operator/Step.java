@@ -3,7 +3,7 @@ package dev.deltaforge.engine.operator;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.exchange.SpooledRows;
 import dev.deltaforge.engine.state.RecordWriter;
@@ -146,7 +146,7 @@ public final class Step {
   }
 
   /** Returns a new reader of the bodies that the set's saved rows point to. */
-  public BlobReader bodies(String set, Input<?> input) {
+  public BlobReader bodies(String set, InputLayout input) {
     return new BlobReader(
         reader,
         assignment.blobs().getOrDefault(set, List.of()),

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.QuarantinedRow;
@@ -19,7 +19,7 @@ final class KeptBodies {
   private final SetCursor quarantined;
   private final BlobReader quarantinedBodies;
 
-  KeptBodies(Step step, Input<?> input) {
+  KeptBodies(Step step, InputLayout input) {
     live = step.saved(Sets.records(input.name()));
     liveBodies = step.bodies(Sets.records(input.name()), input);
     quarantined = step.saved(Sets.quarantined(input.name()));

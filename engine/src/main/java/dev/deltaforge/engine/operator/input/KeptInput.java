@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
@@ -24,7 +24,7 @@ final class KeptInput {
   private final RowWriter replaced = new RowWriter();
   private Digest change = Digest.EMPTY;
 
-  KeptInput(Step step, String set, Input<?> input) {
+  KeptInput(Step step, String set, InputLayout input) {
     rows = step.saved(set);
     bodies = step.bodies(set, input);
     changes = step.recordChanges(set);

@@ -2,7 +2,7 @@ package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Failures;
 import dev.deltaforge.engine.operator.Findings;
@@ -26,7 +26,7 @@ import java.util.List;
  *   <li>anything longer is such a record, as {@link Fetch} has read it.
  * </ul>
  */
-public record QuarantineWriter(Input<?> input, Shape key) implements Operator {
+public record QuarantineWriter(InputLayout input, Shape key) implements Operator {
   @Override
   public String name() {
     return "quarantine " + input.name();
