@@ -12,6 +12,7 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.report.Verification;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Explainer;
 import dev.deltaforge.engine.run.Run;
@@ -128,7 +129,10 @@ public final class Engine {
   private RunReport advance(
       Version head, List<Batch> batches, Run run, Choice choice, long startNanos) {
     if (choice.mode() == Mode.NONE) {
-      return RunReport.none(head.number(), head.inputVersion());
+      return RunReport.none(
+          head.number(),
+          head.inputVersion(),
+          Drift.warnings(run.job(), store.state(head.number())));
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.answers.SavedAnswers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.rollback.Restorer;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Dictionaries;
@@ -118,7 +119,10 @@ final class NextVersion implements AutoCloseable {
     long number = base.number() + 1;
     long inputVersion = base.inputVersion() + batches.size();
     Duration wall = Duration.ofNanos(System.nanoTime() - startNanos);
-    RunReport report = outcome.report(number, inputVersion, wall, run.tracker().machines());
+    State next = Drift.markedIn(outcome.state(), job);
+    RunReport report =
+        outcome.report(
+            number, inputVersion, wall, run.tracker().machines(), Drift.warnings(job, next));
     draft.commit(
         new Version(
             number,
@@ -128,7 +132,7 @@ final class NextVersion implements AutoCloseable {
             job.identity(),
             outcome.tables(job.graph()),
             JSON.valueToTree(report)),
-        outcome.state(),
+        next,
         outcome.written());
     return report;
   }

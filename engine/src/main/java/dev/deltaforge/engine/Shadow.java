@@ -91,7 +91,8 @@ final class Shadow implements AutoCloseable {
               List.of(forward),
               CATCH_UP);
       Duration wall = Duration.ofNanos(System.nanoTime() - start);
-      catchUps.add(later.report(head.number(), head.inputVersion(), wall, Machines.NONE));
+      catchUps.add(
+          later.report(head.number(), head.inputVersion(), wall, Machines.NONE, List.of()));
       outcome = outcome.endingAs(later);
     }
     reached = head;

@@ -212,7 +212,7 @@ class ElectionTest extends ServerCase {
   void anyServerCancelsTheLeadersRunOrVerification() throws Exception {
     Runnable run = () -> viaSecond.run("auto");
     assertCancels("run", run);
-    assertThat(viaSecond.status()).isEqualTo(new Status(0, 0, 1, null, null));
+    assertThat(viaSecond.status()).isEqualTo(new Status(0, 0, 1, null, null, null));
 
     run.run();
     assertCancels("verify", () -> viaSecond.verify(1));
@@ -264,7 +264,7 @@ class ElectionTest extends ServerCase {
     var slow = new Machines.Slow("a", 3, 2, 0.1 + 0.2, new Machines.Straggler("map", 1e7, 0));
     var machines = Machines.of(List.of(slow), List.of(new Machines.Excluded("b", "why", true)));
     var status = new RunStatus(1, Instant.now(), 2, 3, "map", RunStatus.Tasks.NONE, machines);
-    var news = new Activity(status, status, List.of(status), null, 1.5);
+    var news = new Activity(status, status, List.of(status), null, 1.5, List.of("a warning"));
     viaSecond.run("auto");
 
     firstCouncil.announce(news);
@@ -328,7 +328,8 @@ class ElectionTest extends ServerCase {
   void leaderCorrectsWhatADeposedOneAnnouncesLate() throws Exception {
     viaSecond.run("auto");
     String board = "/deltaforge-test/news/activity";
-    byte[] stale = WIRE.write(new Activity(RunStatus.before("old"), null, List.of(), null, null));
+    byte[] stale =
+        WIRE.write(new Activity(RunStatus.before("old"), null, List.of(), null, null, null));
     try (var deposed =
         CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
       deposed.start();

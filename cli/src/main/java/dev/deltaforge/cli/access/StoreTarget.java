@@ -28,6 +28,7 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.report.VersionReport;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.task.CancelRequests;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
@@ -138,7 +139,8 @@ final class StoreTarget implements Target {
     long accepted = store.accepted();
     JsonNode failure = LastFailure.find(store, head.number()).orElse(null);
     JsonNode deployment = new Deployments(store).underWay().map(WIRE::tree).orElse(null);
-    return new Status(head.number(), head.inputVersion(), accepted, failure, deployment);
+    return new Status(
+        head.number(), head.inputVersion(), accepted, failure, deployment, Drift.warnings(store));
   }
 
   @Override

@@ -3,9 +3,11 @@ package dev.deltaforge.cli.command;
 import static dev.deltaforge.store.json.Json.WIRE;
 
 import dev.deltaforge.cli.terminal.Output;
+import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
@@ -42,6 +44,11 @@ public abstract class Subcommand implements Callable<Integer> {
   /** Returns where progress goes. */
   protected final Output err() {
     return (Output) spec.commandLine().getErr();
+  }
+
+  /** Prints warnings beside the result, which has them too if it is JSON. */
+  protected final void warn(List<String> warnings) {
+    warnings.forEach(warning -> err().println("Warning: " + Words.harmless(warning)));
   }
 
   /** Refuses the command as bad usage, unless the condition holds. */

@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.FileSystem;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -16,33 +17,65 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.jar.JarFile;
 
 /** A job as this machine has it. Its jars are read once, so what is checked is what is copied. */
-final class Candidate {
+public final class Candidate {
   private static final String NAMES = "META-INF/deltaforge/jobs.properties";
 
   private final Origin origin;
   private final Map<StoredJar, byte[]> jars;
   private final String className;
   private final Graph graph;
+  private final JobLoader loader = new JobLoader();
 
   /** A deployment that loses a race tries again, and must not write its jars twice. */
   private final Set<StoredJar> written = new HashSet<>();
 
   Candidate(Origin origin) {
+    this(origin, (className, jars) -> {});
+  }
+
+  private Candidate(Origin origin, BiConsumer<String, List<JarFile>> check) {
     this.origin = origin;
     jars = origin.read();
     if (jars.isEmpty()) {
       throw origin.notHere();
     }
-    JobLoader loader = new JobLoader();
     jars.forEach((jar, bytes) -> loader.add(jar.name(), bytes));
     try {
       className = classOf(origin.pipeline(), loader);
     } catch (IOException e) {
       throw Origin.unreadable(e);
     }
+    check.accept(className, loader.jars());
     graph = loader.graphOf(className, origin.parameters());
+  }
+
+  /** {@code check} is given the job's class and its jars before any of its code runs. */
+  public static Candidate of(
+      String pipeline,
+      List<Path> jars,
+      Map<String, String> parameters,
+      BiConsumer<String, List<JarFile>> check) {
+    return new Candidate(Origin.of(pipeline, jars, parameters), check);
+  }
+
+  void bind(Binding binding) {
+    loader.bind(graph, binding);
+  }
+
+  Binding binding() {
+    return loader.binding();
+  }
+
+  /** Returns a job that can be inspected, but not run on a cluster. */
+  JobCode asJob() {
+    Map<String, String> parameters = origin.parameters();
+    PlanFingerprint none = PlanFingerprint.NONE;
+    String code = Identity.of(className, List.copyOf(jars()), parameters, none);
+    return Jobs.bound(new JobCode(code, graph, className, List.of(), none, parameters), binding());
   }
 
   Origin origin() {
@@ -57,7 +90,7 @@ final class Candidate {
     return className;
   }
 
-  Graph graph() {
+  public Graph graph() {
     return graph;
   }
 

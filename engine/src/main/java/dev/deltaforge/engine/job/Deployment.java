@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.job;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
  * @param inputs the format in which this job, or else the latest earlier one, declared each input
  * @param codes this job's code and that of the latest ones before it, newest first
  * @param rollout whether it is live yet, and the deployments before it
+ * @param binding null if it is empty, so that earlier releases can read such a record
  */
 @JsonIgnoreProperties("stamps") // Version 0.1 recorded the sizes and times of the jars.
 record Deployment(
@@ -39,7 +41,8 @@ record Deployment(
     List<String> jars,
     Map<String, String> inputs,
     List<String> codes,
-    Rollout rollout) {
+    Rollout rollout,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Binding binding) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern OUR_JAR =
       Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
@@ -47,6 +50,11 @@ record Deployment(
 
   Deployment {
     rollout = Objects.requireNonNullElse(rollout, Rollout.FIRST);
+    binding = Binding.NONE.equals(binding) ? null : binding;
+  }
+
+  Binding bound() {
+    return Objects.requireNonNullElse(binding, Binding.NONE);
   }
 
   static Optional<Deployment> of(Store store) {
@@ -120,12 +128,13 @@ record Deployment(
   }
 
   Deployment with(Rollout other) {
-    return new Deployment(origin, deployedAtMillis, className, jars, inputs, codes, other);
+    return new Deployment(origin, deployedAtMillis, className, jars, inputs, codes, other, binding);
   }
 
   /** Returns this without the list of codes, which only the newest deployment needs. */
   Deployment asEarlier() {
-    return new Deployment(origin, deployedAtMillis, className, jars, inputs, List.of(), rollout);
+    return new Deployment(
+        origin, deployedAtMillis, className, jars, inputs, List.of(), rollout, binding);
   }
 
   /** Returns this deployment and the earlier ones, newest first, each without earlier ones. */
@@ -189,7 +198,8 @@ record Deployment(
             .distinct()
             .limit(REMEMBERED_CODES)
             .toList(),
-        Rollout.after(last, store.head()));
+        Rollout.after(last, store.head()),
+        job.binding());
   }
 
   /** Returns the earlier deployment whose code made the newest version, if there is one. */
@@ -201,7 +211,7 @@ record Deployment(
     return rollout.earlier().stream().filter(it -> it.hasCodeOf(maker)).findFirst();
   }
 
-  private boolean hasCodeOf(String identity) {
+  boolean hasCodeOf(String identity) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     String own = Identity.of(className, stored, origin.parameters(), PlanFingerprint.NONE);
     return Identity.withoutPlan(own).equals(Identity.withoutPlan(identity));

@@ -14,7 +14,8 @@ import java.util.stream.Collectors;
 /**
  * What makes a job the job it is, as one line: its class, Java's feature version, the format of
  * saved state, its jars' hashes in order, its parameters, and the hash of its plan, as in {@code
- * com.example.Count java17 state1 count.jar=5f0c… --top=20 plan:93be…}.
+ * com.example.Count java17 state1 count.jar=5f0c… --top=20 plan:93be…}. It may end with the
+ * {@linkplain Binding revision} of its deployment.
  */
 public final class Identity {
   /**
@@ -24,6 +25,7 @@ public final class Identity {
   private static final String STATE_FORMAT = "state6";
 
   private static final String PLAN = " plan:";
+  private static final String REVISION = " revision:";
   private static final String PARAMETER = "--";
   private static final int LONGEST_SHOWN_VALUE = 40;
   private static final int FIRST_JAR = 3;
@@ -43,6 +45,28 @@ public final class Identity {
                 "",
                 className + " java" + Runtime.version().feature() + " " + STATE_FORMAT,
                 describe(parameters) + PLAN + plan.hex()));
+  }
+
+  /** Returns the identity of the same jars and parameters, with this plan and revision. */
+  static String with(String identity, PlanFingerprint plan, String revision) {
+    return withoutPlan(identity)
+        + PLAN
+        + plan.hex()
+        + (revision.isEmpty() ? "" : REVISION + revision);
+  }
+
+  /** Returns the revision in an identity, which is empty if it has none. */
+  public static String revisionOf(String identity) {
+    return wordAfter(REVISION, identity);
+  }
+
+  static String planOf(String identity) {
+    return wordAfter(PLAN, identity);
+  }
+
+  private static String wordAfter(String label, String identity) {
+    int start = identity.indexOf(label);
+    return start < 0 ? "" : identity.substring(start + label.length()).split(" ", 2)[0];
   }
 
   /** The plan's hash would miss a value that {@code define} leaves in a static field. */
@@ -75,6 +99,9 @@ public final class Identity {
   /** Says how two identities differ, as in "jsoup.jar changed, and java17 became java21". */
   public static String difference(String before, String after) {
     if (withoutPlan(before).equals(withoutPlan(after))) {
+      if (planOf(before).equals(planOf(after))) {
+        return "the same jars were deployed again, and what their steps read may have changed";
+      }
       return before.contains(PLAN)
           ? "the same jars declared another plan, so define() depends on something outside them"
           : "DeltaForge was upgraded";

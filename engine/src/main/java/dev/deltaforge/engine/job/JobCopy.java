@@ -1,6 +1,5 @@
 package dev.deltaforge.engine.job;
 
-import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -31,6 +30,7 @@ public final class JobCopy {
     }
     JobLoader loader = running.copy();
     Graph graph = loader.graphOf(job.className(), job.parameters());
+    loader.bind(graph, running.binding());
     return PlanFingerprint.of(graph, job.className()).equals(job.plan())
         ? Optional.of(new JobCopy(job, loader, graph))
         : Optional.empty();
@@ -56,14 +56,7 @@ public final class JobCopy {
    */
   public boolean agreesWithRunningJob(Field field) throws ReflectiveOperationException {
     Class<?> twin = running.graph().loader().loadClass(field.getDeclaringClass().getName());
-    return hashOf(field) == hashOf(twin.getDeclaredField(field.getName()));
-  }
-
-  /** To read the field may initialize its class, which must then find its own job's plug-ins. */
-  private long hashOf(Field field) throws IllegalAccessException {
-    field.setAccessible(true);
-    try (var unused = ContextLoader.set(field.getDeclaringClass().getClassLoader())) {
-      return new ValueHasher(running.className(), step -> 0).hash(field.get(null));
-    }
+    return ValueHasher.hashOfStatic(field, running.className())
+        == ValueHasher.hashOfStatic(twin.getDeclaredField(field.getName()), running.className());
   }
 }

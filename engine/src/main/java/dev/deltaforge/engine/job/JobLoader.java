@@ -2,6 +2,7 @@ package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.watch.JobClasses;
@@ -44,8 +45,8 @@ final class JobLoader extends ClassLoader implements JobClasses {
   private final List<JarFile> jars = new ArrayList<>();
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private volatile boolean tainted;
-  private volatile String jobClass;
-  private volatile Map<String, String> parameters;
+  private volatile Binding binding = Binding.NONE;
+  private volatile Map<CostlyMap<?, ?>, String> boundVersions = Map.of();
 
   JobLoader() {
     super("job", getPlatformClassLoader());
@@ -96,8 +97,6 @@ final class JobLoader extends ClassLoader implements JobClasses {
 
   /** Runs a job's {@code define}. */
   Graph graphOf(String className, Map<String, String> parameters) {
-    jobClass = className;
-    this.parameters = parameters;
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
         return Pipeline.graphOf(job, parameters);
@@ -146,14 +145,18 @@ final class JobLoader extends ClassLoader implements JobClasses {
     }
   }
 
-  /** Returns the name of the job that it has defined. */
-  String jobClass() {
-    return jobClass;
+  /** Binds the job that it has defined. Only until that job is first shared. */
+  void bind(Graph graph, Binding to) {
+    binding = to;
+    boundVersions = CostlyVersions.boundBy(to, graph);
   }
 
-  /** Returns the parameters with which it has defined the job. */
-  Map<String, String> parameters() {
-    return parameters;
+  Binding binding() {
+    return binding;
+  }
+
+  Map<CostlyMap<?, ?>, String> boundVersions() {
+    return boundVersions;
   }
 
   boolean hasClass(String name) {

@@ -18,6 +18,7 @@ public record JobName(
     String className,
     List<String> jars,
     Map<String, String> parameters,
+    Binding binding,
     List<Long> steps,
     List<BorrowedInput> borrowed)
     implements Serializable {
@@ -27,6 +28,7 @@ public record JobName(
         job.className(),
         List.copyOf(job.jars()),
         Map.copyOf(job.parameters()),
+        Binding.of(job),
         job.plan().hashes(),
         job.borrowed());
   }
@@ -34,7 +36,8 @@ public record JobName(
   /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
   public Graph load(FileSystem files) {
     Graph graph =
-        Jobs.cached(identity, () -> checked(Jobs.define(files, className, jars, parameters)))
+        Jobs.cached(
+                identity, () -> checked(Jobs.define(files, className, jars, parameters, binding)))
             .graph();
     for (BorrowedInput input : borrowed) {
       graph = BorrowedInput.addTo(graph, input.load(files));

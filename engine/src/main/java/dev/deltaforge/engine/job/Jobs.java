@@ -23,11 +23,6 @@ public final class Jobs {
 
   private Jobs() {}
 
-  /** Throws unless this job could be deployed to a new store. */
-  public static void check(String pipeline, List<Path> jars, Map<String, String> parameters) {
-    var unused = new Candidate(Origin.of(pipeline, jars, parameters));
-  }
-
   /** As {@link #deploy(Store, String, List, Map)}, without parameters. */
   public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
     return deploy(store, pipeline, jars, Map.of());
@@ -35,6 +30,8 @@ public final class Jobs {
 
   /**
    * Makes a job the one that the store runs, once {@linkplain Deployments it has been built}.
+   * Unlike the commands, which go through {@code Deployer}, it applies no rules and compares no
+   * signatures.
    *
    * @param pipeline a class, or a name in a jar's {@code META-INF/deltaforge/jobs.properties}
    * @param jars the job's and its libraries'; none for a built-in job
@@ -43,6 +40,12 @@ public final class Jobs {
   public static JobCode deploy(
       Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
     Candidate candidate = new Candidate(Origin.of(pipeline, jars, parameters));
+    bind(store, candidate, "");
+    return deploy(store, candidate);
+  }
+
+  /** Deploys a job as it was last {@linkplain #preview previewed}, if it was. */
+  public static JobCode deploy(Store store, Candidate candidate) {
     JobCode job = load(store, Deployment.make(store, candidate));
     new Deployments(store).settle();
     return job;
@@ -52,13 +55,39 @@ public final class Jobs {
    * Returns the job that {@link #deploy} would, or throws as it would, and leaves the store as it
    * is. The job can be inspected, but not run on a cluster.
    */
-  public static JobCode preview(
-      Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
-    Candidate job = new Candidate(Origin.of(pipeline, jars, parameters));
+  public static JobCode preview(Store store, Candidate job, String revision) {
     Deployment.of(store).ifPresent(last -> last.checkReplacement(store, job));
-    PlanFingerprint plan = PlanFingerprint.of(job.graph(), job.className());
-    String identity = Identity.of(job.className(), List.copyOf(job.jars()), parameters, plan);
-    return new JobCode(identity, job.graph(), job.className(), List.of(), plan, parameters);
+    bind(store, job, revision);
+    return job.asJob();
+  }
+
+  /** Returns the job that publishes, unless it cannot be loaded. It only reads the store. */
+  public static Optional<JobCode> live(Store store) {
+    try {
+      Optional<Deployment> newest = Deployment.of(store);
+      return newest
+          .map(it -> Deployments.live(it).orElse(it))
+          .map(deployed -> load(store, deployed));
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw e;
+      }
+      LOG.debug("The live job cannot be loaded.", e);
+      return Optional.empty();
+    }
+  }
+
+  /** A label that has adopted answers keeps them in all later deployments. */
+  private static void bind(Store store, Candidate job, String revision) {
+    Map<String, String> adopted =
+        Deployment.of(store).map(last -> last.bound().answers()).orElse(Map.of());
+    Optional<JobCode> live =
+        CostlyVersions.mapsOf(job.graph()).isEmpty() ? Optional.empty() : live(store);
+    job.bind(
+        new Binding(
+            revision,
+            live.map(it -> UnlabelledMaps.adoptedBy(job.graph(), it, adopted, store))
+                .orElse(adopted)));
   }
 
   /**
@@ -104,6 +133,7 @@ public final class Jobs {
         return;
       }
       Candidate installed = new Candidate(deployed.origin());
+      installed.bind(deployed.bound());
       if (deployed.isUpgradedBy(installed) && deployed.replaceWith(store, installed)) {
         LOG.info("DeltaForge was upgraded, and its {} is now deployed.", installed.className());
       }
@@ -114,14 +144,27 @@ public final class Jobs {
 
   /** Loads a job from its jars in the store, and runs its {@code define}. */
   static JobCode define(
-      FileSystem files, String className, List<String> jars, Map<String, String> parameters) {
+      FileSystem files,
+      String className,
+      List<String> jars,
+      Map<String, String> parameters,
+      Binding binding) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     JobLoader loader = new JobLoader();
     stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
     Graph graph = loader.graphOf(className, parameters);
-    PlanFingerprint plan = PlanFingerprint.of(graph, className);
-    return new JobCode(
-        Identity.of(className, stored, parameters, plan), graph, className, jars, plan, parameters);
+    String code = Identity.of(className, stored, parameters, PlanFingerprint.NONE);
+    return bound(
+        new JobCode(code, graph, className, jars, PlanFingerprint.NONE, parameters), binding);
+  }
+
+  /** Binds a job that has just been defined, and gives it the plan and identity that follow. */
+  static JobCode bound(JobCode job, Binding binding) {
+    Graph graph = job.graph();
+    ((JobLoader) graph.loader()).bind(graph, binding);
+    PlanFingerprint plan = PlanFingerprint.of(graph, job.className());
+    String identity = Identity.with(job.identity(), plan, binding.revision());
+    return new JobCode(identity, graph, job.className(), job.jars(), plan, job.parameters());
   }
 
   static JobCode cached(String key, Supplier<JobCode> load) {
@@ -146,11 +189,18 @@ public final class Jobs {
             + deployed.className()
             + " "
             + deployed.jars()
-            + parameters,
+            + parameters
+            + deployed.bound(),
         () -> {
-          JobCode job = define(store.storage(), deployed.className(), deployed.jars(), parameters);
+          JobCode job =
+              define(
+                  store.storage(),
+                  deployed.className(),
+                  deployed.jars(),
+                  parameters,
+                  deployed.bound());
           deployed.checkInputsOf(job.graph());
-          return job;
+          return UnlabelledMaps.withSavedAnswers(job, deployed, store);
         });
   }
 

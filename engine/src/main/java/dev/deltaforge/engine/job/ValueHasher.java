@@ -3,6 +3,7 @@ package dev.deltaforge.engine.job;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.Job;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Node;
 import java.io.File;
 import java.lang.reflect.Array;
@@ -15,6 +16,7 @@ import java.math.MathContext;
 import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.sql.Timestamp;
 import java.time.ZoneId;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalAmount;
@@ -25,7 +27,6 @@ import java.util.Comparator;
 import java.util.Currency;
 import java.util.Date;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +40,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
@@ -53,6 +53,9 @@ import java.util.regex.Pattern;
  */
 public final class ValueHasher {
   private static final String API = Job.class.getPackageName() + ".";
+
+  private static final Pattern INLINE_FLAG = Pattern.compile("\\(\\?[-idmsuxU]+\\)");
+  private static final String WITHOUT_FLAGS = SerialForm.of(INLINE_FLAG).primitives();
 
   /** The JDK's types whose text says all about them. */
   private static final List<Class<?>> PRINTABLE =
@@ -85,28 +88,25 @@ public final class ValueHasher {
           Double.class,
           Float.class);
 
-  private final String organization;
+  private final String jobClass;
   private final ToLongFunction<Node<?>> hashOfStep;
-  private final Function<Class<?>, String> classNames;
-  private final Set<Class<?>> unopened = new HashSet<>();
   private final ObjectHashes objects = new ObjectHashes(this::hashContentsOrClass);
 
-  /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
   ValueHasher(String jobClass, ToLongFunction<Node<?>> hashOfStep) {
-    this(jobClass, hashOfStep, ValueHasher::nameOf);
+    this.jobClass = jobClass;
+    this.hashOfStep = hashOfStep;
   }
 
-  /** {@code classNames} is asked about the class of each object that is met. */
-  ValueHasher(
-      String jobClass, ToLongFunction<Node<?>> hashOfStep, Function<Class<?>, String> classNames) {
-    this.classNames = classNames;
-    this.organization = organizationOf(jobClass);
-    this.hashOfStep = hashOfStep;
+  /** To read the field may initialize its class, which must then find its own job's plug-ins. */
+  public static long hashOfStatic(Field field, String jobClass) {
+    try (var unused = ContextLoader.set(field.getDeclaringClass().getClassLoader())) {
+      return new ValueHasher(jobClass, step -> 0).hash(read(field, null));
+    }
   }
 
   /** Hashes an object's class and its fields, but for static and transient ones. */
   long hashFields(Object object) {
-    HashStream64 out = start(classNames.apply(object.getClass()));
+    HashStream64 out = start(nameOf(object.getClass()));
     for (Class<?> type = object.getClass(); isOpen(type); type = type.getSuperclass()) {
       Field[] fields = type.getDeclaredFields();
       Arrays.sort(fields, Comparator.comparing(Field::getName));
@@ -119,20 +119,12 @@ public final class ValueHasher {
     return out.getAsLong();
   }
 
-  /** Returns the classes of the objects so far that have counted by their class alone. */
-  Set<Class<?>> unopened() {
-    return unopened;
+  /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
+  public static boolean isOwn(String className, String jobClass) {
+    return organizationOf(className).equals(organizationOf(jobClass));
   }
 
-  /** Returns whether the class with this binary name is one of the job's own. */
-  boolean isOwn(String className) {
-    return organizationOf(className).equals(organization);
-  }
-
-  long hash(Object value) {
-    if (value instanceof Enum<?>) {
-      var unused = classNames.apply(value.getClass());
-    }
+  private long hash(Object value) {
     Optional<String> text = textOf(value);
     if (text.isPresent()) {
       return start(text.get()).getAsLong();
@@ -147,7 +139,6 @@ public final class ValueHasher {
       return hashContents(value);
     } catch (RuntimeException | NoClassDefFoundError e) {
       // A collection that cannot be walked, or a field whose optional library is absent.
-      unopened.add(value.getClass());
       return start(nameOf(value.getClass())).getAsLong();
     }
   }
@@ -176,9 +167,8 @@ public final class ValueHasher {
     } else if (isOpen(type)) {
       return hashFields(value);
     }
-    unopened.add(type);
     // Which class the JDK picks for an interface may depend on the machine.
-    return start(isJdk(type) && !type.isHidden() ? "jdk" : classNames.apply(type)).getAsLong();
+    return start(isJdk(type) && !type.isHidden() ? "jdk" : nameOf(type)).getAsLong();
   }
 
   private long hashArray(Object array) {
@@ -214,7 +204,7 @@ public final class ValueHasher {
     String name = type.getName();
     return !isJdk(type)
         && !Proxy.isProxyClass(type)
-        && (type.isHidden() || type.isRecord() || name.startsWith(API) || isOwn(name));
+        && (type.isHidden() || type.isRecord() || name.startsWith(API) || isOwn(name, jobClass));
   }
 
   /** Returns the text of a value that has one which says all about it. */
@@ -226,7 +216,10 @@ public final class ValueHasher {
     } else if (value instanceof Class<?> type) {
       return Optional.of("class " + nameOf(type));
     } else if (value instanceof Pattern pattern) {
-      return Optional.of("pattern " + pattern.flags() + " " + pattern.pattern());
+      return Optional.of(
+          "pattern " + pattern.flags() + " " + pattern.pattern() + lostFlags(pattern));
+    } else if (value instanceof Timestamp time && time.getNanos() % 1_000_000 != 0) {
+      return Optional.of("date " + time.getTime() + " " + time.getNanos());
     } else if (value instanceof Date date) {
       return Optional.of("date " + date.getTime());
     }
@@ -236,6 +229,18 @@ public final class ValueHasher {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * {@link Pattern#flags} gives those at the pattern's end, which an inline flag may have changed.
+   * Other patterns get no suffix, since a stored job's identity must stay what it is.
+   */
+  private static String lostFlags(Pattern pattern) {
+    if (!INLINE_FLAG.matcher(pattern.pattern()).find()) {
+      return "";
+    }
+    String form = SerialForm.of(pattern).primitives();
+    return form.equals(WITHOUT_FLAGS) ? "" : " " + form;
   }
 
   /** The names of lambdas' and proxies' classes hold numbers that differ between processes. */

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.deltaforge.engine.task.Machines;
@@ -18,6 +19,7 @@ import java.util.stream.LongStream;
  * @param files how many files those tasks made
  * @param segments how many segments the version names
  * @param machines those that were slow or excluded during the run
+ * @param warnings about values that steps read, and that have changed since they were built
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record RunReport(
@@ -36,15 +38,22 @@ public record RunReport(
     long files,
     long segments,
     List<StageReport> stages,
-    Machines machines) {
+    Machines machines,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {
 
   /** A server of version 0.1 reports no machines. */
   public RunReport {
     machines = Objects.requireNonNullElse(machines, Machines.NONE);
+    warnings = Objects.requireNonNullElse(warnings, List.of());
   }
 
   /** Returns the report of a run that found nothing to do. */
   public static RunReport none(long version, long inputVersion) {
+    return none(version, inputVersion, List.of());
+  }
+
+  /** As {@link #none(long, long)}, with warnings. */
+  public static RunReport none(long version, long inputVersion, List<String> warnings) {
     return new RunReport(
         version,
         inputVersion,
@@ -61,7 +70,8 @@ public record RunReport(
         0,
         0,
         List.of(),
-        Machines.NONE);
+        Machines.NONE,
+        warnings);
   }
 
   /** One stage, whose tasks' times are by the wall clock. */

@@ -15,7 +15,7 @@ record RebuildEstimate(RebuildPlan rebuild) {
   /** Reading saved rows needs no exchange and no sort, and costs about this share of building. */
   private static final double READING_SHARE = 0.5;
 
-  RebuildReport report(Version head, JobCode job) {
+  RebuildReport report(Version head, JobCode job, List<String> warnings) {
     boolean isSame = head.job().equals(job.identity());
     List<RebuildReport.Step> steps =
         rebuild.plan().steps().stream().map(step -> describe(step, isSame)).toList();
@@ -32,7 +32,8 @@ record RebuildEstimate(RebuildPlan rebuild) {
         steps,
         List.copyOf(dropped),
         rounded(steps.stream().mapToDouble(RebuildReport.Step::cpuS).sum()),
-        rounded(rebuild.plan().steps().stream().mapToDouble(this::buildCost).sum()));
+        rounded(rebuild.plan().steps().stream().mapToDouble(this::buildCost).sum()),
+        warnings);
   }
 
   /** The job that made the state goes on incrementally, even where its steps cannot be compared. */

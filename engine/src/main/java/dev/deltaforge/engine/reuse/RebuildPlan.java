@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.cost.Costs;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.store.Store;
@@ -34,6 +35,7 @@ public final class RebuildPlan {
 
   private final Plan plan;
   private final State state;
+  private final Signatures.Found found;
   private final Map<String, SavedStep> saved = new HashMap<>();
   private final Map<PlannedStep, StepSignature> signatures = new IdentityHashMap<>();
   private final Map<PlannedStep, Verdict> verdicts = new IdentityHashMap<>();
@@ -47,7 +49,8 @@ public final class RebuildPlan {
         .readFrom(state)
         .orElse(List.of())
         .forEach(it -> saved.put(it.signature().name(), it));
-    List<StepSignature> own = Signatures.of(job);
+    found = Signatures.of(job);
+    List<StepSignature> own = found.steps();
     // A borrowed input has no signature, so its state is never kept and never recorded.
     List<PlannedStep> declared =
         plan.steps().stream()
@@ -74,7 +77,21 @@ public final class RebuildPlan {
   /** Describes what deploying the job would do to the newest version's state. */
   public static RebuildReport preview(Store store, JobCode job) {
     return store.atHead(
-        head -> new RebuildEstimate(of(job, store.state(head.number()))).report(head, job));
+        head -> {
+          State state = store.state(head.number());
+          List<String> warnings = CostlyFunctions.warnings(job, state, () -> Jobs.live(store));
+          return new RebuildEstimate(of(job, state)).report(head, job, warnings);
+        });
+  }
+
+  /** Returns whether every step can be shown to be the one that made its saved state. */
+  boolean hasSavedSignatures() {
+    return plan.steps().stream()
+        .allMatch(
+            it ->
+                signatures.containsKey(it)
+                    && saved.containsKey(it.name())
+                    && changeOf(it).isEmpty());
   }
 
   public Plan plan() {
@@ -131,7 +148,8 @@ public final class RebuildPlan {
         steps.add(new SavedStep(signatures.get(step), nanos / 1e9, Costs.inputBytesIn(next)));
       }
     }
-    return SavedStep.NOTE.savedIn(next, steps);
+    State recorded = Drift.NOTE.savedIn(SavedStep.NOTE.savedIn(next, steps), found.readings());
+    return CostlyFunctions.recordedIn(recorded, found.functions());
   }
 
   Verdict verdictOf(PlannedStep step) {
@@ -166,7 +184,7 @@ public final class RebuildPlan {
     if (step.isInput() && now.layout() != old.layout()) {
       return new Verdict(afresh, "the steps that it feeds are not the same ones");
     }
-    Optional<String> change = now.differenceFrom(old).or(() -> changedFeeder(step));
+    Optional<String> change = changeOf(step).or(() -> changedFeeder(step));
     if (change.isPresent()) {
       return new Verdict(afresh, change.get());
     } else if (now.limit() != old.limit()) {
@@ -175,6 +193,13 @@ public final class RebuildPlan {
           "its limit changed from %d to %d".formatted(old.limit(), now.limit()));
     }
     return new Verdict(Action.KEEP, "");
+  }
+
+  private Optional<String> changeOf(PlannedStep step) {
+    return signatures
+        .get(step)
+        .differenceFrom(saved.get(step.name()).signature())
+        .or(() -> Drift.mixtureIn(state, step.name()));
   }
 
   /** A change to an input's own code is in the signatures of the steps that it feeds. */

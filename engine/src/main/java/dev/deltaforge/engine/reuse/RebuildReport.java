@@ -12,6 +12,7 @@ import java.util.List;
  * @param dropped the steps that only the old job has
  * @param cpuS about what the rebuild costs
  * @param fullRunCpuS about what a full run costs, or 0 if none has been measured
+ * @param warnings about costly maps that have changed and keep their answers
  */
 @JsonNaming(SnakeCaseStrategy.class)
 public record RebuildReport(
@@ -21,7 +22,8 @@ public record RebuildReport(
     List<Step> steps,
     List<String> dropped,
     double cpuS,
-    double fullRunCpuS) {
+    double fullRunCpuS,
+    List<String> warnings) {
 
   /** One step. Its action is the lower-case name of an {@link Action}. */
   @JsonNaming(SnakeCaseStrategy.class)

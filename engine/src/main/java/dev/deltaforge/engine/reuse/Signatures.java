@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.input.Input;
@@ -17,56 +18,107 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.reuse.code.CodeHash;
 import dev.deltaforge.engine.reuse.code.CodeHasher;
+import dev.deltaforge.engine.reuse.code.CodeHasher.Hashed;
+import dev.deltaforge.engine.reuse.code.Reading;
+import dev.deltaforge.engine.state.AnswerSets;
 import dev.deltaforge.store.error.DeltaForgeException;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /** Computes the signatures of a job's steps. */
 final class Signatures {
   /** By the job's class loader. A job is inspected once, and only if it has to build state. */
-  private static final Map<ClassLoader, List<StepSignature>> KNOWN =
+  private static final Map<ClassLoader, Found> KNOWN =
       Collections.synchronizedMap(new WeakHashMap<>());
 
+  /**
+   * All that an inspection finds. It is empty if the job cannot be inspected.
+   *
+   * @param steps one for each of the plan's steps, in order
+   */
+  record Found(
+      List<StepSignature> steps,
+      List<Drift.Recorded> readings,
+      List<CostlyFunctions.Signature> functions) {
+    static final Found NOTHING = new Found(List.of(), List.of(), List.of());
+
+    boolean hasDoubt() {
+      return steps.isEmpty() || steps.stream().anyMatch(step -> !step.hash().doubt().isEmpty());
+    }
+  }
+
+  private final Graph graph;
   private final Plan plan;
   private final CodeHasher hasher;
   private final Map<Object, PlannedStep> steps = new IdentityHashMap<>();
 
   private Signatures(JobCopy job) {
+    graph = job.graph();
     hasher = new CodeHasher(job);
     plan = Plan.of(job.graph());
     plan.steps().forEach(step -> steps.put(step.declaration(), step));
   }
 
-  /** Returns one for each of the plan's steps, in order, or none if the job cannot be inspected. */
-  static List<StepSignature> of(JobCode job) {
+  static Found of(JobCode job) {
     return KNOWN.computeIfAbsent(job.graph().loader(), loader -> compute(job));
   }
 
-  private static List<StepSignature> compute(JobCode job) {
+  private static Found compute(JobCode job) {
     try {
-      return JobCopy.of(job).map(copy -> new Signatures(copy).all()).orElse(List.of());
+      return JobCopy.of(job)
+          .map(copy -> new Signatures(copy).all(job.className()))
+          .orElse(Found.NOTHING);
     } catch (DeltaForgeException e) {
       LoggerFactory.getLogger(Signatures.class)
           .warn("A change of this job will rebuild all of its steps. {}", e.getMessage());
-      return List.of();
+      return Found.NOTHING;
     }
   }
 
-  private List<StepSignature> all() {
-    List<CodeHash> hashes = hasher.hashEach(plan.steps().stream().map(this::partsOf).toList());
-    return IntStream.range(0, hashes.size())
-        .mapToObj(i -> signatureOf(plan.steps().get(i), hashes.get(i)))
-        .toList();
+  private Found all(String jobClass) {
+    try (var unused = ContextLoader.set(graph.loader())) {
+      List<Hashed> hashes = hasher.hashEach(plan.steps().stream().map(this::partsOf).toList());
+      List<StepSignature> signatures = new ArrayList<>();
+      Map<Reading, List<String>> readers = new LinkedHashMap<>();
+      for (int i = 0; i < hashes.size(); i++) {
+        PlannedStep step = plan.steps().get(i);
+        signatures.add(signatureOf(step, hashes.get(i).hash()));
+        for (Reading reading : hashes.get(i).readings()) {
+          readers.computeIfAbsent(reading, first -> new ArrayList<>()).add(step.name());
+        }
+      }
+      List<Drift.Recorded> readings = new ArrayList<>();
+      readers.forEach(
+          (reading, names) ->
+              Drift.hashOf(reading, jobClass, graph.loader())
+                  .ifPresent(
+                      hash -> readings.add(new Drift.Recorded(reading, hash, names, false))));
+      return new Found(signatures, readings, functions());
+    }
+  }
+
+  /** They are hashed apart from the steps, whose state does not depend on them. */
+  private List<CostlyFunctions.Signature> functions() {
+    List<CostlyFunctions.Signature> functions = new ArrayList<>();
+    for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(graph)) {
+      List<Object> parts = List.of(map.function(), map.values(), map.answers());
+      functions.add(
+          new CostlyFunctions.Signature(
+              map.name(),
+              AnswerSets.of(map.name(), CostlyVersions.of(map)),
+              hasher.hashEach(List.of(parts)).get(0).withoutDefaults()));
+    }
+    return functions;
   }
 
   private List<Object> partsOf(PlannedStep step) {

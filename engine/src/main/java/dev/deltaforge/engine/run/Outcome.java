@@ -109,7 +109,8 @@ public final class Outcome {
         .toList();
   }
 
-  public RunReport report(long version, long inputVersion, Duration wall, Machines machines) {
+  public RunReport report(
+      long version, long inputVersion, Duration wall, Machines machines, List<String> warnings) {
     List<RunReport.StageReport> stages =
         Stream.concat(prelude.stages().stream(), tally.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
@@ -129,6 +130,7 @@ public final class Outcome {
         tally.filesWritten(),
         state.sets().values().stream().mapToLong(List::size).sum(),
         stages,
-        machines);
+        machines,
+        warnings);
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.reuse.Deployer;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.io.LocalStorage;
@@ -54,7 +55,9 @@ class JobsTest {
     Files.delete(jar);
 
     assertThat(Jobs.current(store)).isEqualTo(deployed);
-    assertThat(Jobs.define(store.storage(), "Mine", deployed.jars(), Map.of()).identity())
+    assertThat(
+            Jobs.define(store.storage(), "Mine", deployed.jars(), Map.of(), Binding.NONE)
+                .identity())
         .isEqualTo(deployed.identity());
   }
 
@@ -183,11 +186,11 @@ class JobsTest {
     List<Path> jars = List.of(build(jar, "String id", "no spaces"));
 
     assertThatThrownBy(() -> Jobs.current(store)).hasMessageContaining("has no job");
-    assertThatThrownBy(() -> Jobs.check("mnie", jars, Map.of()))
+    assertThatThrownBy(() -> new Deployer("mnie", jars, Map.of()))
         .hasMessageContaining("Did you mean 'mine'?");
-    assertThatThrownBy(() -> Jobs.check("mine", jars, Map.of()))
+    assertThatThrownBy(() -> new Deployer("mine", jars, Map.of()))
         .hasMessageContaining("'no spaces'");
-    assertThatThrownBy(() -> Jobs.check("mine", List.of(folder.resolve("absent.jar")), Map.of()))
+    assertThatThrownBy(() -> new Deployer("mine", List.of(folder.resolve("absent.jar")), Map.of()))
         .hasMessageContaining("There is no jar at");
   }
 

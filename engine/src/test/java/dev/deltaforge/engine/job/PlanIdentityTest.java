@@ -217,6 +217,6 @@ class PlanIdentityTest {
 
   private JobCode inAnotherProcess(String setting) {
     System.setProperty(SETTING, setting);
-    return Jobs.define(store.storage(), "Mine", usual.jars(), Map.of());
+    return Jobs.define(store.storage(), "Mine", usual.jars(), Map.of(), Binding.NONE);
   }
 }

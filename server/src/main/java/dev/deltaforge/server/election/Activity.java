@@ -15,22 +15,25 @@ import java.util.Objects;
  * @param verifying the verifications under way, oldest first; never null
  * @param lastFailure kept across leaders, until a run succeeds
  * @param lastFreshnessS the longest that a batch waited for this leader's last version
+ * @param warnings about values that the job has in the leader's process; never null
  */
 public record Activity(
     RunStatus running,
     RunStatus building,
     List<RunStatus> verifying,
     Failure lastFailure,
-    Double lastFreshnessS) {
-  public static final Activity NONE = new Activity(null, null, List.of(), null, null);
+    Double lastFreshnessS,
+    List<String> warnings) {
+  public static final Activity NONE = new Activity(null, null, List.of(), null, null, List.of());
 
   /** A leader of version 0.1 announces no verifications. */
   public Activity {
     verifying = Objects.requireNonNullElse(verifying, List.of());
+    warnings = Objects.requireNonNullElse(warnings, List.of());
   }
 
   Activity withoutWork() {
-    return new Activity(null, null, List.of(), lastFailure, lastFreshnessS);
+    return new Activity(null, null, List.of(), lastFailure, lastFreshnessS, warnings);
   }
 
   /** Why a run failed, and how many have failed in a row, and which input records are to blame. */

@@ -42,7 +42,8 @@ public final class StatusRoutes {
       long inputVersion,
       long accepted,
       Activity.Failure lastFailure,
-      DeploymentReport deployment) {}
+      DeploymentReport deployment,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
 
   private record Overview(
       Instant now,
@@ -118,11 +119,16 @@ public final class StatusRoutes {
     }
     Head.Ends ends = head.ends();
     Version version = ends.version();
-    Activity.Failure failure = council.activity().lastFailure();
+    Activity activity = council.activity();
     Answers.json(
         request,
         new Status(
-            version.number(), version.inputVersion(), ends.accepted(), failure, ends.deployment()));
+            version.number(),
+            version.inputVersion(),
+            ends.accepted(),
+            activity.lastFailure(),
+            ends.deployment(),
+            activity.warnings()));
   }
 
   private void activity(Context request) throws IOException, InterruptedException {

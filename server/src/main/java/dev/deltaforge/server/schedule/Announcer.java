@@ -86,7 +86,8 @@ final class Announcer {
       Double freshnessS = work.lastFreshness().map(wait -> wait.toMillis() / 1e3).orElse(null);
       List<RunStatus> oldestFirst =
           verifying.values().stream().sorted(Comparator.comparing(RunStatus::started)).toList();
-      council.announce(new Activity(running, building, oldestFirst, lastFailure, freshnessS));
+      council.announce(
+          new Activity(running, building, oldestFirst, lastFailure, freshnessS, work.warnings()));
     }
   }
 }

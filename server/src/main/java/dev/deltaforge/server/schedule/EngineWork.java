@@ -14,6 +14,7 @@ import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.server.election.Order;
@@ -25,6 +26,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -71,6 +73,7 @@ public final class EngineWork implements Work {
 
   @Override
   public Optional<Instant> connect() {
+    logbook.warn(Drift.warnings(store));
     connected();
     Version head = store.head();
     published.accumulateAndGet(head.inputVersion(), Math::max);
@@ -101,6 +104,11 @@ public final class EngineWork implements Work {
   @Override
   public Optional<Duration> lastFreshness() {
     return logbook.lastFreshness();
+  }
+
+  @Override
+  public List<String> warnings() {
+    return logbook.warnings();
   }
 
   @Override
@@ -206,6 +214,7 @@ public final class EngineWork implements Work {
 
   private void announce(RunReport report, Instant started) {
     published.accumulateAndGet(report.inputVersion(), Math::max);
+    logbook.warn(report.warnings());
     if (report.mode() != Mode.NONE) {
       publications.ring();
       logbook.published(report, started);

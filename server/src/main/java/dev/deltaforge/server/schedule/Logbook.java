@@ -18,6 +18,7 @@ final class Logbook {
   private final Store store;
   private final Metrics metrics;
   private volatile Duration freshness;
+  private volatile List<String> warnings = List.of();
 
   Logbook(Store store, Metrics metrics) {
     this.store = store;
@@ -27,6 +28,16 @@ final class Logbook {
   /** Returns the longest that a batch waited for the last version recorded here. */
   Optional<Duration> lastFreshness() {
     return Optional.ofNullable(freshness);
+  }
+
+  List<String> warnings() {
+    return warnings;
+  }
+
+  /** Replaces the warnings, and logs those that are new. */
+  void warn(List<String> now) {
+    now.stream().filter(it -> !warnings.contains(it)).forEach(it -> LOG.warn("{}", it));
+    warnings = now;
   }
 
   void failed(Instant started) {

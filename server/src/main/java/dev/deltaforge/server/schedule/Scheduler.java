@@ -120,6 +120,7 @@ public final class Scheduler implements Leader {
     announcer.idle();
     try {
       work.connect().ifPresent(last -> timetable = new Timetable(schedule, last, council::uploads));
+      announcer.idle();
     } catch (Throwable e) {
       fail(explain(e));
     }

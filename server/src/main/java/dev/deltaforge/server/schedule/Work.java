@@ -5,6 +5,7 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.server.election.Order;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /** What a leader does with the store and the cluster. Thread-safe. */
@@ -26,6 +27,9 @@ public interface Work extends AutoCloseable {
 
   /** Returns the longest that a batch waited for the last version published here. */
   Optional<Duration> lastFreshness();
+
+  /** Returns the warnings of the last run here, or those found on connecting. */
+  List<String> warnings();
 
   /** Merges saved state, for the next run to commit. */
   void merge();

@@ -14,6 +14,7 @@ import dev.deltaforge.store.error.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -92,6 +93,11 @@ class SchedulerTest {
     @Override
     public boolean rebuild(Progress progress) {
       return false;
+    }
+
+    @Override
+    public List<String> warnings() {
+      return List.of();
     }
 
     @Override

@@ -1,13 +1,14 @@
 package dev.deltaforge.cli.command.operate;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.cli.text.RebuildText;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.job.Jobs;
-import dev.deltaforge.engine.reuse.RebuildPlan;
+import dev.deltaforge.engine.reuse.Deployer;
 import dev.deltaforge.engine.reuse.RebuildReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,20 +27,26 @@ public final class DeployCommand extends Subcommand {
           "Deploy nothing. Show which steps would be rebuilt, why, and at about what cost.")
   boolean dryRun;
 
-  record Deployed(String pipeline, boolean changed) {}
+  record Deployed(
+      String pipeline,
+      boolean changed,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
 
   @Override
   public Integer call() {
     try (Store store = Store.open(Storage.at(job.store))) {
+      Deployer deployer = new Deployer(job.pipeline, job.jars, job.parameters);
       if (dryRun) {
-        RebuildReport plan =
-            RebuildPlan.preview(store, Jobs.preview(store, job.pipeline, job.jars, job.parameters));
+        RebuildReport plan = deployer.preview(store);
+        warn(plan.warnings());
         return report(plan, () -> RebuildText.of(plan));
       }
-      JobCode code = Jobs.deploy(store, job.pipeline, job.jars, job.parameters);
+      Deployer.Deployed deployed = deployer.deployTo(store);
+      warn(deployed.warnings());
+      JobCode code = deployed.job();
       boolean changed = !code.identity().equals(store.head().job());
       return report(
-          new Deployed(code.className(), changed),
+          new Deployed(code.className(), changed, deployed.warnings()),
           () ->
               "Deployed %s. %s"
                   .formatted(

@@ -5,7 +5,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.cli.terminal.TextTable;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.job.Jobs;
+import dev.deltaforge.engine.reuse.Deployer;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -32,9 +32,9 @@ public final class InitCommand extends Subcommand {
 
   @Override
   public Integer call() {
-    Jobs.check(job.pipeline, job.jars, job.parameters);
+    Deployer deployer = new Deployer(job.pipeline, job.jars, job.parameters);
     try (Store store = withoutJob(Storage.at(job.store))) {
-      JobCode code = Jobs.deploy(store, job.pipeline, job.jars, job.parameters);
+      JobCode code = deployer.deployTo(store).job();
       Created created =
           new Created(
               store.storage().location(),

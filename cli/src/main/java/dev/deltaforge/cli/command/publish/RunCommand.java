@@ -53,6 +53,7 @@ public final class RunCommand extends WorkCommand {
     try (ProgressLine line = new ProgressLine(err())) {
       run = target.run(Mode.valueOf(mode.name()), new ProgressDisplay(line, "Running"));
     }
+    warn(run.warnings());
     report(run, () -> RunText.of(run) + (steps ? "\n" + RunText.steps(run) : ""));
     target.tidy(retention);
     return DONE;

@@ -24,6 +24,7 @@ public final class StatusCommand extends TargetCommand {
     UnderWay work = target.underWay();
     ObjectNode both = (ObjectNode) WIRE.tree(status);
     both.setAll((ObjectNode) WIRE.tree(work));
+    warn(status.warnings());
     return report(both, () -> RunText.of(status) + "\n" + DeploymentText.of(status) + text(work));
   }
 

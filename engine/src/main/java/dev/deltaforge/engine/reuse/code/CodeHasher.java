@@ -6,6 +6,7 @@ import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.JobCopy;
 import java.lang.reflect.Field;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Computes {@link CodeHash}es for one job. Not thread-safe.
@@ -29,6 +31,16 @@ public final class CodeHasher {
   private final Jars jars;
   private final Initializers initializers;
 
+  /**
+   * What one list of objects depends on.
+   *
+   * @param withoutDefaults covers what {@code hash} does, but for the JVM's locale, time zone and
+   *     character set
+   * @param readings the settings that it reads, and the static fields that {@code define} may have
+   *     set and that no step changes
+   */
+  public record Hashed(CodeHash hash, long withoutDefaults, List<Reading> readings) {}
+
   /** Must be given a copy on which nothing but {@code define} has run. */
   public CodeHasher(JobCopy job) {
     this.job = job;
@@ -42,7 +54,7 @@ public final class CodeHasher {
   }
 
   /** Returns a hash for each list of objects, such as the functions and codecs of each step. */
-  public List<CodeHash> hashEach(List<? extends List<?>> roots) {
+  public List<Hashed> hashEach(List<? extends List<?>> roots) {
     StaticWrites writes = new StaticWrites();
     try (var unused = ContextLoader.set(loader)) {
       List<Group> groups = roots.stream().map(own -> new Group(own, writes)).toList();
@@ -72,6 +84,7 @@ public final class CodeHasher {
     private final Reach reach;
     private final ObjectWalk objects;
     private final Set<Member> hashedStatics = new HashSet<>();
+    private final List<Reading> readings = new ArrayList<>();
     private long values;
 
     Group(List<?> roots, StaticWrites writes) {
@@ -123,9 +136,12 @@ public final class CodeHasher {
         }
       }
       for (Member field : sorted(reach.staticsRead())) {
-        if (hashedStatics.contains(field)
-            && !writes.isChangedBySteps(field)
-            && !job.agreesWithRunningJob(fieldOf(field))) {
+        if (!hashedStatics.contains(field) || writes.isChangedBySteps(field)) {
+          continue;
+        } else if (job.agreesWithRunningJob(fieldOf(field))) {
+          readings.add(
+              new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name()));
+        } else {
           reach.doubt(
               "the static field %s has another value each time that the job is loaded"
                   .formatted(field.shortName()));
@@ -133,14 +149,25 @@ public final class CodeHasher {
       }
     }
 
-    CodeHash hash() {
+    Hashed hash() {
       HashStream64 code = Hashing.xxh3_64().hashStream();
-      code.putLong(objects.hash()).putLong(reach.hash()).putString(defaults());
+      code.putLong(objects.hash()).putLong(reach.hash());
+      HashStream64 portable = code.copy();
+      code.putString(defaults());
       if (reach.reflection().isPresent()) {
-        attempt(() -> code.putLong(jars.hashOfAll(loadedByDefine)));
+        attempt(
+            () ->
+                Stream.of(code, portable)
+                    .forEach(it -> it.putLong(jars.hashOfAll(loadedByDefine))));
       }
-      return new CodeHash(
-          values, code.getAsLong(), reach.reflection().orElse(""), reach.doubt().orElse(""));
+      reach.settingsRead().stream()
+          .sorted(Comparator.comparing(Reading::toString))
+          .forEach(readings::add);
+      return new Hashed(
+          new CodeHash(
+              values, code.getAsLong(), reach.reflection().orElse(""), reach.doubt().orElse("")),
+          portable.getAsLong(),
+          List.copyOf(readings));
     }
 
     /** A static field can hold objects, whose code reads further static fields. */

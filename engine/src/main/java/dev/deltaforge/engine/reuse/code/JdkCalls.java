@@ -69,6 +69,23 @@ final class JdkCalls {
               + "|java/time/zone/ZoneRulesProvider\\.registerProvider"
               + "|java/net/URL\\.setURLStreamHandlerFactory");
 
+  /**
+   * The calls, with their descriptors, whose purpose depends on one of the JVM's defaults. Calls
+   * that only format text are left out, as nearly all code has one for an error message.
+   */
+  private static final Map<Reading.Kind, Pattern> READ_A_DEFAULT =
+      Map.of(
+          Reading.Kind.TIME_ZONE,
+          Pattern.compile(
+              "java/(time/(ZoneId\\.systemDefault|Clock\\.systemDefaultZone)|text/SimpleDateFormat\\.<init>"
+                  + "|util/(TimeZone\\.getDefault|Calendar\\.getInstance|GregorianCalendar\\.<init>))\\(.*"),
+          Reading.Kind.LOCALE,
+          Pattern.compile(
+              "java/(util/Locale\\.getDefault\\(|(lang/String\\.to(Lower|Upper)Case|text/\\w+\\.get\\w*Instance)\\(\\)).*"),
+          Reading.Kind.CHARSET,
+          Pattern.compile(
+              "java/(nio/charset/Charset\\.defaultCharset\\(\\)|lang/String\\.(getBytes\\(\\)|<init>\\(\\[B(II)?\\))).*"));
+
   private static final Pattern KNOWN_PACKAGE =
       Pattern.compile("(java/(lang|util|math|text|time|nio|io|net|security)/|javax/crypto/).*");
 
@@ -81,6 +98,17 @@ final class JdkCalls {
 
   static Effect effectOf(Member method) {
     return KNOWN.computeIfAbsent(method, JdkCalls::classify);
+  }
+
+  static Optional<Reading> defaultReadBy(Member method) {
+    if (!method.owner().startsWith("java/")) {
+      return Optional.empty();
+    }
+    String call = method.owner() + "." + method.selector();
+    return READ_A_DEFAULT.entrySet().stream()
+        .filter(calls -> calls.getValue().matcher(call).matches())
+        .map(calls -> new Reading(calls.getKey(), "", ""))
+        .findAny();
   }
 
   /**

@@ -1,11 +1,11 @@
 package dev.deltaforge.engine.reuse.code;
 
+import dev.deltaforge.engine.job.SerialForm;
 import dev.deltaforge.engine.job.ValueHasher;
-import java.io.IOException;
-import java.io.ObjectOutputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
+import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
+import java.time.format.DateTimeFormatter;
+import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Reads the JDK's objects, whose fields are closed to us, where their methods reveal everything.
@@ -43,9 +44,19 @@ final class JdkObjects {
   private static final Pattern PLAIN_COLLECTION =
       Pattern.compile(
           "java\\.util\\.(ArrayList|LinkedList|ArrayDeque|Arrays\\$ArrayList|ImmutableCollections\\$.*"
-              + "|(Hash|LinkedHash|Tree)(Map|Set)|EnumMap|RegularEnumSet|JumboEnumSet|KeyValueHolder"
-              + "|Collections\\$(Empty|Singleton)(List|Set|Map)|Collections\\$Unmodifiable\\w*List"
+              + "|(Hash|Tree)(Map|Set)|LinkedHashSet|KeyValueHolder"
+              + "|Collections\\$(Empty|Singleton)(List|Set|Map)"
               + "|concurrent\\.(ConcurrentHashMap|CopyOnWriteArrayList))");
+
+  /**
+   * Their texts or elements leave something out: a pattern's flags, nanoseconds, a variant, an
+   * empty set's type, access order, the class of the list behind a view, or an accumulator's
+   * function.
+   */
+  private static final Pattern HIDES_STATE =
+      Pattern.compile(
+          "java\\.(sql\\.Timestamp|util\\.(regex\\.Pattern|Locale|EnumMap|(Regular|Jumbo)EnumSet"
+              + "|LinkedHashMap|Collections\\$Unmodifiable\\w*List|concurrent\\.atomic\\.\\w+Accumulator))");
 
   private static final Pattern STATELESS_BASE =
       Pattern.compile(
@@ -97,6 +108,13 @@ final class JdkObjects {
     }
     if (value.getClass() == Object.class) {
       return Optional.of(List.of());
+    } else if (HIDES_STATE.matcher(value.getClass().getName()).matches()) {
+      SerialForm form = SerialForm.of(value);
+      return Optional.of(
+          Stream.concat(Stream.of(form.primitives()), form.objects().stream()).toList());
+    } else if (value instanceof TemporalAccessor && !(value instanceof Serializable)) {
+      // What a formatter has parsed, whose text omits a leap second or a day's overflow.
+      return Optional.empty();
     } else if (value instanceof Optional<?> optional) {
       return Optional.of(optional.stream().toList());
     } else if (value instanceof AtomicReference<?> reference) {
@@ -106,7 +124,11 @@ final class JdkObjects {
     } else if (value instanceof Map.Entry<?, ?> entry) {
       return Optional.of(Arrays.asList(entry.getKey(), entry.getValue()));
     } else if (value.getClass().isHidden()) {
-      return serializedForm(value).map(JdkObjects::contentsOfLambda);
+      // The JDK's comparators are serializable, which reveals what they have captured.
+      return value instanceof Serializable
+              && SerialForm.of(value).written() instanceof SerializedLambda lambda
+          ? Optional.of(contentsOfLambda(lambda))
+          : Optional.empty();
     } else if (value.getClass() == REVERSED) {
       return Optional.of(List.of(((Comparator<?>) value).reversed()));
     } else if (PLAIN_COLLECTION.matcher(value.getClass().getName()).matches()) {
@@ -115,28 +137,21 @@ final class JdkObjects {
     return ValueHasher.textOf(value).map(List::of);
   }
 
-  /** The JDK's comparators are serializable, which reveals what they have captured. */
-  private static Optional<SerializedLambda> serializedForm(Object lambda) {
-    List<SerializedLambda> seen = new ArrayList<>();
-    try (ObjectOutputStream out =
-        new ObjectOutputStream(OutputStream.nullOutputStream()) {
-          {
-            enableReplaceObject(true);
-          }
-
-          @Override
-          protected Object replaceObject(Object written) {
-            if (written instanceof SerializedLambda form) {
-              seen.add(form);
-            }
-            return null;
-          }
-        }) {
-      out.writeObject(lambda);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return seen.stream().findFirst();
+  /** Returns all that a formatter's methods reveal. Its own text is only its pattern. */
+  static String settingsOf(DateTimeFormatter formatter) {
+    return Arrays.asList(
+            formatter,
+            formatter.getLocale().toLanguageTag(),
+            formatter.getZone(),
+            formatter.getChronology(),
+            formatter.getDecimalStyle(),
+            formatter.getResolverStyle(),
+            Stream.ofNullable(formatter.getResolverFields())
+                .flatMap(Set::stream)
+                .map(String::valueOf)
+                .sorted()
+                .toList())
+        .toString();
   }
 
   private static List<Object> contentsOfLambda(SerializedLambda lambda) {

@@ -61,9 +61,9 @@ final class ObjectWalk {
     Object value = valueOf(field, null);
     boolean isFinal = Modifier.isFinal(field.getModifiers());
     if (isFinal && value instanceof DateTimeFormatter formatter) {
-      // Its text omits some settings. The initializer that chose them is hashed, and it is
+      // Some of its parts cannot be read. The initializer that chose them is hashed, and it is
       // immutable.
-      add(formatter.toString());
+      add(JdkObjects.settingsOf(formatter));
     } else {
       add(isFinal && JdkObjects.isLogger(field.getType()) ? null : value);
     }

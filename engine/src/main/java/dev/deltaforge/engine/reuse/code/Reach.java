@@ -45,6 +45,7 @@ final class Reach {
   private final Map<String, List<ClassFile>> uncalled = new HashMap<>();
   private final Set<Member> staticsRead = new HashSet<>();
   private final Set<Long> facts = new HashSet<>();
+  private final Set<Reading> settingsRead = new HashSet<>();
   private MethodNode current;
   private String reflection;
   private String doubt;
@@ -69,6 +70,14 @@ final class Reach {
 
   Set<Member> staticsRead() {
     return staticsRead;
+  }
+
+  Set<Reading> settingsRead() {
+    return settingsRead;
+  }
+
+  boolean reaches(ClassFile file, String selector) {
+    return reached.contains(file.body(selector).code());
   }
 
   Set<String> initialized() {
@@ -220,11 +229,12 @@ final class Reach {
   }
 
   private void callOutside(Member method, Optional<String> key) {
+    JdkCalls.defaultReadBy(method).ifPresent(settingsRead::add);
     switch (JdkCalls.effectOf(method)) {
       case REFLECTS -> reflection = reflection == null ? method.shortName() : reflection;
       case READS_SETTING ->
           key.ifPresentOrElse(
-              name -> note("setting " + name + " " + JdkCalls.setting(name), 0),
+              this::readSetting,
               () -> doubt("its code can call %s with any name".formatted(method.shortName())));
       case READS_OUTSIDE ->
           doubt(
@@ -232,6 +242,11 @@ final class Reach {
                   .formatted(method.shortName()));
       case NONE -> {}
     }
+  }
+
+  private void readSetting(String name) {
+    settingsRead.add(new Reading(Reading.Kind.SETTING, "", name));
+    note("setting " + name + " " + JdkCalls.setting(name), 0);
   }
 
   private void useStatic(String owner, String name, boolean reads) {

@@ -1,0 +1,159 @@
+package dev.deltaforge.engine.reuse;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.engine.job.Deployments;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobCopy;
+import dev.deltaforge.engine.reuse.code.Reading;
+import dev.deltaforge.engine.state.Note;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.model.State;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.WeakHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Notices when a static field or a setting that a step reads is not what it was when the step was
+ * built.
+ *
+ * <p>For example, {@code define} fills a static block list from a file, somebody edits the file,
+ * and the server is restarted. Runs go on, since such values may rightly differ between processes,
+ * but they warn. They also mark the step's state as mixed, so that the next deployment rebuilds it
+ * even if the edit has been undone by then.
+ *
+ * <p>Unless a value differs, this only hashes the recorded fields, once for each loaded job.
+ */
+public final class Drift {
+  private static final Logger LOG = LoggerFactory.getLogger(Drift.class);
+
+  static final Note<List<Recorded>> NOTE =
+      new Note<>("readings 1", Codec.of(Recorded.class).list());
+
+  /** By the job's class loader. */
+  private static final Map<ClassLoader, Values> KNOWN =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  /**
+   * A value with which some steps were built.
+   *
+   * @param mixed whether a run has changed their state with another value since
+   */
+  record Recorded(Reading reading, long hash, List<String> steps, boolean mixed) {}
+
+  private Drift() {}
+
+  /** Returns the warnings for the newest version. A job that cannot be loaded has none. */
+  public static List<String> warnings(Store store) {
+    try {
+      return store.atHead(
+          head -> {
+            State state = store.state(head.number());
+            return recordedIn(state).isEmpty()
+                ? List.of()
+                : new Deployments(store)
+                    .publisher()
+                    .filter(job -> job.identity().equals(head.job()))
+                    .map(job -> warnings(job, state))
+                    .orElse(List.of());
+          });
+    } catch (DeltaForgeException e) {
+      LOG.debug("The job cannot be compared with its state.", e);
+      return List.of();
+    }
+  }
+
+  /** Returns a warning for each value that differs, given the job that made the state. */
+  public static List<String> warnings(JobCode job, State state) {
+    List<String> warnings = new ArrayList<>();
+    for (Recorded value : recordedIn(state)) {
+      boolean differs = differs(job, value);
+      if (differs || value.mixed) {
+        warnings.add(
+            """
+            The %s %s when step '%s' was built, so tables may mix rows made with both values. \
+            To rebuild the steps that read it, deploy the job again."""
+                .formatted(
+                    value.reading,
+                    differs ? "has another value than" : "had another value in some runs than",
+                    value.steps.get(0)));
+      }
+    }
+    return warnings;
+  }
+
+  /** Returns the state that a run of this job has made, with a mark on each value that differs. */
+  public static State markedIn(State state, JobCode job) {
+    List<Recorded> before = recordedIn(state);
+    List<Recorded> after =
+        before.stream()
+            .map(it -> differs(job, it) ? new Recorded(it.reading, it.hash, it.steps, true) : it)
+            .toList();
+    return after.equals(before) ? state : NOTE.savedIn(state, after);
+  }
+
+  /** Returns why a step's state is not what its recorded signature says, if it is not. */
+  static Optional<String> mixtureIn(State state, String step) {
+    return recordedIn(state).stream()
+        .filter(it -> it.mixed && it.steps.contains(step))
+        .map(it -> "some runs had another value of the " + it.reading)
+        .findFirst();
+  }
+
+  /** Returns nothing if the value cannot be read, as when its class's initializer throws. */
+  static OptionalLong hashOf(Reading reading, String jobClass, ClassLoader job) {
+    try {
+      return OptionalLong.of(reading.hash(jobClass, job));
+    } catch (ThreadDeath stopped) {
+      throw stopped;
+    } catch (ReflectiveOperationException | RuntimeException | Error e) {
+      LOG.debug("The {} cannot be read.", reading, e);
+      return OptionalLong.empty();
+    }
+  }
+
+  private static List<Recorded> recordedIn(State state) {
+    return NOTE.readFrom(state).orElse(List.of());
+  }
+
+  private static boolean differs(JobCode job, Recorded value) {
+    if (value.reading.kind() != Reading.Kind.FIELD) {
+      return hashOf(value.reading, job.className(), job.graph().loader()).orElse(value.hash)
+          != value.hash;
+    }
+    return KNOWN.computeIfAbsent(job.graph().loader(), loader -> new Values()).differs(job, value);
+  }
+
+  /** What is known of one loaded job's static fields. It must not hold on to the job. */
+  private static final class Values {
+    private final Map<Reading, OptionalLong> running = new HashMap<>();
+    private final Map<Reading, Boolean> stable = new HashMap<>();
+
+    synchronized boolean differs(JobCode job, Recorded value) {
+      OptionalLong now =
+          running.computeIfAbsent(
+              value.reading, field -> hashOf(field, job.className(), job.graph().loader()));
+      return now.orElse(value.hash) != value.hash
+          && stable.computeIfAbsent(value.reading, field -> now.equals(inCopyOf(job, field)));
+    }
+
+    /** A start time has yet another value there, and so is no reason to warn. */
+    private static OptionalLong inCopyOf(JobCode job, Reading field) {
+      try {
+        return JobCopy.of(job)
+            .map(copy -> hashOf(field, job.className(), copy.graph().loader()))
+            .orElse(OptionalLong.empty());
+      } catch (DeltaForgeException e) {
+        LOG.debug("The job cannot be defined a second time.", e);
+        return OptionalLong.empty();
+      }
+    }
+  }
+}
