@@ -50,12 +50,22 @@ final class Jars {
     compile("Tally", jar, text -> text.replace("@PREFIX@", "").replace(old, replacement));
   }
 
+  /** The same, with a static prefix that is read from a file when the job is loaded. */
+  static void tallyWithPrefixIn(Path jar, Path file) throws IOException {
+    String start = "implements Job {";
+    String field =
+        "static String prefix; static { try { prefix = java.nio.file.Files.readString(java.nio.file.Path.of(\"%s\")); } catch (java.io.IOException e) { throw new IllegalStateException(e); } }"
+            .formatted(file);
+    compile(
+        "Tally", jar, text -> text.replace("\"@PREFIX@\"", "prefix").replace(start, start + field));
+  }
+
   /** Compiles the job {@code com.example.Hostile}, which misbehaves as each record tells it to. */
   static void hostile(Path jar) throws IOException {
     compile("Hostile", jar, UnaryOperator.identity());
   }
 
-  /** Compiles {@code com.example.Judged}. Only the model is part of its costly map's code. */
+  /** Compiles {@code com.example.Judged}. The model is its costly map's label. */
   static void judged(Path jar, String edition, String model) throws IOException {
     compile("Judged", jar, text -> text.replace("@EDITION@", edition).replace("@MODEL@", model));
   }

@@ -211,7 +211,7 @@ record Deployment(
     return rollout.earlier().stream().filter(it -> it.hasCodeOf(maker)).findFirst();
   }
 
-  boolean hasCodeOf(String identity) {
+  private boolean hasCodeOf(String identity) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     String own = Identity.of(className, stored, origin.parameters(), PlanFingerprint.NONE);
     return Identity.withoutPlan(own).equals(Identity.withoutPlan(identity));

@@ -250,7 +250,7 @@ public record Deployments(Store store) {
     return newest.with(all.get(0).rollout().following(List.copyOf(all.subList(1, all.size()))));
   }
 
-  static Optional<Deployment> live(Deployment newest) {
+  private static Optional<Deployment> live(Deployment newest) {
     return newest.andEarlier().stream().filter(it -> phaseOf(it) == Phase.LIVE).findFirst();
   }
 

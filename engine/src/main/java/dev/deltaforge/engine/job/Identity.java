@@ -60,6 +60,11 @@ public final class Identity {
     return wordAfter(REVISION, identity);
   }
 
+  /** Returns the class, jars and parameters in an identity, which no upgrade changes. */
+  public static String codeOf(String identity) {
+    return withoutPlan(identity).replaceFirst(" java\\d+ state\\d+", "");
+  }
+
   static String planOf(String identity) {
     return wordAfter(PLAN, identity);
   }

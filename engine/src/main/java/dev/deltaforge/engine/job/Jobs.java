@@ -64,10 +64,7 @@ public final class Jobs {
   /** Returns the job that publishes, unless it cannot be loaded. It only reads the store. */
   public static Optional<JobCode> live(Store store) {
     try {
-      Optional<Deployment> newest = Deployment.of(store);
-      return newest
-          .map(it -> Deployments.live(it).orElse(it))
-          .map(deployed -> load(store, deployed));
+      return new Deployments(store).publisher();
     } catch (DeltaForgeException e) {
       if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
         throw e;

@@ -32,25 +32,30 @@ final class UnlabelledMaps {
 
   /** Returns the job bound to its answers. It only reads the store. */
   static JobCode withSavedAnswers(JobCode job, Deployment deployed, Store store) {
-    Binding recorded = Binding.of(job);
     List<CostlyMap<?, ?>> maps = CostlyVersions.mapsOf(job.graph());
     List<String> keys =
         maps.stream()
             .filter(map -> map.version().isEmpty())
             .map(map -> CostlyVersions.keyOf(map, maps))
             .toList();
-    if (recorded.answers().keySet().containsAll(keys)) {
+    if (Binding.of(job).answers().keySet().containsAll(keys)) {
       return job;
     }
-    Version head = store.head();
-    State state = store.state(head.number());
-    boolean madeHead = deployed.hasCodeOf(head.job());
+    return store.atHead(head -> search(job, keys, deployed, head, store.state(head.number())));
+  }
+
+  private static JobCode search(
+      JobCode job, List<String> keys, Deployment deployed, Version head, State state) {
+    Binding recorded = Binding.of(job);
+    List<CostlyMap<?, ?>> maps = CostlyVersions.mapsOf(job.graph());
+    String code = Identity.codeOf(job.identity());
+    boolean madeHead = Identity.codeOf(head.job()).equals(code);
     List<Map<String, String>> tries = List.of(recorded.answers());
     Map<String, String> otherwise = new HashMap<>(recorded.answers());
     for (String key : keys) {
       String name = key.substring(0, key.indexOf('#'));
       // A map that has no answers yet, or whose code nobody can vouch for, starts with none.
-      String fresh = hash(key + job.jars() + deployed.origin().parameters());
+      String fresh = hash(key + " " + code);
       List<String> inUse = versionsIn(state, "step/.* answers%2F" + name);
       boolean isOnlyOne = maps.stream().filter(map -> map.name().equals(name)).count() == 1;
       otherwise.put(key, madeHead && isOnlyOne && inUse.size() == 1 ? inUse.get(0) : fresh);
@@ -61,7 +66,7 @@ final class UnlabelledMaps {
     }
     List<String> identities =
         Stream.of(head.job(), deployed.rollout().job())
-            .filter(it -> it != null && deployed.hasCodeOf(it))
+            .filter(it -> it != null && Identity.codeOf(it).equals(code))
             .toList();
     for (String identity : identities) {
       for (Map<String, String> answers : tries) {

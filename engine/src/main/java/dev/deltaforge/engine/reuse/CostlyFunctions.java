@@ -49,8 +49,8 @@ final class CostlyFunctions {
         .map(
             now ->
                 """
-                The function of the costly map '%s', or something that it uses, has changed, but \
-                the map keeps its saved answers. If it would now answer differently, give it \
+                The function of the costly map '%s', or something that it uses, may have changed, \
+                but the map keeps its saved answers. If it would now answer differently, give it \
                 another version label."""
                     .formatted(now.map))
         .distinct()

@@ -1,9 +1,9 @@
 package dev.deltaforge.engine.reuse;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobCopy;
+import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.reuse.code.Reading;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.store.Store;
@@ -58,8 +58,7 @@ public final class Drift {
             State state = store.state(head.number());
             return recordedIn(state).isEmpty()
                 ? List.of()
-                : new Deployments(store)
-                    .publisher()
+                : Jobs.live(store)
                     .filter(job -> job.identity().equals(head.job()))
                     .map(job -> warnings(job, state))
                     .orElse(List.of());

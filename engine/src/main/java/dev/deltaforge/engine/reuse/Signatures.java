@@ -75,9 +75,7 @@ final class Signatures {
 
   private static Found compute(JobCode job) {
     try {
-      return JobCopy.of(job)
-          .map(copy -> new Signatures(copy).all(job.className()))
-          .orElse(Found.NOTHING);
+      return JobCopy.of(job).map(copy -> new Signatures(copy).all(job)).orElse(Found.NOTHING);
     } catch (DeltaForgeException e) {
       LoggerFactory.getLogger(Signatures.class)
           .warn("A change of this job will rebuild all of its steps. {}", e.getMessage());
@@ -85,7 +83,7 @@ final class Signatures {
     }
   }
 
-  private Found all(String jobClass) {
+  private Found all(JobCode job) {
     try (var unused = ContextLoader.set(graph.loader())) {
       List<Hashed> hashes = hasher.hashEach(plan.steps().stream().map(this::partsOf).toList());
       List<StepSignature> signatures = new ArrayList<>();
@@ -100,15 +98,16 @@ final class Signatures {
       List<Drift.Recorded> readings = new ArrayList<>();
       readers.forEach(
           (reading, names) ->
-              Drift.hashOf(reading, jobClass, graph.loader())
+              Drift.hashOf(reading, job.className(), graph.loader())
                   .ifPresent(
                       hash -> readings.add(new Drift.Recorded(reading, hash, names, false))));
-      return new Found(signatures, readings, functions());
+      return new Found(signatures, readings, functions(job));
     }
   }
 
   /** They are hashed apart from the steps, whose state does not depend on them. */
-  private List<CostlyFunctions.Signature> functions() {
+  private List<CostlyFunctions.Signature> functions(JobCode job) {
+    long ofAllCode = Hashing.xxh3_64().hashCharsToLong(Identity.codeOf(job.identity()));
     List<CostlyFunctions.Signature> functions = new ArrayList<>();
     for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(graph)) {
       List<Object> parts = List.of(map.function(), map.values(), map.answers());
@@ -116,7 +115,7 @@ final class Signatures {
           new CostlyFunctions.Signature(
               map.name(),
               AnswerSets.of(map.name(), CostlyVersions.of(map)),
-              hasher.hashEach(List.of(parts)).get(0).withoutDefaults()));
+              hasher.hashEach(List.of(parts)).get(0).withoutDefaults().orElse(ofAllCode)));
     }
     return functions;
   }

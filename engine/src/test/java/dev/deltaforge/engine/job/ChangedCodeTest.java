@@ -151,6 +151,41 @@ class ChangedCodeTest {
             "Set<String> words = new TreeSet<>(«|String.CASE_INSENSITIVE_ORDER»); words.add(\"a\"); Set<String> view = Collections.unmodifiableSet(words);",
             "view.contains(\"A\") ? 1 : 2"),
         new Edit(
+            "a captured pattern's flags, before an inline flag",
+            "",
+            "var code = java.util.regex.Pattern.compile(\"a(?i)b\", «0|java.util.regex.Pattern.CASE_INSENSITIVE»);",
+            "code.matcher(\"Ab\").matches() ? 1 : 2"),
+        new Edit(
+            "a captured timestamp's nanoseconds",
+            "",
+            "var time = new java.sql.Timestamp(0); time.setNanos(«1|2»); Object held = time;",
+            "held.toString().hashCode()"),
+        new Edit(
+            "the type of a captured empty set",
+            "",
+            "EnumSet<?> none = EnumSet.noneOf(java.time.«DayOfWeek|Month».class);",
+            "EnumSet.complementOf(none).size()"),
+        new Edit(
+            "a captured map's access order",
+            "static long f(LinkedHashMap<Long, Long> map) { var own = (Map<Long, Long>) map.clone(); own.get(1L); return own.keySet().iterator().next(); }",
+            "var map = new LinkedHashMap<Long, Long>(8, 1, «false|true»); map.put(1L, 0L); map.put(2L, 0L);",
+            "f(map)"),
+        new Edit(
+            "a captured locale's variant",
+            "",
+            "Locale locale = new Locale(\"\", \"\", \"«a|aa»\");",
+            "locale.getVariant().length()"),
+        new Edit(
+            "the list behind a view",
+            "static class Own extends AbstractList<Long> { public Long get(int i) { return 0L; } public int size() { return 0; } public int indexOf(Object o) { return «1|2»; } }",
+            "List<Long> view = Collections.unmodifiableList(new Own());",
+            "view.indexOf(0L)"),
+        new Edit(
+            "a static formatter's zone",
+            "static String zone; static class Times { static final java.time.format.DateTimeFormatter HOUR = java.time.format.DateTimeFormatter.ofPattern(\"H\").withZone(java.time.ZoneId.of(zone)); }",
+            "zone = \"«+01|+02»\"; Times.HOUR.toString(); zone = null;",
+            "Long.parseLong(Times.HOUR.format(java.time.Instant.EPOCH))"),
+        new Edit(
             "a captured formatter",
             "",
             "var format = new java.text.DecimalFormat(\"«0|00»\");",

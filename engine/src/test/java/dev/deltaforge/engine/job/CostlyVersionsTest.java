@@ -1,157 +1,182 @@
 package dev.deltaforge.engine.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.costly.CostlyMap;
-import dev.deltaforge.engine.operator.costly.Ask;
 import dev.deltaforge.engine.plan.Plan;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.reuse.Deployer;
+import dev.deltaforge.engine.state.AnswerSets;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which edits of a job make its costly map ask for all its answers again. */
+/** Which saved answers a costly map gets, with a label and without, and when a deployment warns. */
 class CostlyVersionsTest {
   private static final String SOURCE =
       """
       import dev.deltaforge.api.costly.*;
+      import java.nio.file.*;
       public class Mine implements Job {
-        record Row(String id, String text) {}
-        record Reply(String text) {}
-        interface Style { String apply(String text); }
-        static class Loud implements Style {
-          public String apply(String text) { return text + "loud"; }
-          String other() { return "uncalled"; }
-        }
-        static class Backwards implements Comparator<String> {
-          public int compare(String a, String b) { return b.compareTo(a); }
-        }
-        enum Tone { DRY { String say() { return "dry"; } }; abstract String say(); }
-        static class Prompts { static final List<String> ALL = List.of("initializer"); }
-        static final List<String> STOP_WORDS = List.of("unread");
-        private final String region = new String("field");
+        record Note(String id, String text) {}
+        record Word(String word, String answer) {}
+        enum Model { USUAL("enum field"); final String id; Model(String id) { this.id = id; } }
+        enum Kind { NEWS { String prompt() { return "enum body"; } }; abstract String prompt(); }
+        record Question(Kind kind, String text) { public String toString() { return "to string"; } }
         static String helper(String text) { return text + "helper"; }
         static String clean(String text) { return text + "upstream"; }
         public void define(Pipeline job) {
-          Rows<Row> rows = job.input(Input.of("rows", Row.class, "id"));
-          Rows<Row> cleaned = rows.map(Row.class, row -> new Row(row.id(), clean(row.text())));
-          String model = new String("captured");
-          Style style = new Loud();
-          Tone tone = Tone.DRY;
-          var map = CostlyMap.of("ask", String.class, Reply.class, text -> {
-            Supplier<String> inner = () -> "inner" + Mine.class.getResource("/prompt.txt");
-            List<String> all = new ArrayList<>(Prompts.ALL);
-            all.sort(new Backwards());
-            return new Reply(helper(style.apply(text)) + model + region + inner.get() + all + tone.say() + "body");
-          }).concurrency(3);
-          job.output("out", cleaned.costlyMap(map, Row::text, Row.class,
-              (row, reply) -> new Row(row.id(), reply.text() + "downstream")), "id");
+          Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
+          String log = job.parameters().string("log");
+          Model model = Model.USUAL;
+          UnaryOperator<String> last = text -> text + "last";
+          var map = CostlyMap.of("ask", Question.class, String.class, question -> {
+            Files.writeString(Path.of(log), question.text() + "\\n", StandardOpenOption.APPEND);
+            return last.apply(helper(model.id) + question.kind().prompt() + question + "body" + UUID.randomUUID());
+          }).concurrency(3)LABEL;
+          job.output("words", notes.costlyMap(map, note -> new Question(Kind.NEWS, clean(note.text())),
+              Word.class, (note, answer) -> new Word(note.text(), answer + "downstream")), "word");
         }
       }""";
 
-  @TempDir static Path folder;
-  private static String usual;
+  @TempDir Path folder;
+  private WordStore words;
+  private Store store;
+  private Path log;
 
-  @BeforeAll
-  static void compile() throws IOException {
-    usual = answersOf(SOURCE, "prompt");
+  @BeforeEach
+  void open() throws IOException {
+    store = Store.create(new LocalStorage(folder.resolve("store")), 2);
+    words = new WordStore(store);
+    log = Files.createFile(folder.resolve("calls"));
   }
 
-  @ParameterizedTest(name = "{0} becomes {1}")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          "body" | "changed"
-          "helper" | "changed"
-          "inner" | "changed"
-          "captured" | "changed"
-          "field" | "changed"
-          "initializer" | "changed"
-          "loud" | "changed"
-          "dry" | "changed"
-          b.compareTo(a) | a.compareTo(b)
-          Reply(String text) {} | Reply(String text, long n) { Reply(String text) { this(text, 0); } }
-          """)
-  void aChangeToWhatTheFunctionRunsOrHoldsIsANewVersion(String from, String to) throws IOException {
-    assertThat(answersOf(edited(from, to), "prompt")).isNotEqualTo(usual);
+  @AfterEach
+  void close() {
+    words.close();
   }
 
   @Test
-  void soIsAChangeToAResourceThatItNames() throws IOException {
-    assertThat(answersOf(SOURCE, "another prompt")).isNotEqualTo(usual);
+  void aMapWithoutALabelIsRefused() throws IOException {
+    Path jar = jar(SOURCE.replace("LABEL", ""));
+
+    assertThatThrownBy(() -> new Deployer("Mine", List.of(jar), parameters()))
+        .hasMessageContaining("'ask' has no version label");
   }
 
-  @ParameterizedTest(name = "{0} becomes {1}")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          "upstream" | "changed"
-          "downstream" | "changed"
-          "uncalled" | "changed"
-          "unread" | "changed"
-          concurrency(3) | concurrency(9).attempts(2)
-          = rows.map | = rows.filter(row -> !row.id().isEmpty()).map
-          """)
-  void aChangeElsewhereKeepsTheAnswers(String from, String to) throws IOException {
-    assertThat(answersOf(edited(from, to).replace(";\n", ";\n\n"), "prompt")).isEqualTo(usual);
+  @ParameterizedTest
+  @ValueSource(strings = {"body", "helper", "enum field", "enum body", "to string", "last"})
+  void anEditOfTheFunctionUnderTheSameLabelIsWarnedOf(String text) throws IOException {
+    build(labelled(SOURCE, "one"));
+    Deployer edited = labelled(edit(SOURCE, text), "one");
+
+    assertThat(edited.preview(store).warnings()).singleElement().asString().contains("'ask'");
+    assertThat(edited.deployTo(store).warnings()).hasSize(1);
+    words.run();
+    assertThat(takeCalls()).isZero();
   }
 
   @Test
-  void aLabelStandsInForTheCode() throws IOException {
-    String labelled = edited("concurrency(3)", "version(\"one\")");
-    String first = answersOf(labelled, "prompt");
+  void soIsAnEditOfAFunctionThatTheJdkHasComposed() throws IOException {
+    String composed =
+        SOURCE.replace(
+            "UnaryOperator<String> last = text -> text + \"last\"",
+            "var last = Function.<String>identity().andThen(text -> text + \"last\")");
+    build(labelled(composed, "one"));
 
-    assertThat(answersOf(labelled.replace("\"body\"", "\"changed\""), "other")).isEqualTo(first);
-    assertThat(answersOf(labelled.replace("\"one\"", "\"two\""), "prompt")).isNotEqualTo(first);
+    assertThat(labelled(edit(composed, "last"), "one").preview(store).warnings()).hasSize(1);
   }
 
-  @ParameterizedTest(name = "{0}")
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          String held = model;                                           | true  | false
-          var held = List.of(java.net.URI.create(model));                | true  | false
-          var held = new java.text.MessageFormat(model);                 | true  | true
-          setting = model; Supplier<String> held = () -> setting;        | true  | true
-          var held = java.net.http.HttpClient.newHttpClient();           | false | false
-          var held = List.of(new java.util.concurrent.Semaphore(1));     | false | false
-          """)
-  void aParameterCountsIfTheFunctionMayHoldIt(String holder, boolean model, boolean unrelated)
-      throws IOException {
+  @Test
+  void anEditElsewhereOrUnderANewLabelIsNot() throws IOException {
+    build(labelled(SOURCE, "one"));
+    String around = edit(edit(SOURCE, "upstream"), "downstream").replace("(3)", "(9)");
+
+    assertThat(labelled(around, "one").preview(store).warnings()).isEmpty();
+    assertThat(labelled(edit(SOURCE, "body"), "two").deployTo(store).warnings()).isEmpty();
+    words.run();
+    assertThat(takeCalls()).isEqualTo(1);
+  }
+
+  @Test
+  void aStoredJobWithoutALabelGoesOnWithItsAnswers() throws IOException {
+    storeAsEarlierReleases(SOURCE, "00000000000000bb");
+    storeAsEarlierReleases(edit(SOURCE, "body"), "00000000000000aa");
+    String before = words.words();
+    String identity = store.head().job();
+
+    words.put("notes", "1", "owl");
+    assertThat(words.run().reason()).doesNotContain("the job changed");
+    assertThat(takeCalls()).isEqualTo(1);
+    store.rollBack("undo", 2, true);
+    words.publish(Mode.FULL);
+
+    assertThat(words.words()).endsWith(before.substring(before.indexOf("\"rows\"")));
+    assertThat(store.head().job()).isEqualTo(identity);
+    for (long version = 1; version <= 4; version++) {
+      words.verify(version);
+    }
+    assertThat(takeCalls()).isZero();
+  }
+
+  @Test
+  void itDoesSoEvenIfItsIdentityCannotBeRestored() throws IOException {
+    Path file = Files.writeString(folder.resolve("suffix"), "a");
     String source =
-        """
-        import dev.deltaforge.api.costly.*;
-        public class Mine implements Job {
-          record Row(String id, String text) {}
-          static String setting;
-          public void define(Pipeline job) {
-            String model = job.parameters().string("model");
-            String suffix = job.parameters().string("suffix");
-            %s
-            var map = CostlyMap.of("ask", String.class, String.class, text -> text + held);
-            job.output("out", job.input(Input.of("rows", Row.class, "id")).costlyMap(
-                map, Row::text, Row.class, (row, reply) -> new Row(row.id(), reply + suffix)), "id");
-          }
-        }"""
-            .formatted(holder);
-    Path jar =
-        JobJars.build(folder, Files.createTempDirectory(folder, "j").resolve("a.jar"), source);
-    String first = answersOf(jar, Map.of("model", "a", "suffix", "a"));
+        SOURCE
+            .replace("Model model", "String suffix = read(); Model model")
+            .replace("\"downstream\"", "suffix")
+            .replace(
+                "static String helper",
+                "static String read() { try { return Files.readString(Path.of(\"%s\")); } catch (Exception e) { throw new IllegalStateException(e); } } static String helper"
+                    .formatted(file));
+    storeAsEarlierReleases(source, "00000000000000aa");
+    Files.writeString(file, "b");
 
-    assertThat(!first.equals(answersOf(jar, Map.of("model", "b", "suffix", "a")))).isEqualTo(model);
-    assertThat(!first.equals(answersOf(jar, Map.of("model", "a", "suffix", "b"))))
-        .isEqualTo(unrelated);
+    assertThat(words.run().reason()).contains("another plan");
+    assertThat(takeCalls()).isZero();
+  }
+
+  @Test
+  void itsFirstLabelAdoptsThemAndNoOtherDoes() throws IOException {
+    storeAsEarlierReleases(SOURCE, "00000000000000aa");
+
+    assertThat(labelled(SOURCE, "one").deployTo(store).warnings()).isEmpty();
+    assertThat(words.run().reason()).endsWith("every step keeps its state");
+    assertThat(takeCalls()).isZero();
+
+    labelled(SOURCE, "two").deployTo(store);
+    words.run();
+    assertThat(takeCalls()).isEqualTo(1);
+
+    JobCode back = labelled(edit(SOURCE, "downstream"), "one").deployTo(store).job();
+    words.run();
+    assertThat(takeCalls()).isZero();
+    assertThat(Plan.of(JobName.of(back).load(store.storage())).stations())
+        .as("an executor's plan")
+        .anyMatch(it -> it.operator().sets().contains(AnswerSets.of("ask", "00000000000000aa")));
+  }
+
+  @Test
+  void aSecondLabelDoesNotAdoptThemEvenIfTheFirstNeverWentLive() throws IOException {
+    storeAsEarlierReleases(SOURCE, "00000000000000aa");
+    labelled(SOURCE, "one").deployTo(store);
+    labelled(SOURCE, "two").deployTo(store);
+
+    words.run();
+
+    assertThat(takeCalls()).isEqualTo(1);
   }
 
   /** If this fails, an upgrade would make every store ask for all its answers again. */
@@ -163,28 +188,57 @@ class CostlyVersionsTest {
     assertThat(CostlyVersions.of(map.version("one"))).isEqualTo("0e034e22e2511a14");
   }
 
-  private static String edited(String from, String to) {
-    assertThat(SOURCE).containsOnlyOnce(from);
-    return SOURCE.replace(from, to);
+  /** They named the answers after a hash of the function's code, and recorded it nowhere else. */
+  private void storeAsEarlierReleases(String source, String hash) throws IOException {
+    Candidate job =
+        new Candidate(Origin.of("Mine", List.of(jar(source.replace("LABEL", ""))), parameters()));
+    job.bind(new Binding("", Map.of("ask#0", hash)));
+    Jobs.deploy(store, job);
+    words.put("notes", "1", "fox");
+    words.run();
+    assertThat(takeCalls()).isEqualTo(1);
+    assertThat(AnswerSets.in(store.state(store.head().number()))).contains("answers/ask-" + hash);
+    Deployment bound = Deployment.of(store).orElseThrow();
+    var unbound =
+        new Deployment(
+            bound.origin(),
+            bound.deployedAtMillis(),
+            bound.className(),
+            bound.jars(),
+            bound.inputs(),
+            bound.codes(),
+            bound.rollout(),
+            null);
+    assertThat(bound.replaceWith(store, unbound)).isTrue();
   }
 
-  private static String answersOf(String source, String prompt) throws IOException {
-    Path jar =
-        JobJars.build(folder, Files.createTempDirectory(folder, "jar").resolve("a.jar"), source);
-    try (FileSystem contents = FileSystems.newFileSystem(jar)) {
-      Files.writeString(contents.getPath("prompt.txt"), prompt);
-    }
-    return answersOf(jar, Map.of());
+  private void build(Deployer job) throws IOException {
+    job.deployTo(store);
+    words.tick();
+    assertThat(takeCalls()).isEqualTo(1);
   }
 
-  private static String answersOf(Path jar, Map<String, String> parameters) {
-    return Plan.of(new Candidate(Origin.of("Mine", List.of(jar), parameters)).graph())
-        .stations()
-        .stream()
-        .map(Plan.Station::operator)
-        .filter(Ask.class::isInstance)
-        .map(ask -> ((Ask<?, ?>) ask).answers())
-        .findAny()
-        .orElseThrow();
+  private Deployer labelled(String source, String label) throws IOException {
+    Path jar = jar(source.replace("LABEL", ".version(\"" + label + "\")"));
+    return new Deployer("Mine", List.of(jar), parameters());
+  }
+
+  private static String edit(String source, String text) {
+    assertThat(source).containsOnlyOnce('"' + text + '"');
+    return source.replace('"' + text + '"', "\"edited\"");
+  }
+
+  private Path jar(String source) throws IOException {
+    return JobJars.build(folder, Files.createTempDirectory(folder, "jar").resolve("a.jar"), source);
+  }
+
+  private Map<String, String> parameters() {
+    return Map.of("log", log.toString());
+  }
+
+  private int takeCalls() throws IOException {
+    int calls = Files.readAllLines(log).size();
+    Files.write(log, new byte[0]);
+    return calls;
   }
 }

@@ -52,9 +52,8 @@ final class JobJars {
         new ArrayList<>(List.of("-proc:none", "-cp", path.toString(), "-d", classes.toString()));
     for (Map.Entry<String, String> file : files.entrySet()) {
       if (file.getKey().endsWith(".java")) {
-        javac.add(
-            Files.writeString(sources.resolve(file.getKey()), IMPORTS + file.getValue())
-                .toString());
+        String source = (file.getValue().startsWith("package") ? "" : IMPORTS) + file.getValue();
+        javac.add(Files.writeString(sources.resolve(file.getKey()), source).toString());
       } else {
         Files.createDirectories(classes.resolve(file.getKey()).getParent());
         Files.writeString(classes.resolve(file.getKey()), file.getValue());

@@ -120,6 +120,11 @@ final class WordStore implements AutoCloseable {
     engine.prepare(deployments.publisher().orElseThrow());
   }
 
+  void verify(long version) {
+    JobCode maker = deployments.makerOf(store.version(version)).orElseThrow();
+    assertThat(engine.verify(maker, version).ok()).isTrue();
+  }
+
   void verifyHead() {
     JobCode job = deployments.publisher().orElseThrow();
     assertThat(engine.verify(job, store.head().number()).ok()).isTrue();
@@ -164,8 +169,7 @@ final class WordStore implements AutoCloseable {
         assertThat(new String(tables.rows(query).json(), UTF_8))
             .contains(
                 "[{\"word\":\"%s-fox\",\"count\":%d}]".formatted(prefix, version.inputVersion()));
-        JobCode maker = deployments.makerOf(version).orElseThrow();
-        assertThat(engine.verify(maker, version.number()).ok()).isTrue();
+        verify(version.number());
       }
     }
   }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
@@ -35,11 +36,11 @@ public final class CodeHasher {
    * What one list of objects depends on.
    *
    * @param withoutDefaults covers what {@code hash} does, but for the JVM's locale, time zone and
-   *     character set
+   *     character set. Empty if the objects hold a function whose code cannot be found
    * @param readings the settings that it reads, and the static fields that {@code define} may have
    *     set and that no step changes
    */
-  public record Hashed(CodeHash hash, long withoutDefaults, List<Reading> readings) {}
+  public record Hashed(CodeHash hash, OptionalLong withoutDefaults, List<Reading> readings) {}
 
   /** Must be given a copy on which nothing but {@code define} has run. */
   public CodeHasher(JobCopy job) {
@@ -166,7 +167,9 @@ public final class CodeHasher {
       return new Hashed(
           new CodeHash(
               values, code.getAsLong(), reach.reflection().orElse(""), reach.doubt().orElse("")),
-          portable.getAsLong(),
+          objects.metClosedFunction()
+              ? OptionalLong.empty()
+              : OptionalLong.of(portable.getAsLong()),
           List.copyOf(readings));
     }
 

@@ -45,7 +45,7 @@ public final class JvmSettings {
           "java/lang/System.setProperties",
           PROPERTIES);
 
-  /** It counts as a setter in a method that also changes a {@code Properties}. */
+  /** It counts as a setter in a method that changes a {@code Properties} and makes none. */
   private static final String ALL_PROPERTIES = "java/lang/System.getProperties";
 
   private static final Pattern CHANGES_PROPERTIES =
@@ -97,7 +97,9 @@ public final class JvmSettings {
   }
 
   private static Optional<String> setterAmong(List<String> calls) {
-    boolean changesSome = calls.stream().anyMatch(CHANGES_PROPERTIES.asMatchPredicate());
+    boolean changesSome =
+        calls.stream().anyMatch(CHANGES_PROPERTIES.asMatchPredicate())
+            && !calls.contains("java/util/Properties.<init>");
     return calls.stream()
         .filter(call -> SETTERS.containsKey(call) || (changesSome && call.equals(ALL_PROPERTIES)))
         .findFirst();

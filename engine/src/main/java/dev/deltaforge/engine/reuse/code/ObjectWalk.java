@@ -39,6 +39,8 @@ final class ObjectWalk {
   /** The static field that is being walked, or null. */
   private Field origin;
 
+  private boolean metClosedFunction;
+
   ObjectWalk(ClassLoader loader, Reach reach) {
     this.loader = loader;
     this.reach = reach;
@@ -46,6 +48,13 @@ final class ObjectWalk {
 
   long hash() {
     return out.getAsLong();
+  }
+
+  /**
+   * Returns whether it has met a function whose parts it cannot see, as one from {@code andThen}.
+   */
+  boolean metClosedFunction() {
+    return metClosedFunction;
   }
 
   void add(Object root) {
@@ -171,6 +180,7 @@ final class ObjectWalk {
   }
 
   private void doubt(Class<?> type) {
+    metClosedFunction |= type.isHidden();
     String holder =
         origin == null
             ? "its functions hold"

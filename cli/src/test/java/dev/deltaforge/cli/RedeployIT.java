@@ -1,0 +1,51 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A file that {@code define} reads is edited, and a server is started before any deployment. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RedeployIT {
+  private static final String JOB = "com.example.Tally";
+
+  @TempDir Path folder;
+
+  @Test
+  void aServerWarnsUntilTheJobIsDeployedAgain() throws Exception {
+    Path store = folder.resolve("store");
+    Path file = Files.writeString(folder.resolve("prefix"), "old-");
+    Path jar = folder.resolve("tally.jar");
+    Jars.tallyWithPrefixIn(jar, file);
+    Path batch = Files.writeString(folder.resolve("a.jsonl"), "{\"id\":\"1\",\"text\":\"fox\"}\n");
+    json("init", store, "--pipeline", JOB, "--jar", jar);
+    json("submit", store, batch);
+    json("run", store);
+    Files.writeString(file, "new-");
+
+    assertThat(Cli.finish(Cli.start("status", store)).err()).contains("Warning", "Tally.prefix");
+    Process server = Cli.start("serve", store, "--port=0", "--every=off", "--json");
+    try {
+      String url = Cli.parse(server.inputReader().readLine()).get("url").asText();
+      while (!json("status", url).has("warnings")) {
+        Thread.sleep(50);
+      }
+      assertThat(Cli.run("run", url).err()).contains("Warning", "Tally.prefix");
+
+      assertThat(json("deploy", store, "--pipeline", JOB, "--jar", jar).get("changed").asBoolean())
+          .isTrue();
+      while (json("status", url).has("warnings")) {
+        Thread.sleep(50);
+      }
+
+      assertThat(json("get", url, "words").findValuesAsText("word")).containsExactly("new-fox");
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+}

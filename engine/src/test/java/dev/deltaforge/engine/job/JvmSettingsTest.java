@@ -1,0 +1,73 @@
+package dev.deltaforge.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.reuse.Deployer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A job whose own code changes a setting of the JVM is refused, before any of that code runs. */
+class JvmSettingsTest {
+  private static final String SOURCE =
+      """
+      public class Mine implements Job {
+        record Row(String id) {}
+        %s
+        public void define(Pipeline job) {
+          Rows<Row> rows = job.input(Input.of("rows", Row.class, "id"));
+          %s
+          job.output("out", rows, "id");
+        }
+      }""";
+
+  private static final String LIBRARY =
+      "package org.library; public class Lib { public static void start(boolean set) { if (set) System.setProperty(\"refused\", \"1\"); } }";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest(name = "{2}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          '' | TimeZone.setDefault(TimeZone.getDefault()); | time zone: Mine.define calls TimeZone.setDefault
+          static { System.setProperty("refused", "1"); } | '' | Mine.<clinit> calls System.setProperty
+          public Mine() { System.clearProperty("refused"); } | '' | Mine.<init> calls System.clearProperty
+          '' | System.getProperties().put("refused", "1"); | Mine.define calls System.getProperties
+          '' | Map.of("refused", "1").forEach(System::setProperty); | Mine.define calls System.setProperty
+          static class Late implements Predicate<Row> { public boolean test(Row row) { Locale.setDefault(Locale.ROOT); return true; } } \
+            | rows = rows.filter(new Late()); | locale: Mine$Late.test calls Locale.setDefault
+          """)
+  void aSetterThatTheJobCanReachIsNamed(String members, String statement, String reason) {
+    assertThatThrownBy(() -> load(members, statement)).hasMessageContaining(reason);
+    assertThat(System.getProperty("refused")).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          public static void main(String[] all) { System.setProperty("refused", "1"); } | ''
+          '' | org.library.Lib.start(false);
+          '' | new Properties().putAll(System.getProperties());
+          '' | TimeZone.getDefault(); System.getProperties().getProperty("user.timezone");
+          """)
+  void otherJobsAreAccepted(String members, String statement) {
+    assertThatCode(() -> load(members, statement)).doesNotThrowAnyException();
+  }
+
+  private void load(String members, String statement) throws IOException {
+    Map<String, String> files =
+        Map.of("Mine.java", SOURCE.formatted(members, statement), "Lib.java", LIBRARY);
+    Path jar = JobJars.of(folder, "mine.jar", files, List.of());
+    var unused = new Deployer("Mine", List.of(jar), Map.of());
+  }
+}

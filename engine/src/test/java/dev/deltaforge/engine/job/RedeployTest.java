@@ -1,0 +1,206 @@
+package dev.deltaforge.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.reuse.Deployer;
+import dev.deltaforge.engine.reuse.Drift;
+import dev.deltaforge.engine.reuse.RebuildReport;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a step reads changes, while the job's jars and parameters stay the same. */
+class RedeployTest {
+  private static final String SETTING = "redeploy.test";
+  private static final String SOURCE =
+      """
+      import java.nio.file.*;
+      public class Mine implements Job {
+        record Note(String id, String text) {}
+        record Word(String word, long count) {}
+        static String prefix;
+        static long started;
+        public void define(Pipeline job) {
+          try { prefix = Files.readString(Path.of(job.parameters().string("file"))); }
+          catch (java.io.IOException e) { throw new IllegalStateException(e); }
+          started = System.nanoTime();
+          Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
+          job.output("words", notes.groupBy(String.class, note -> %s + "-" + note.text())
+              .reduce("count", Reducers.count()).map(Word.class, Word::new), "word");
+          job.output("notes", notes, "id");
+        }
+      }""";
+
+  @TempDir Path folder;
+  private WordStore words;
+  private Store store;
+  private Path jar;
+
+  @BeforeEach
+  void open() {
+    store = Store.create(new LocalStorage(folder.resolve("store")), 2);
+    words = new WordStore(store);
+    write("old");
+  }
+
+  @AfterEach
+  void close() {
+    words.close();
+    System.clearProperty(SETTING);
+  }
+
+  @Test
+  void aChangedFileRebuildsTheStepsThatReadIt() throws IOException {
+    build("prefix");
+    write("new");
+
+    assertThat(deployer().preview(store).steps())
+        .filteredOn(step -> step.action().equals("rebuild"))
+        .extracting(RebuildReport.Step::name)
+        .containsExactlyInAnyOrder("count", "table words");
+    deployer().deployTo(store);
+    assertThat(words.states()).containsExactly("building", "live");
+    assertThat(words.run().reason()).contains("the same jars were deployed again");
+
+    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void anUnchangedJobIsLiveAtOnce() throws IOException {
+    build("prefix");
+    for (String prefix : List.of("new", "newer")) {
+      assertThat(deployer().preview(store).change()).isEmpty();
+      deployer().deployTo(store);
+      assertThat(words.run().mode()).isEqualTo(Mode.NONE);
+
+      write(prefix);
+      deployer().deployTo(store);
+      words.run();
+    }
+    assertThat(words.words()).contains("newer-fox");
+  }
+
+  @Test
+  void aBuildIsKeptOnlyIfTheJobThatIsDeployedMeanwhileReadsTheSame() throws IOException {
+    build("prefix");
+    write("new");
+    deployer().deployTo(store);
+    assertThat(words.build(() -> deployer().deployTo(store))).isPresent();
+
+    write("newer");
+    deployer().deployTo(store);
+    Runnable editAndDeploy =
+        () -> {
+          write("newest");
+          deployer().deployTo(store);
+        };
+    assertThat(words.build(editAndDeploy)).isEmpty();
+
+    words.run();
+    assertThat(words.words()).contains("newest-fox");
+  }
+
+  @Test
+  void anExecutorDoesNotTakeTheJobThatItHasCachedForOneThatCameBack() throws Exception {
+    build("prefix");
+    assertThat(prefixOnAnExecutor(Jobs.current(store))).isEqualTo("old");
+    words.deploy(WordStore.jar(folder, "other"));
+    words.run();
+    write("new");
+
+    assertThat(prefixOnAnExecutor(deployer().deployTo(store).job())).isEqualTo("new");
+  }
+
+  @Test
+  void withoutADeploymentRunsGoOnAndWarn() throws IOException {
+    build("prefix");
+    assertThat(Drift.warnings(store)).isEmpty();
+    write("new");
+    restart();
+
+    assertThat(Drift.warnings(store)).singleElement().asString().contains("Mine.prefix", "'count'");
+    assertThat(words.run().warnings()).hasSize(1);
+    RunReport run = words.tick();
+    assertThat(run.warnings()).hasSize(1);
+    assertThat(run.reason()).doesNotContain("the job changed");
+
+    assertThat(words.publish(Mode.FULL).warnings()).isEmpty();
+  }
+
+  @Test
+  void stateThatARunHasMixedIsRebuiltEvenIfTheValueIsBack() throws IOException {
+    System.setProperty(SETTING, "old");
+    build("System.getProperty(\"" + SETTING + "\")");
+    System.setProperty(SETTING, "new");
+    assertThat(words.tick().warnings()).singleElement().asString().contains(SETTING);
+    System.setProperty(SETTING, "old");
+    assertThat(Drift.warnings(store)).singleElement().asString().contains("in some runs");
+
+    deployer().deployTo(store);
+
+    assertThat(words.run().warnings()).isEmpty();
+    assertThat(words.words()).contains("[{\"word\":\"old-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void aValueThatNoStepReadsOrThatDiffersEachTimeIsNoReasonToWarn() throws IOException {
+    build("(started == 0 ? \"never\" : \"same\")");
+    write("new");
+    restart();
+
+    assertThat(words.tick().warnings()).isEmpty();
+  }
+
+  private void build(String prefix) throws IOException {
+    jar = JobJars.build(folder, folder.resolve("mine.jar"), SOURCE.formatted(prefix));
+    deployer().deployTo(store);
+    words.tick();
+  }
+
+  private Deployer deployer() {
+    return new Deployer("Mine", List.of(jar), Map.of("file", folder.resolve("prefix").toString()));
+  }
+
+  /** Has the job defined anew without comparing anything, as a new process would. */
+  private void restart() {
+    Deployment was = Deployment.of(store).orElseThrow();
+    var same =
+        new Deployment(
+            was.origin(),
+            was.deployedAtMillis() + 1,
+            was.className(),
+            was.jars(),
+            was.inputs(),
+            was.codes(),
+            was.rollout(),
+            was.binding());
+    assertThat(was.replaceWith(store, same)).isTrue();
+  }
+
+  private Object prefixOnAnExecutor(JobCode job) throws ReflectiveOperationException {
+    ClassLoader loader = JobName.of(job).load(store.storage()).loader();
+    var field = loader.loadClass("Mine").getDeclaredField("prefix");
+    field.setAccessible(true);
+    return field.get(null);
+  }
+
+  private void write(String prefix) {
+    try {
+      Files.writeString(folder.resolve("prefix"), prefix);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
