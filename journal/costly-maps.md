@@ -55,6 +55,8 @@ is waiting to be retracted. So it is now kept or replayed like a reducer, and it
 
 ## The version of a map's code
 
+This section describes a design that was [removed in favour of a required label](redeploying.md#a-costly-map-needs-a-label). Commit e80d6dd2 has it.
+
 The hash of the jars would ask for everything again after any edit. The hash of a plan's step includes its upstream and the number that the compiler gave to its lambda, so it changes when a filter is added elsewhere.
 `CalledCode` hashes only the methods that the function can reach, and names lambdas by their bodies. It does not follow reflection, unlike an analysis that decides whether derived state may be kept. Any HTTP or JSON client uses reflection, so
 "when in doubt, it has changed" would again mean any edit. The risks differ too: a missed change leaves answers that the function did give, and that `verify` agrees with, while a false alarm is a bill.

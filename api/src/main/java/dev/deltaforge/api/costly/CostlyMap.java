@@ -12,13 +12,13 @@ import java.util.Optional;
  *
  * <pre>{@code
  * CostlyMap<String, Score> spam =
- *     CostlyMap.batched("spam", String.class, Score.class, 64, model::scoreAll).concurrency(8);
+ *     CostlyMap.batched("spam", String.class, Score.class, 64, model::scoreAll).version("spam-2");
  * Rows<Scored> scored = mails.costlyMap(spam, Mail::body, Scored.class, Scored::new);
  * }</pre>
  *
- * <p>The saved answers belong to the map's name, its two types and its code, which includes the
- * values that the function captures. After a change to any of these, every value is asked for
- * again. {@link #version} replaces the code by a label. Immutable.
+ * <p>The saved answers belong to the map's name, its two types and its {@linkplain #version(String)
+ * label}. After a change to any of these, every value is asked for again. A job cannot be deployed
+ * unless each of its costly maps has a label. Immutable.
  *
  * @param <V> a value that is asked about
  * @param <A> an answer
@@ -117,15 +117,15 @@ public final class CostlyMap<V, A> {
   }
 
   /**
-   * Ties the saved answers to a label, such as the model's name, instead of the function's code.
-   * They are then kept when the client library or the service's address changes, and asked for
-   * again when the label does.
+   * Ties the saved answers to a label, such as the model's name. They are kept whatever happens to
+   * the function's code, and asked for again when the label changes. So change it whenever the
+   * function would answer differently, as after an edit of its prompt.
    */
   public CostlyMap<V, A> version(String label) {
     return with(Optional.of(label), limits);
   }
 
-  /** Returns the label that stands in for the function's code, if there is one. */
+  /** Returns the label, if it has been given one. */
   public Optional<String> version() {
     return version;
   }

@@ -37,7 +37,7 @@ public final class Embeddings implements Job {
             .parameters()
             .parsed("service", "a URL", URI::create)
             .orElse(URI.create("http://127.0.0.1:8089"));
-    // With a label, the answers are kept when the service moves to another address.
+    // The answers are kept until the label changes, even if the service moves to another address.
     CostlyMap<String, Vector> embed =
         CostlyMap.batched(
                 "embed", String.class, Vector.class, 64, texts -> Client.embed(service, texts))
