@@ -198,18 +198,7 @@ class CostlyVersionsTest {
     words.run();
     assertThat(takeCalls()).isEqualTo(1);
     assertThat(AnswerSets.in(store.state(store.head().number()))).contains("answers/ask-" + hash);
-    Deployment bound = Deployment.of(store).orElseThrow();
-    var unbound =
-        new Deployment(
-            bound.origin(),
-            bound.deployedAtMillis(),
-            bound.className(),
-            bound.jars(),
-            bound.inputs(),
-            bound.codes(),
-            bound.rollout(),
-            null);
-    assertThat(bound.replaceWith(store, unbound)).isTrue();
+    words.editDeployment(record -> record.remove("binding"));
   }
 
   private void build(Deployer job) throws IOException {

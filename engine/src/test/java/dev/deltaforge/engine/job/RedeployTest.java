@@ -175,18 +175,7 @@ class RedeployTest {
 
   /** Has the job defined anew without comparing anything, as a new process would. */
   private void restart() {
-    Deployment was = Deployment.of(store).orElseThrow();
-    var same =
-        new Deployment(
-            was.origin(),
-            was.deployedAtMillis() + 1,
-            was.className(),
-            was.jars(),
-            was.inputs(),
-            was.codes(),
-            was.rollout(),
-            was.binding());
-    assertThat(was.replaceWith(store, same)).isTrue();
+    words.editDeployment(record -> record.put("deployedAtMillis", 0));
   }
 
   private Object prefixOnAnExecutor(JobCode job) throws ReflectiveOperationException {

@@ -1,8 +1,10 @@
 package dev.deltaforge.engine.job;
 
+import static dev.deltaforge.store.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.Rebuilds;
 import dev.deltaforge.engine.ingest.Ingest;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -84,6 +87,13 @@ final class WordStore implements AutoCloseable {
 
   void deploy(Path jar) {
     Jobs.deploy(store, "Mine", List.of(jar));
+  }
+
+  /** Replaces the record of the newest deployment. */
+  void editDeployment(Consumer<ObjectNode> edit) {
+    ObjectNode record = WIRE.read(store.deployment().orElseThrow(), ObjectNode.class);
+    edit.accept(record);
+    store.deploy(WIRE.write(record));
   }
 
   /** Submits a note whose key is the number of its batch. */
