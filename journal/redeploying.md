@@ -54,6 +54,9 @@ and a job that comes back after another, while an executor still has its earlier
 **The warning** must not cost each `run` a second `define` and an analysis. So a rebuild records the static fields and settings that each step reads, each with a hash that is equal in all processes. A run hashes only those,
 and defines the job again only if one differs, to rule out a start time. A run that publishes with another value marks the step. Without the mark, undoing the edit would hide the mixed rows from the next deployment.
 
+On a `webindex` store of 300 pages, a `run` with nothing pending took a median of 3.21 s of CPU, against 3.25 s before. `status` on the store now loads the job, and took 2.02 s against 1.57 s.
+That is five alternating runs on a busy machine, both without the JVM's class archive. A server works the warnings out as it begins to lead and in each run, so its `status` does no such work.
+
 ## JDK objects
 
 The text of an object was taken for all of its state. Looking for siblings of the two reported cases, we found five more that kept stale state in a test: an empty `EnumSet`'s type, a `LinkedHashMap`'s access order, a `Locale` that has only a variant,
