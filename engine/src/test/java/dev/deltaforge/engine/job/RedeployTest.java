@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -152,6 +153,19 @@ class RedeployTest {
 
     assertThat(words.run().warnings()).isEmpty();
     assertThat(words.words()).contains("[{\"word\":\"old-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void theDefaultTimeZoneIsWatchedIfAStepAsksForIt() throws IOException {
+    build("java.time.ZoneId.systemDefault()");
+    TimeZone usual = TimeZone.getDefault();
+    try {
+      TimeZone.setDefault(TimeZone.getTimeZone("GMT+01:23"));
+
+      assertThat(Drift.warnings(store)).singleElement().asString().contains("default time zone");
+    } finally {
+      TimeZone.setDefault(usual);
+    }
   }
 
   @Test

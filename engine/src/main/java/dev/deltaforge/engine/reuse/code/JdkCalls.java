@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.reuse.code;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -77,7 +78,8 @@ final class JdkCalls {
       Map.of(
           Reading.Kind.TIME_ZONE,
           Pattern.compile(
-              "java/(time/(ZoneId\\.systemDefault|Clock\\.systemDefaultZone)|text/SimpleDateFormat\\.<init>"
+              "java/(time/(ZoneId\\.systemDefault|Clock\\.systemDefaultZone)"
+                  + "|text/\\w*DateFormat\\.(<init>|get\\w*Instance)"
                   + "|util/(TimeZone\\.getDefault|Calendar\\.getInstance|GregorianCalendar\\.<init>))\\(.*"),
           Reading.Kind.LOCALE,
           Pattern.compile(
@@ -100,15 +102,15 @@ final class JdkCalls {
     return KNOWN.computeIfAbsent(method, JdkCalls::classify);
   }
 
-  static Optional<Reading> defaultReadBy(Member method) {
+  static List<Reading> defaultsReadBy(Member method) {
     if (!method.owner().startsWith("java/")) {
-      return Optional.empty();
+      return List.of();
     }
     String call = method.owner() + "." + method.selector();
     return READ_A_DEFAULT.entrySet().stream()
         .filter(calls -> calls.getValue().matcher(call).matches())
         .map(calls -> new Reading(calls.getKey(), "", ""))
-        .findAny();
+        .toList();
   }
 
   /**

@@ -229,7 +229,7 @@ final class Reach {
   }
 
   private void callOutside(Member method, Optional<String> key) {
-    JdkCalls.defaultReadBy(method).ifPresent(settingsRead::add);
+    settingsRead.addAll(JdkCalls.defaultsReadBy(method));
     switch (JdkCalls.effectOf(method)) {
       case REFLECTS -> reflection = reflection == null ? method.shortName() : reflection;
       case READS_SETTING ->
