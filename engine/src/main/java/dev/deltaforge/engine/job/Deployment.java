@@ -34,6 +34,7 @@ import java.util.stream.Stream;
  * @param deleteMarkers likewise their delete markers, which older releases did not record
  * @param codes this job's code and that of the latest ones before it, newest first
  * @param rollout whether it is live yet, and the deployments before it
+ * @param binding null if it is empty, so that earlier releases can read such a record
  */
 @JsonIgnoreProperties("stamps") // Version 0.1 recorded the sizes and times of the jars.
 record Deployment(
@@ -44,7 +45,8 @@ record Deployment(
     Map<String, String> inputs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> deleteMarkers,
     List<String> codes,
-    Rollout rollout) {
+    Rollout rollout,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Binding binding) {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern OUR_JAR =
       Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
@@ -53,6 +55,11 @@ record Deployment(
   Deployment {
     rollout = Objects.requireNonNullElse(rollout, Rollout.FIRST);
     deleteMarkers = Objects.requireNonNullElse(deleteMarkers, Map.of());
+    binding = Binding.NONE.equals(binding) ? null : binding;
+  }
+
+  Binding bound() {
+    return Objects.requireNonNullElse(binding, Binding.NONE);
   }
 
   static Optional<Deployment> of(Store store) {
@@ -134,18 +141,26 @@ record Deployment(
    * Each deployment is defined anew, even of the same jars, since its settings may have changed.
    */
   String key() {
-    return deployedAtMillis + " " + className + " " + jars + origin.parameters();
+    return deployedAtMillis + " " + className + " " + jars + origin.parameters() + bound();
   }
 
   Deployment with(Rollout other) {
     return new Deployment(
-        origin, deployedAtMillis, className, jars, inputs, deleteMarkers, codes, other);
+        origin, deployedAtMillis, className, jars, inputs, deleteMarkers, codes, other, binding);
   }
 
   /** Returns this without the list of codes, which only the newest deployment needs. */
   Deployment asEarlier() {
     return new Deployment(
-        origin, deployedAtMillis, className, jars, inputs, deleteMarkers, List.of(), rollout);
+        origin,
+        deployedAtMillis,
+        className,
+        jars,
+        inputs,
+        deleteMarkers,
+        List.of(),
+        rollout,
+        binding);
   }
 
   /** Returns this deployment and the earlier ones, newest first, each without earlier ones. */
@@ -219,7 +234,8 @@ record Deployment(
             .distinct()
             .limit(REMEMBERED_CODES)
             .toList(),
-        Rollout.after(last, head));
+        Rollout.after(last, head),
+        job.binding());
   }
 
   /** Returns the earlier deployment whose code made the newest version, if there is one. */

@@ -19,11 +19,6 @@ public final class Jobs {
 
   private Jobs() {}
 
-  /** Throws unless this job could be deployed to a new store. */
-  public static void check(String pipeline, List<Path> jars, Map<String, String> parameters) {
-    var unused = new Candidate(Origin.of(pipeline, jars, parameters));
-  }
-
   /** As {@link #deploy(Store, String, List, Map)}, without parameters. */
   public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
     return deploy(store, pipeline, jars, Map.of());
@@ -31,6 +26,8 @@ public final class Jobs {
 
   /**
    * Makes a job the one that the store runs, once {@linkplain Deployments it has been built}.
+   * Unlike the commands, which go through {@code Deployer}, it applies no rules and compares no
+   * signatures.
    *
    * @param pipeline a class, or a name in a jar's {@code META-INF/deltaforge/jobs.properties}
    * @param jars the job's and its libraries'; none for a built-in job
@@ -39,6 +36,12 @@ public final class Jobs {
   public static JobCode deploy(
       Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
     Candidate candidate = new Candidate(Origin.of(pipeline, jars, parameters));
+    bind(store, candidate, "");
+    return deploy(store, candidate);
+  }
+
+  /** Deploys a job as it was last {@linkplain #preview previewed}, if it was. */
+  public static JobCode deploy(Store store, Candidate candidate) {
     JobCode job = load(store, Deployment.make(store, candidate));
     new Deployments(store).settle();
     return job;
@@ -48,13 +51,36 @@ public final class Jobs {
    * Returns the job that {@link #deploy} would, or throws as it would, and leaves the store as it
    * is. The job can be inspected, but not run on a cluster.
    */
-  public static JobCode preview(
-      Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
-    Candidate job = new Candidate(Origin.of(pipeline, jars, parameters));
+  public static JobCode preview(Store store, Candidate job, String revision) {
     Deployment.of(store).ifPresent(last -> last.checkReplacement(store, job));
-    PlanFingerprint plan = PlanFingerprint.of(job.graph(), job.className());
-    String identity = Identity.of(job.className(), List.copyOf(job.jars()), parameters, plan);
-    return new JobCode(identity, job.graph(), job.className(), List.of(), plan, parameters);
+    bind(store, job, revision);
+    return job.asJob();
+  }
+
+  /** Returns the job that publishes, unless it cannot be loaded. It only reads the store. */
+  public static Optional<JobCode> live(Store store) {
+    try {
+      return new Deployments(store).publisher();
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw e;
+      }
+      LOG.debug("The live job cannot be loaded.", e);
+      return Optional.empty();
+    }
+  }
+
+  /** A label that has adopted answers keeps them in all later deployments. */
+  private static void bind(Store store, Candidate job, String revision) {
+    Map<String, String> adopted =
+        Deployment.of(store).map(last -> last.bound().answers()).orElse(Map.of());
+    Optional<JobCode> live =
+        CostlyVersions.mapsOf(job.graph()).isEmpty() ? Optional.empty() : live(store);
+    job.bind(
+        new Binding(
+            revision,
+            live.map(it -> UnlabelledMaps.adoptedBy(job.graph(), it, adopted, store))
+                .orElse(adopted)));
   }
 
   /**
@@ -107,6 +133,7 @@ public final class Jobs {
         return;
       }
       Candidate installed = new Candidate(deployed.origin());
+      installed.bind(newest.bound());
       if (newest.isUpgrade(deployed, installed) && newest.replaceWith(store, installed)) {
         LOG.info("DeltaForge was upgraded, and its {} is now deployed.", installed.className());
       }
@@ -117,16 +144,31 @@ public final class Jobs {
 
   /** Loads a job from its jars in the store, and runs its {@code define}. */
   static JobCode define(
-      FileSystem files, String className, List<String> jars, Map<String, String> parameters) {
+      FileSystem files,
+      String className,
+      List<String> jars,
+      Map<String, String> parameters,
+      Binding binding) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     JobLoader loader = new JobLoader();
     stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
     Graph graph = loader.graphOf(className, parameters);
-    PlanFingerprint plan = PlanFingerprint.of(graph, className);
-    String identity = Identity.of(className, stored, parameters, plan);
-    JobCode job = new JobCode(identity, graph, className, jars, plan, parameters);
-    loader.hold(job);
-    return job;
+    String code = Identity.of(className, stored, parameters, PlanFingerprint.NONE);
+    return bound(
+        new JobCode(code, graph, className, jars, PlanFingerprint.NONE, parameters), binding);
+  }
+
+  /** Binds a job that has just been defined, and gives it the plan and identity that follow. */
+  static JobCode bound(JobCode job, Binding binding) {
+    Graph graph = job.graph();
+    JobLoader loader = (JobLoader) graph.loader();
+    loader.bind(graph, binding);
+    PlanFingerprint plan = PlanFingerprint.of(graph, job.className());
+    String identity = Identity.with(job.identity(), plan, binding.revision());
+    JobCode bound =
+        new JobCode(identity, graph, job.className(), job.jars(), plan, job.parameters());
+    loader.hold(bound);
+    return bound;
   }
 
   static JobCode load(Store store, Deployment deployed) {
@@ -135,9 +177,15 @@ public final class Jobs {
         store,
         deployed.key(),
         () -> {
-          JobCode job = define(store.storage(), deployed.className(), deployed.jars(), parameters);
+          JobCode job =
+              define(
+                  store.storage(),
+                  deployed.className(),
+                  deployed.jars(),
+                  parameters,
+                  deployed.bound());
           deployed.checkInputsOf(job.graph());
-          return job;
+          return UnlabelledMaps.withSavedAnswers(job, deployed, store);
         });
   }
 

@@ -299,6 +299,7 @@ class JobsThatAreNotLiveTest {
             next.className(),
             next.jars(),
             next.parameters(),
+            next.binding(),
             next.steps(),
             List.of(),
             List.of(next.identity()))
