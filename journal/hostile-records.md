@@ -61,7 +61,8 @@ after it, and the parallel collector ran 14 full collections a second that freed
 | --- | --- |
 | Count the young generation's live objects towards the limit of 90% | Not built. It would stop that page sooner, but also blame a record that has one large array in eden and room to finish |
 | Charge the collector's time to the record's budget | Not built. It blames whichever record runs beside a leak, and a pause is every thread's |
-| **Stop the tasks when the process is paused nearly all the time, and decide blame as for any full heap** | It needs no knowledge of a collector's layout, and also ends a run in which a leak or a reducer causes the thrashing |
+| Stop the tasks when the process is paused nearly all the time, with the heap over half full | Built in `04fb01c0`. It failed jobs that were slow but healthy: see below |
+| **Stop them when it is paused nearly all the time and eden stays full, and decide blame as for any full heap** | It also ends a run in which a leak or a reducer causes the thrashing |
 
 The page is now named after 7 to 12 s of thrashing. Most of that seems to be the watchdog's own looks at the stack, since each few allocations cost it a collection. With a heap of 512 MB, a record that does the same
 on purpose was named in 8 s, and a leak of that shape failed its run in 24 s without a name. Before, both were still running when we killed them after 45 s.
@@ -69,6 +70,10 @@ On a Spark executor of two cores and the same heap, that record was set aside an
 
 The first version had two gaps. It assumed **that a stop could be tied to one record:** under a leak, short records can end before the watchdog has allocated its alarm, so that alarm now holds for the whole task.
 And it assumed **that the watchdog sees a record begin:** ours allocated most of its arrays before the first sample, and so was stopped but not named. In isolation the task now notes its allocation at each record.
+
+It also assumed **that a process which is nearly always paused will not finish.** An independent review tried healthy jobs on one core with a heap of 512 MB. One held a model of 300 MB
+under the serial collector: it had published in 9 s, and now failed. A record that held 280 MB while it made garbage was blamed, and so was one that called `System.gc()`.
+All of these collections made room in eden. For the page of 100 MB, eden was over 99.6% full after each that we looked at, so that is now a condition, and all three jobs publish.
 
 ## A dead executor: report ranges to the driver
 

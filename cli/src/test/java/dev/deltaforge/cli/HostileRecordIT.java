@@ -122,6 +122,15 @@ class HostileRecordIT {
   }
 
   @Test
+  void aRecordThatHoldsOverHalfTheHeapAndIsNearlyAlwaysPausedIsNotBlamed() throws Exception {
+    submit(List.of(note("first", "hold and collect")));
+
+    process = Cli.startAfter(PARALLEL, "run", store);
+
+    Cli.finish(process).succeeded();
+  }
+
+  @Test
   void cancelOnAStoreStopsAnotherProcessAndLeavesTheBatchPending() throws Exception {
     submit(List.of(note(culprit, "spin")));
     process = Cli.start("run", store, "--record-budget=1h");

@@ -23,12 +23,7 @@ public final class Heap {
   /** Collects the garbage, and returns whether at least 40% of the heap is then free. */
   public static boolean hasRoom() {
     System.gc();
-    return usedBytes() < MAX_BYTES * 0.6;
-  }
-
-  /** Includes the garbage that has not been collected yet. */
-  static long usedBytes() {
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory() < MAX_BYTES * 0.6;
   }
 
   /**
