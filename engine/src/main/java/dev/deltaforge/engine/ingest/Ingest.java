@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest;
 
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.part.Recipe;
@@ -16,9 +17,11 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.Layout;
 import java.io.InputStream;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -45,7 +48,7 @@ public final class Ingest implements AutoCloseable {
   private volatile boolean hasBatches;
 
   /** The last job that was found to have no outgoing job beside it, which is for good. */
-  private volatile JobCode soleJob;
+  private volatile WeakReference<JobCode> soleJob = new WeakReference<>(null);
 
   /** Checks each batch against the job that the store has at that time. */
   public Ingest(Store store, int threads) {
@@ -91,7 +94,7 @@ public final class Ingest implements AutoCloseable {
       } catch (DeltaForgeException e) {
         return Submitted.of(inbox.settled().orElseThrow(() -> e), List.of());
       }
-      return Submitted.of(inbox.takeOver(batch), parsed);
+      return Submitted.of(intake.accept(batch, inbox::takeOver), parsed);
     }
   }
 
@@ -139,16 +142,32 @@ public final class Ingest implements AutoCloseable {
 
   private Optional<JobName> outgoingBeside(JobCode now) {
     // The same code may be deployed again after other code, so equal is not enough.
-    @SuppressWarnings("ReferenceEquality")
-    boolean isSole = now == soleJob;
+    boolean isSole = soleJob.refersTo(now);
     Optional<JobCode> outgoing =
         isSole
             ? Optional.empty()
             : Jobs.outgoing(store).filter(it -> !it.identity().equals(now.identity()));
-    if (outgoing.isEmpty()) {
-      soleJob = now;
+    if (outgoing.isEmpty() && !isSole) {
+      soleJob = new WeakReference<>(now);
     }
+    outgoing.ifPresent(old -> checkDeleteMarkers(old, now));
     return outgoing.map(JobName::of);
+  }
+
+  /** {@code deploy} refuses such a job, but an older release may have left one to be built. */
+  private void checkDeleteMarkers(JobCode old, JobCode now) {
+    for (Input<?> input : old.graph().inputs()) {
+      if (now.hasInput(input.name())
+          && !now.input(Optional.of(input.name())).deleteMarker().equals(input.deleteMarker())
+          && store.head().inputVersion() > 0) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            The job that is being built has another delete marker for the input '%s' than the live \
+            one. None of the batch was accepted. Let that job go live, or cancel its deployment."""
+                .formatted(input.name()));
+      }
+    }
   }
 
   private List<Parsed> parse(Intake intake, List<FileSource> files, Optional<Runner> runner) {
@@ -170,7 +189,7 @@ public final class Ingest implements AutoCloseable {
   }
 
   private Submitted accept(Intake intake, List<Staged> files) {
-    Accepted accepted = intake.upload().accept(intake.batch(files));
+    Accepted accepted = intake.accept(intake.batch(files), intake.upload()::accept);
     hasBatches = true;
     return Submitted.of(accepted, files.stream().map(Staged::lines).toList());
   }
