@@ -120,7 +120,7 @@ public final class ValueHasher {
   }
 
   /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
-  public static boolean isOwn(String className, String jobClass) {
+  private boolean isOwn(String className) {
     return organizationOf(className).equals(organizationOf(jobClass));
   }
 
@@ -204,7 +204,7 @@ public final class ValueHasher {
     String name = type.getName();
     return !isJdk(type)
         && !Proxy.isProxyClass(type)
-        && (type.isHidden() || type.isRecord() || name.startsWith(API) || isOwn(name, jobClass));
+        && (type.isHidden() || type.isRecord() || name.startsWith(API) || isOwn(name));
   }
 
   /** Returns the text of a value that has one which says all about it. */

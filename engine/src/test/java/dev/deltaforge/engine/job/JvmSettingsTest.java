@@ -41,6 +41,10 @@ class JvmSettingsTest {
           static { System.setProperty("refused", "1"); } | '' | Mine.<clinit> calls System.setProperty
           public Mine() { System.clearProperty("refused"); } | '' | Mine.<init> calls System.clearProperty
           '' | System.getProperties().put("refused", "1"); | Mine.define calls System.getProperties
+          '' | Properties own = new Properties(); own.put("refused", "1"); System.getProperties().putAll(own); | Mine.define calls System.getProperties
+          '' | Map<Object, Object> all = System.getProperties(); all.put("refused", "1"); | Mine.define calls System.getProperties
+          '' | Map.of("refused", "1").forEach(System.getProperties()::put); | Mine.define calls System.getProperties
+          '' | rows = rows.filter(row -> System.setProperty("refused", "1") == null); | calls System.setProperty
           '' | Map.of("refused", "1").forEach(System::setProperty); | Mine.define calls System.setProperty
           static class Late implements Predicate<Row> { public boolean test(Row row) { Locale.setDefault(Locale.ROOT); return true; } } \
             | rows = rows.filter(new Late()); | locale: Mine$Late.test calls Locale.setDefault
@@ -58,10 +62,42 @@ class JvmSettingsTest {
           public static void main(String[] all) { System.setProperty("refused", "1"); } | ''
           '' | org.library.Lib.start(false);
           '' | new Properties().putAll(System.getProperties());
+          static void fill(Properties own) { own.putAll(System.getProperties()); } | fill(new Properties());
           '' | TimeZone.getDefault(); System.getProperties().getProperty("user.timezone");
           """)
   void otherJobsAreAccepted(String members, String statement) {
     assertThatCode(() -> load(members, statement)).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "com.example.jobs, com.example.util, true",
+    "acme, acme.util, true",
+    "org.apache.nutch.jobs, org.apache.nutch.util, true",
+    "com.example.vendor, com.example.vendor, true",
+    "org.apache.nutch, org.apache.hadoop.util, false",
+    "io.github.alice, io.github.classgraph, false",
+    "uk.co.shop, uk.co.library, false",
+    "com.example, com.example.shaded.logback, false",
+    "com.example, com.example.libs.org.apache.hadoop, false"
+  })
+  void thePackageSaysWhoseSetterItIs(String ofJob, String ofSetter, boolean isOwn)
+      throws IOException {
+    String job =
+        "package %s; import dev.deltaforge.api.*; import dev.deltaforge.api.input.*; "
+                .formatted(ofJob)
+            + SOURCE.formatted("", ofSetter + ".Lib.start(false);");
+    Map<String, String> files =
+        Map.of("Mine.java", job, "Lib.java", LIBRARY.replace("org.library", ofSetter));
+    Path jar = JobJars.of(folder, "mine.jar", files, List.of());
+
+    var loading = assertThatCode(() -> new Deployer(ofJob + ".Mine", List.of(jar), Map.of()));
+
+    if (isOwn) {
+      loading.hasMessageContaining("Lib.start calls System.setProperty");
+    } else {
+      loading.doesNotThrowAnyException();
+    }
   }
 
   private void load(String members, String statement) throws IOException {

@@ -1,13 +1,13 @@
 package dev.deltaforge.engine.reuse.code;
 
 import dev.deltaforge.api.Pipeline;
-import dev.deltaforge.engine.job.ValueHasher;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
@@ -18,6 +18,10 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
+import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.SourceInterpreter;
+import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
  * Refuses a job whose own code changes a setting of the JVM. The live job, a new one and the one
@@ -45,35 +49,45 @@ public final class JvmSettings {
           "java/lang/System.setProperties",
           PROPERTIES);
 
-  /** It counts as a setter in a method that changes a {@code Properties} and makes none. */
+  /** It counts as a setter in a method that changes what it returns. */
   private static final String ALL_PROPERTIES = "java/lang/System.getProperties";
 
-  private static final Pattern CHANGES_PROPERTIES =
+  private static final Pattern CHANGES_A_MAP =
+      Pattern.compile("java/util/\\w+\\.(put|set|remove|clear|load|compute|merge|replace)\\w*");
+
+  /** The start of a package's name that says whose it is. Some domains have many owners. */
+  private static final Pattern OWNER =
       Pattern.compile(
-          "java/util/Properties\\.(put|set|remove|clear|load|compute|merge|replace)\\w*");
+          "(org/apache|org/eclipse|com/google|(com|io)/git(hub|lab)|\\w\\w/(ac|com?|edu|gov|org))/[^/]+/"
+              + "|([^/]+/){0,2}");
+
+  /** Where a build puts the libraries that it moves into the job's own packages. */
+  private static final Pattern RELOCATED =
+      Pattern.compile("/(shaded?|shadow|relocated|repackaged|thirdparty|vendor|com|org)/");
 
   private JvmSettings() {}
 
   public static void checkUnchangedBy(String jobClass, List<JarFile> files) {
     Jars jars = new Jars(files);
+    String job = jobClass.replace('.', '/');
     List<ClassFile> suspects =
         files.stream()
             .flatMap(JarFile::versionedStream)
             .map(JarEntry::getName)
             .filter(name -> name.endsWith(".class"))
             .map(name -> name.substring(0, name.lastIndexOf('.')))
-            .filter(name -> ValueHasher.isOwn(name.replace('/', '.'), jobClass))
+            .filter(ownedLike(job))
             .flatMap(name -> readable(jars, name).stream())
             .filter(file -> file.callsInto("java/").stream().anyMatch(JvmSettings::isSuspect))
             .toList();
     if (suspects.isEmpty()) {
       return;
     }
-    Reach reach = reachOf(jobClass.replace('.', '/'), jars);
+    Reach reach = reachOf(job, jars);
     for (ClassFile file : suspects) {
       for (String selector : file.selectors()) {
         if (reach.reaches(file, selector)) {
-          Optional<String> setter = setterAmong(callsOf(file.body(selector).code()));
+          Optional<String> setter = setterIn(file, file.body(selector).code());
           if (setter.isPresent()) {
             String caller = file.name() + "." + selector.substring(0, selector.indexOf('('));
             throw refusal(jobClass, caller, setter.get());
@@ -81,6 +95,13 @@ public final class JvmSettings {
         }
       }
     }
+  }
+
+  private static Predicate<String> ownedLike(String job) {
+    String owner = OWNER.matcher(job).results().findFirst().orElseThrow().group();
+    return name ->
+        (owner.isEmpty() ? !name.contains("/") : name.startsWith(owner))
+            && (RELOCATED.matcher(job).find() || !RELOCATED.matcher(name).find());
   }
 
   /** The JVM could not load a damaged class either, and says so better. */
@@ -96,30 +117,49 @@ public final class JvmSettings {
     return SETTERS.containsKey(call) || call.equals(ALL_PROPERTIES);
   }
 
-  private static Optional<String> setterAmong(List<String> calls) {
-    boolean changesSome =
-        calls.stream().anyMatch(CHANGES_PROPERTIES.asMatchPredicate())
-            && !calls.contains("java/util/Properties.<init>");
-    return calls.stream()
-        .filter(call -> SETTERS.containsKey(call) || (changesSome && call.equals(ALL_PROPERTIES)))
-        .findFirst();
+  private static Optional<String> setterIn(ClassFile file, MethodNode method) {
+    List<String> setters = new ArrayList<>();
+    SourceInterpreter sources =
+        new SourceInterpreter(Opcodes.ASM9) {
+          /** A value keeps its source through variables. */
+          @Override
+          public SourceValue copyOperation(AbstractInsnNode instruction, SourceValue value) {
+            return value;
+          }
+
+          @Override
+          public SourceValue naryOperation(
+              AbstractInsnNode instruction, List<? extends SourceValue> arguments) {
+            String call = targetOf(instruction);
+            if (SETTERS.containsKey(call)) {
+              setters.add(call);
+            } else if (CHANGES_A_MAP.matcher(call).matches()
+                && !arguments.isEmpty()
+                && arguments.get(0).insns.stream()
+                    .anyMatch(source -> targetOf(source).equals(ALL_PROPERTIES))) {
+              setters.add(ALL_PROPERTIES);
+            }
+            return super.naryOperation(instruction, arguments);
+          }
+        };
+    try {
+      var unused = new Analyzer<>(sources).analyze(file.name(), method);
+    } catch (AnalyzerException damaged) {
+      return Optional.empty();
+    }
+    return setters.stream().findFirst();
   }
 
   /** Includes method references, such as {@code System::setProperty}. */
-  private static List<String> callsOf(MethodNode method) {
-    List<String> calls = new ArrayList<>();
-    for (AbstractInsnNode instruction : method.instructions) {
-      if (instruction instanceof MethodInsnNode call) {
-        calls.add(call.owner + "." + call.name);
-      } else if (instruction instanceof InvokeDynamicInsnNode site) {
-        for (Object argument : site.bsmArgs) {
-          if (argument instanceof Handle target) {
-            calls.add(target.getOwner() + "." + target.getName());
-          }
-        }
-      }
+  private static String targetOf(AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call) {
+      return call.owner + "." + call.name;
+    } else if (instruction instanceof InvokeDynamicInsnNode site
+        && site.bsmArgs.length > 1
+        && site.bsmArgs[1] instanceof Handle target) {
+      return target.getOwner() + "." + target.getName();
     }
-    return calls;
+    return "";
   }
 
   private static Reach reachOf(String job, Jars jars) {
