@@ -5,10 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,10 +32,15 @@ public final class CostlyVersions {
 
   /** Returns each of a job's costly maps once, in the order of the tables that need them. */
   public static List<CostlyMap<?, ?>> mapsOf(Graph graph) {
+    return usesIn(graph).stream().distinct().toList();
+  }
+
+  /** Returns the map of each costly step, in the order in which the steps are planned. */
+  static List<CostlyMap<?, ?>> usesIn(Graph graph) {
     Set<Node<?>> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<CostlyMap<?, ?>> maps = new LinkedHashSet<>();
+    List<CostlyMap<?, ?>> maps = new ArrayList<>();
     graph.tables().forEach(table -> collect(table.rows(), seen, maps));
-    return List.copyOf(maps);
+    return maps;
   }
 
   /** Returns the versions that a binding gives to the maps of a graph. */
@@ -63,7 +68,7 @@ public final class CostlyVersions {
     return HexFormat.of().toHexDigits(hash.getAsLong());
   }
 
-  private static void collect(Node<?> node, Set<Node<?>> seen, Set<CostlyMap<?, ?>> maps) {
+  private static void collect(Node<?> node, Set<Node<?>> seen, List<CostlyMap<?, ?>> maps) {
     if (seen.add(node)) {
       PlanFingerprint.sourcesOf(node).forEach(source -> collect(source, seen, maps));
       if (node instanceof Node.Costly<?, ?, ?> costly) {

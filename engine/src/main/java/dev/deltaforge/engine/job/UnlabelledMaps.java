@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,6 +25,10 @@ import java.util.stream.Stream;
  * name of the map's set of answers, and it went into the hash of the job's plan. So the versions
  * that the store has under the map's name are tried, until the plan has the hash that was recorded.
  * The job then has the identity that it had, and keeps its state and its versions.
+ *
+ * <p>The first try is the answers that each map's step uses in the newest version. The job that
+ * made that version keeps those even if no try has the hash, as after a change to the API's
+ * classes.
  */
 final class UnlabelledMaps {
   /** Each try hashes the plan, and their number is a product over the job's maps. */
@@ -33,34 +39,32 @@ final class UnlabelledMaps {
   /** Returns the job bound to its answers. It only reads the store. */
   static JobCode withSavedAnswers(JobCode job, Deployment deployed, Store store) {
     List<CostlyMap<?, ?>> maps = CostlyVersions.mapsOf(job.graph());
-    List<String> keys =
+    List<CostlyMap<?, ?>> unbound =
         maps.stream()
             .filter(map -> map.version().isEmpty())
-            .map(map -> CostlyVersions.keyOf(map, maps))
+            .filter(map -> !Binding.of(job).answers().containsKey(CostlyVersions.keyOf(map, maps)))
             .toList();
-    if (Binding.of(job).answers().keySet().containsAll(keys)) {
-      return job;
-    }
-    return store.atHead(head -> search(job, keys, deployed, head, store.state(head.number())));
+    return unbound.isEmpty()
+        ? job
+        : store.atHead(head -> search(job, unbound, deployed, head, store.state(head.number())));
   }
 
   private static JobCode search(
-      JobCode job, List<String> keys, Deployment deployed, Version head, State state) {
+      JobCode job, List<CostlyMap<?, ?>> unbound, Deployment deployed, Version head, State state) {
     Binding recorded = Binding.of(job);
     List<CostlyMap<?, ?>> maps = CostlyVersions.mapsOf(job.graph());
     String code = Identity.codeOf(job.identity());
     boolean madeHead = Identity.codeOf(head.job()).equals(code);
     List<Map<String, String>> tries = List.of(recorded.answers());
     Map<String, String> otherwise = new HashMap<>(recorded.answers());
-    for (String key : keys) {
-      String name = key.substring(0, key.indexOf('#'));
+    for (CostlyMap<?, ?> map : unbound) {
+      String key = CostlyVersions.keyOf(map, maps);
       // A map that has no answers yet, or whose code nobody can vouch for, starts with none.
       String fresh = hash(key + " " + code);
-      List<String> inUse = versionsIn(state, "step/.* answers%2F" + name);
-      boolean isOnlyOne = maps.stream().filter(map -> map.name().equals(name)).count() == 1;
-      otherwise.put(key, madeHead && isOnlyOne && inUse.size() == 1 ? inUse.get(0) : fresh);
+      List<String> inUse = versionsIn(state, setOfStep(map, job.graph()));
+      otherwise.put(key, madeHead && inUse.size() == 1 ? inUse.get(0) : fresh);
       List<String> choices = new ArrayList<>(inUse);
-      choices.addAll(versionsIn(state, "answers/" + name));
+      choices.addAll(versionsIn(state, "answers/" + map.name()));
       choices.add(fresh);
       tries = withEach(tries, key, choices);
     }
@@ -89,13 +93,17 @@ final class UnlabelledMaps {
     List<CostlyMap<?, ?>> oldMaps = CostlyVersions.mapsOf(live.graph());
     List<CostlyMap<?, ?>> newMaps = CostlyVersions.mapsOf(next);
     for (CostlyMap<?, ?> map : newMaps) {
+      // Maps of one name and types, as a loop makes them, differ in what their functions capture.
+      boolean isOnlyOne = alike(map, oldMaps).count() == 1 && alike(map, newMaps).count() == 1;
+      Predicate<CostlyMap<?, ?>> fits =
+          it -> isOnlyOne || capturedBy(it, live) == capturedBy(map, live);
       Optional<String> answers =
           onlyOne(
               alike(map, oldMaps)
-                  .filter(old -> old.version().isEmpty())
+                  .filter(fits.and(old -> old.version().isEmpty()))
                   .map(old -> Binding.of(live).answers().get(CostlyVersions.keyOf(old, oldMaps))));
       Optional<String> key =
-          onlyOne(alike(map, newMaps).map(it -> CostlyVersions.keyOf(it, newMaps)));
+          onlyOne(alike(map, newMaps).filter(fits).map(it -> CostlyVersions.keyOf(it, newMaps)));
       if (map.version().isPresent()
           && answers.isPresent()
           && key.isPresent()
@@ -119,6 +127,10 @@ final class UnlabelledMaps {
         .filter(it -> typesOf(it).equals(typesOf(map)));
   }
 
+  private static long capturedBy(CostlyMap<?, ?> map, JobCode job) {
+    return new ValueHasher(job.className(), step -> 0).hashFields(map.function());
+  }
+
   private static String typesOf(CostlyMap<?, ?> map) {
     return CostlyVersions.declaredBy(map.version(""));
   }
@@ -128,10 +140,21 @@ final class UnlabelledMaps {
     return all.size() == 1 ? Optional.of(all.iterator().next()) : Optional.empty();
   }
 
+  /** Returns the set of the map's first step, up to the version. Steps of one name are numbered. */
+  private static String setOfStep(CostlyMap<?, ?> map, Graph graph) {
+    int place =
+        CostlyVersions.usesIn(graph).stream()
+            .filter(it -> it.name().equals(map.name()))
+            .toList()
+            .indexOf(map);
+    String number = place == 0 ? "" : " " + (place + 1);
+    return "step/" + map.name() + " (answers)" + number + " answers%2F" + map.name();
+  }
+
   /** Reads the names of sets as the releases that allowed such maps wrote them. */
   private static List<String> versionsIn(State state, String prefix) {
     return state.sets().keySet().stream()
-        .filter(set -> set.matches(prefix + "-\\p{XDigit}{16}"))
+        .filter(set -> set.matches(Pattern.quote(prefix) + "-\\p{XDigit}{16}"))
         .map(set -> set.substring(set.lastIndexOf('-') + 1))
         .distinct()
         .sorted()

@@ -8,12 +8,14 @@ import dev.deltaforge.engine.job.Identity;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.Jobs;
 import dev.deltaforge.engine.reuse.code.JvmSettings;
+import dev.deltaforge.engine.state.AnswerSets;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,7 @@ public final class Deployer {
   /** Loads the job, and throws unless it could be deployed to a new store. */
   public Deployer(String pipeline, List<Path> jars, Map<String, String> parameters) {
     candidate = Candidate.of(pipeline, jars, parameters, JvmSettings::checkUnchangedBy);
+    Map<String, Object> functions = new HashMap<>();
     for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(candidate.graph())) {
       if (map.version().isEmpty()) {
         throw new DeltaForgeException(
@@ -43,6 +46,16 @@ public final class Deployer {
             The costly map '%s' has no version label, which says when its saved answers stop being \
             right. Nothing was deployed. Add one, such as the model's name: .version("small-3"). \
             If the live job has this map without a label, its first label keeps the saved answers."""
+                .formatted(map.name()));
+      }
+      String answers = AnswerSets.of(map.name(), CostlyVersions.of(map));
+      if (!functions.computeIfAbsent(answers, first -> map.function()).equals(map.function())) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            Two costly maps have the name '%s', the same types and the same label, so each would \
+            get the other's answers. Nothing was deployed. Give each a label of its own or, if \
+            they are the same function, use one CostlyMap object in both places."""
                 .formatted(map.name()));
       }
     }

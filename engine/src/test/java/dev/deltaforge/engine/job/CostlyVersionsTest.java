@@ -4,15 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.reuse.Deployer;
 import dev.deltaforge.engine.state.AnswerSets;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.sorted.LookupCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -50,6 +55,30 @@ class CostlyVersionsTest {
         }
       }""";
 
+  /** Six maps of one name, of which the first is used twice. */
+  private static final String LOOP =
+      """
+      import dev.deltaforge.api.costly.*;
+      import java.nio.file.*;
+      public class Mine implements Job {
+        record Note(String id, String text) {}
+        public void define(Pipeline job) {
+          Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
+          String log = job.parameters().string("log");
+          List<Rows<Note>> parts = new ArrayList<>();
+          for (String language : "a b c d e f".split(" ")) {
+            var map = CostlyMap.of("ask", String.class, String.class, text -> {
+              Files.writeString(Path.of(log), text + "\\n", StandardOpenOption.APPEND);
+              return language;
+            })LABEL;
+            for (String id : language.equals("a") ? List.of("a", "again") : List.of(language)) {
+              parts.add(notes.costlyMap(map, Note::text, Note.class, (note, answer) -> new Note(id, answer)));
+            }
+          }
+          job.output("words", parts.stream().reduce(Rows::union).get(), "id");
+        }
+      }""";
+
   @TempDir Path folder;
   private WordStore words;
   private Store store;
@@ -73,6 +102,11 @@ class CostlyVersionsTest {
 
     assertThatThrownBy(() -> new Deployer("Mine", List.of(jar), parameters()))
         .hasMessageContaining("'ask' has no version label");
+  }
+
+  @Test
+  void soAreTwoFunctionsThatWouldShareTheirAnswers() {
+    assertThatThrownBy(() -> labelled(LOOP, "one")).hasMessageContaining("the other's answers");
   }
 
   @ParameterizedTest
@@ -148,6 +182,29 @@ class CostlyVersionsTest {
     assertThat(takeCalls()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mapsThatShareANameEachKeepTheirOwn(boolean planHashChanges) throws IOException {
+    storeAsEarlierReleases(LOOP, "06", "02", "04", "01", "05", "03");
+    String rows = rows();
+    JobCode job = Jobs.current(store);
+    assertThat(job.identity()).isEqualTo(store.head().job());
+
+    if (planHashChanges) {
+      // An upgrade has this effect: the head names the same code with a hash that no try gives.
+      publishAs(job, job.identity().replaceFirst("state\\d+", "state0") + "0");
+      words.editDeployment(record -> record.put("deployedAtMillis", 0));
+      assertThat(words.run().reason()).contains("the job changed");
+    }
+    words.publish(Mode.FULL);
+    assertThat(rows()).isEqualTo(rows);
+
+    labelled(LOOP.replace("a b c d e f", "f e d c b a"), "one \" + language + \"").deployTo(store);
+    assertThat(words.run().reason()).contains("the job changed");
+    assertThat(rows()).isEqualTo(rows);
+    assertThat(takeCalls()).isZero();
+  }
+
   @Test
   void itsFirstLabelAdoptsThemAndNoOtherDoes() throws IOException {
     storeAsEarlierReleases(SOURCE, "00000000000000aa");
@@ -189,16 +246,32 @@ class CostlyVersionsTest {
   }
 
   /** They named the answers after a hash of the function's code, and recorded it nowhere else. */
-  private void storeAsEarlierReleases(String source, String hash) throws IOException {
+  private void storeAsEarlierReleases(String source, String... hashes) throws IOException {
     Candidate job =
         new Candidate(Origin.of("Mine", List.of(jar(source.replace("LABEL", ""))), parameters()));
-    job.bind(new Binding("", Map.of("ask#0", hash)));
+    Map<String, String> versions = new HashMap<>();
+    for (String hash : hashes) {
+      versions.put("ask#" + versions.size(), "0".repeat(16 - hash.length()) + hash);
+    }
+    job.bind(new Binding("", versions));
     Jobs.deploy(store, job);
     words.put("notes", "1", "fox");
     words.run();
-    assertThat(takeCalls()).isEqualTo(1);
-    assertThat(AnswerSets.in(store.state(store.head().number()))).contains("answers/ask-" + hash);
+    assertThat(takeCalls()).isEqualTo(hashes.length);
+    assertThat(AnswerSets.in(store.state(store.head().number())))
+        .contains("answers/ask-" + versions.get("ask#0"));
     words.editDeployment(record -> record.remove("binding"));
+  }
+
+  private void publishAs(JobCode job, String identity) {
+    try (var runner = new ThreadRunner(store.storage(), 1, LookupCache.NONE)) {
+      JobCode earlier = new JobCode(identity, job.graph(), job.className(), job.jars());
+      new Engine(store, runner).run(() -> earlier, Mode.FULL, Progress.IGNORED);
+    }
+  }
+
+  private String rows() {
+    return words.words().replaceFirst(".*\"rows\"", "");
   }
 
   private void build(Deployer job) throws IOException {
