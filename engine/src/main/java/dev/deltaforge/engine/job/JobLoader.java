@@ -45,6 +45,7 @@ final class JobLoader extends ClassLoader implements JobClasses {
   private final List<JarFile> jars = new ArrayList<>();
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private volatile boolean tainted;
+  private volatile long deployedAtMillis;
   private volatile Binding binding = Binding.NONE;
   private volatile Map<CostlyMap<?, ?>, String> boundVersions = Map.of();
 
@@ -159,6 +160,14 @@ final class JobLoader extends ClassLoader implements JobClasses {
   void bind(Graph graph, Binding to) {
     binding = to;
     boundVersions = CostlyVersions.boundBy(to, graph);
+  }
+
+  void deployedAt(long millis) {
+    deployedAtMillis = millis;
+  }
+
+  long deployedAtMillis() {
+    return deployedAtMillis;
   }
 
   Binding binding() {

@@ -12,12 +12,14 @@ import java.util.Map;
 /**
  * What an executor needs to load the driver's job from the store.
  *
+ * @param key under which an executor keeps the job loaded
  * @param steps the hashes of the driver's steps, by which an executor says where its plan differs
- * @param heldByDriver the identities of the jobs that are live or being built. An executor unloads
- *     any other
+ * @param heldByDriver the keys of the jobs that are live or being built. An executor unloads any
+ *     other
  */
 public record JobName(
     String identity,
+    String key,
     String className,
     List<String> jars,
     Map<String, String> parameters,
@@ -29,19 +31,20 @@ public record JobName(
   public static JobName of(JobCode job) {
     return new JobName(
         job.identity(),
+        LoadedJobs.keyOf(job),
         job.className(),
         List.copyOf(job.jars()),
         Map.copyOf(job.parameters()),
         Binding.of(job),
         job.plan().hashes(),
         job.graph().borrowed(),
-        LoadedJobs.identities());
+        LoadedJobs.keys());
   }
 
   /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
   public Graph load(FileSystem files) {
     return LoadedJobs.named(
-            identity,
+            key,
             heldByDriver,
             () -> checked(Jobs.define(files, className, jars, parameters, binding)))
         .graph()
@@ -50,7 +53,7 @@ public record JobName(
 
   /** As {@link #load}, but spares the driver's own process a second copy of the job. */
   public Graph findOrLoad(FileSystem files) {
-    return LoadedJobs.find(identity).map(JobCode::graph).orElseGet(() -> load(files));
+    return LoadedJobs.find(key).map(JobCode::graph).orElseGet(() -> load(files));
   }
 
   private JobCode checked(JobCode job) {

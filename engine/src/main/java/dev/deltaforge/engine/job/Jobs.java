@@ -185,6 +185,7 @@ public final class Jobs {
                   parameters,
                   deployed.bound());
           deployed.checkInputsOf(job.graph());
+          ((JobLoader) job.graph().loader()).deployedAt(deployed.deployedAtMillis());
           return UnlabelledMaps.withSavedAnswers(job, deployed, store);
         });
   }

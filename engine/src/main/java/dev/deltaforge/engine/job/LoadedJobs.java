@@ -25,7 +25,7 @@ final class LoadedJobs {
   /** By store, and then by the key of a deployment. Guarded by the class, as is the next. */
   private static final Map<Store, Map<String, JobCode>> DEPLOYED = new WeakHashMap<>();
 
-  /** Those that tasks have asked for, by identity. */
+  /** Those that tasks have asked for, by {@linkplain #keyOf key}. */
   private static final Map<String, JobCode> NAMED = new HashMap<>();
 
   private LoadedJobs() {}
@@ -63,30 +63,39 @@ final class LoadedJobs {
   static synchronized void keepOnly(Store store, Collection<String> keys) {
     Map<String, JobCode> held = DEPLOYED.get(store);
     if (held != null && held.keySet().retainAll(keys)) {
-      NAMED.keySet().retainAll(identities());
+      NAMED.keySet().retainAll(keys());
     }
   }
 
   /** Returns a task's job, and first lets go of any other that its driver does not hold. */
-  static JobCode named(String identity, List<String> heldByDriver, Supplier<JobCode> load) {
+  static JobCode named(String key, List<String> heldByDriver, Supplier<JobCode> load) {
     synchronized (LoadedJobs.class) {
-      NAMED.keySet().removeIf(other -> !other.equals(identity) && !heldByDriver.contains(other));
+      NAMED.keySet().removeIf(other -> !other.equals(key) && !heldByDriver.contains(other));
     }
-    JobCode job = cached(identity, load);
+    JobCode job = cached(key, load);
     synchronized (LoadedJobs.class) {
-      NAMED.put(identity, job);
+      NAMED.put(key, job);
     }
     return job;
   }
 
-  /** Returns a job with this identity that is held for a deployment. */
-  static Optional<JobCode> find(String identity) {
-    return held().stream().filter(it -> it.identity().equals(identity) && !isTainted(it)).findAny();
+  /**
+   * Returns the key by which tasks ask for a job. Each deployment has another, even of one
+   * identity: an executor may have defined the job while a file that it reads was different.
+   */
+  static String keyOf(JobCode job) {
+    return job.identity()
+        + (job.graph().loader() instanceof JobLoader loader ? " " + loader.deployedAtMillis() : "");
   }
 
-  /** Returns the identities of the jobs that are held for deployments. */
-  static List<String> identities() {
-    return held().stream().map(JobCode::identity).toList();
+  /** Returns the job with this key, if it is held for a deployment. */
+  static Optional<JobCode> find(String key) {
+    return held().stream().filter(it -> keyOf(it).equals(key) && !isTainted(it)).findAny();
+  }
+
+  /** Returns the keys of the jobs that are held for deployments. */
+  static List<String> keys() {
+    return held().stream().map(LoadedJobs::keyOf).toList();
   }
 
   private static synchronized List<JobCode> held() {

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.WeakHashMap;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,8 +38,8 @@ public final class Drift {
   static final Note<List<Recorded>> NOTE =
       new Note<>("readings 1", Codec.of(Recorded.class).list());
 
-  /** By the job's class loader. */
-  private static final Map<ClassLoader, Values> KNOWN =
+  /** The hashes of static fields, by the job's class loader. An unstable field has none. */
+  private static final Map<ClassLoader, Map<Reading, OptionalLong>> FIELDS =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   /**
@@ -72,8 +73,10 @@ public final class Drift {
   /** Returns a warning for each value that differs, given the job that made the state. */
   public static List<String> warnings(JobCode job, State state) {
     List<String> warnings = new ArrayList<>();
-    for (Recorded value : recordedIn(state)) {
-      boolean differs = differs(job, value);
+    List<Recorded> recorded = recordedIn(state);
+    List<Recorded> changed = changedAmong(recorded, job);
+    for (Recorded value : recorded) {
+      boolean differs = changed.contains(value);
       if (differs || value.mixed) {
         warnings.add(
             """
@@ -91,9 +94,11 @@ public final class Drift {
   /** Returns the state that a run of this job has made, with a mark on each value that differs. */
   public static State markedIn(State state, JobCode job) {
     List<Recorded> before = recordedIn(state);
+    List<Recorded> changed = changedAmong(before, job);
     List<Recorded> after =
         before.stream()
-            .map(it -> differs(job, it) ? new Recorded(it.reading, it.hash, it.steps, true) : it)
+            .map(
+                it -> changed.contains(it) ? new Recorded(it.reading, it.hash, it.steps, true) : it)
             .toList();
     return after.equals(before) ? state : NOTE.savedIn(state, after);
   }
@@ -122,37 +127,45 @@ public final class Drift {
     return NOTE.readFrom(state).orElse(List.of());
   }
 
-  private static boolean differs(JobCode job, Recorded value) {
-    if (value.reading.kind() != Reading.Kind.FIELD) {
-      return hashOf(value.reading, job.className(), job.graph().loader()).orElse(value.hash)
-          != value.hash;
+  private static List<Recorded> changedAmong(List<Recorded> recorded, JobCode job) {
+    if (recorded.isEmpty()) {
+      return recorded;
     }
-    return KNOWN.computeIfAbsent(job.graph().loader(), loader -> new Values()).differs(job, value);
+    ClassLoader loader = job.graph().loader();
+    Map<Reading, OptionalLong> fields = FIELDS.computeIfAbsent(loader, first -> new HashMap<>());
+    synchronized (fields) {
+      List<Reading> suspects = new ArrayList<>();
+      for (Recorded value : recorded) {
+        if (value.reading.kind() == Reading.Kind.FIELD && !fields.containsKey(value.reading)) {
+          OptionalLong now = hashOf(value.reading, job.className(), loader);
+          fields.put(value.reading, now);
+          if (now.orElse(value.hash) != value.hash) {
+            suspects.add(value.reading);
+          }
+        }
+      }
+      // A start time has yet another value in a copy, and a cache is empty there.
+      Optional<ClassLoader> copy = suspects.isEmpty() ? Optional.empty() : copyOf(job);
+      for (Reading field : suspects) {
+        if (copy.filter(it -> hashOf(field, job.className(), it).equals(fields.get(field)))
+            .isEmpty()) {
+          fields.put(field, OptionalLong.empty());
+        }
+      }
+      Function<Reading, OptionalLong> now =
+          it -> fields.containsKey(it) ? fields.get(it) : hashOf(it, job.className(), loader);
+      return recorded.stream()
+          .filter(it -> now.apply(it.reading).orElse(it.hash) != it.hash)
+          .toList();
+    }
   }
 
-  /** What is known of one loaded job's static fields. It must not hold on to the job. */
-  private static final class Values {
-    private final Map<Reading, OptionalLong> running = new HashMap<>();
-    private final Map<Reading, Boolean> stable = new HashMap<>();
-
-    synchronized boolean differs(JobCode job, Recorded value) {
-      OptionalLong now =
-          running.computeIfAbsent(
-              value.reading, field -> hashOf(field, job.className(), job.graph().loader()));
-      return now.orElse(value.hash) != value.hash
-          && stable.computeIfAbsent(value.reading, field -> now.equals(inCopyOf(job, field)));
-    }
-
-    /** A start time has yet another value there, and so is no reason to warn. */
-    private static OptionalLong inCopyOf(JobCode job, Reading field) {
-      try {
-        return JobCopy.of(job)
-            .map(copy -> hashOf(field, job.className(), copy.graph().loader()))
-            .orElse(OptionalLong.empty());
-      } catch (DeltaForgeException e) {
-        LOG.debug("The job cannot be defined a second time.", e);
-        return OptionalLong.empty();
-      }
+  private static Optional<ClassLoader> copyOf(JobCode job) {
+    try {
+      return JobCopy.of(job).map(copy -> copy.graph().loader());
+    } catch (DeltaForgeException e) {
+      LOG.debug("The job cannot be defined a second time.", e);
+      return Optional.empty();
     }
   }
 }

@@ -296,13 +296,14 @@ class JobsThatAreNotLiveTest {
     // The driver is another process, so only the next task can tell the executor of the switch.
     new JobName(
             next.identity(),
+            next.key(),
             next.className(),
             next.jars(),
             next.parameters(),
             next.binding(),
             next.steps(),
             List.of(),
-            List.of(next.identity()))
+            List.of(next.key()))
         .load(store.storage());
 
     assertThat(isCollected(oldOnExecutor)).isTrue();

@@ -30,11 +30,14 @@ class RedeployTest {
       public class Mine implements Job {
         record Note(String id, String text) {}
         record Word(String word, long count) {}
-        static String prefix;
+        static String prefix, second, third;
         static long started;
         public void define(Pipeline job) {
           try { prefix = Files.readString(Path.of(job.parameters().string("file"))); }
           catch (java.io.IOException e) { throw new IllegalStateException(e); }
+          try { Files.createTempFile(Path.of(job.parameters().string("file")).getParent(), "", ".define"); }
+          catch (java.io.IOException e) { throw new IllegalStateException(e); }
+          second = third = prefix;
           started = System.nanoTime();
           Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
           job.output("words", notes.groupBy(String.class, note -> %s + "-" + note.text())
@@ -125,6 +128,19 @@ class RedeployTest {
   }
 
   @Test
+  void norTheOneThatItDefinedDuringAnEditThatWasUndone() throws Exception {
+    build("prefix");
+    write("mistake");
+    assertThat(prefixOnAnExecutor(Jobs.current(store))).isEqualTo("mistake");
+    write("old");
+
+    JobCode again = deployer().deployTo(store).job();
+
+    assertThat(again.identity()).isEqualTo(store.head().job());
+    assertThat(prefixOnAnExecutor(again)).isEqualTo("old");
+  }
+
+  @Test
   void withoutADeploymentRunsGoOnAndWarn() throws IOException {
     build("prefix");
     assertThat(Drift.warnings(store)).isEmpty();
@@ -175,6 +191,25 @@ class RedeployTest {
     restart();
 
     assertThat(words.tick().warnings()).isEmpty();
+  }
+
+  @Test
+  void severalChangedFieldsCostOneMoreDefine() throws IOException {
+    build("prefix + second + third");
+    write("new");
+    restart();
+    long before = defines();
+
+    assertThat(words.tick().warnings()).hasSize(3);
+    assertThat(words.tick().warnings()).hasSize(3);
+
+    assertThat(defines() - before).as("the new process's, and one copy").isEqualTo(2);
+  }
+
+  private long defines() throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(".define")).count();
+    }
   }
 
   private void build(String prefix) throws IOException {
