@@ -57,6 +57,15 @@ and defines the job again only if one differs, to rule out a start time. A run t
 On a `webindex` store of 300 pages, a `run` with nothing pending took a median of 3.21 s of CPU, against 3.25 s before. `status` on the store now loads the job, and took 2.02 s against 1.57 s.
 That is five alternating runs on a busy machine, both without the JVM's class archive. A server works the warnings out as it begins to lead and in each run, so its `status` does no such work.
 
+## What an independent review found
+
+- **Labels made two maps one.** A loop made a map for each language under one name, which the hash of the captured language had kept apart. With one label for all, every table got the first language's answers.
+  `init` and `deploy` now refuse that. When each map gets a label of its own, it adopts the answers of the map that captured the same values.
+- **The search gave up.** Six unlabelled maps of one name have 7⁶ combinations, so a store of e80d6dd2 was asked for all its answers again. The name of each step's set says which answers it uses, and that is now both the first try and the fallback.
+- **An executor kept a copy that it had defined during an edit.** After the edit was undone, `deploy` rightly found the saved signatures, so the identity stayed, and with it the copy. Executors now keep a job by deployment.
+- **A block list went unwatched** if the method that read it also added to any collection, since it was taken for a cache. Such fields are now watched too, and a run hashes them before its tasks can fill a real cache.
+- **`System.getProperties().putAll(own)` was accepted,** because the method also made a `Properties`. ASM's data-flow analysis now says which object is changed. And a job in `org.apache.nutch` was refused for a setter in Hadoop.
+
 ## JDK objects
 
 The text of an object was taken for all of its state. Looking for siblings of the two reported cases, we found five more that kept stale state in a test: an empty `EnumSet`'s type, a `LinkedHashMap`'s access order, a `Locale` that has only a variant,

@@ -138,11 +138,13 @@ public final class Engine {
   /** Tries to publish the version after {@code head}. */
   private RunReport advance(
       Version head, List<Batch> batches, Run run, Choice choice, long startNanos) {
+    // Before any task fills a static cache, which only a second define could tell from an edit.
+    List<String> warnings =
+        run.job().identity().equals(head.job())
+            ? Drift.warnings(run.job(), store.state(head.number()))
+            : List.of();
     if (choice.mode() == Mode.NONE) {
-      return RunReport.none(
-          head.number(),
-          head.inputVersion(),
-          Drift.warnings(run.job(), store.state(head.number())));
+      return RunReport.none(head.number(), head.inputVersion(), warnings);
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;

@@ -32,12 +32,14 @@ class RedeployTest {
         record Word(String word, long count) {}
         static String prefix, second, third;
         static long started;
+        static final Set<String> LISTED = new HashSet<>(), CACHE = new HashSet<>();
         public void define(Pipeline job) {
           try { prefix = Files.readString(Path.of(job.parameters().string("file"))); }
           catch (java.io.IOException e) { throw new IllegalStateException(e); }
           try { Files.createTempFile(Path.of(job.parameters().string("file")).getParent(), "", ".define"); }
           catch (java.io.IOException e) { throw new IllegalStateException(e); }
           second = third = prefix;
+          LISTED.add(prefix);
           started = System.nanoTime();
           Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
           job.output("words", notes.groupBy(String.class, note -> %s + "-" + note.text())
@@ -204,6 +206,20 @@ class RedeployTest {
     assertThat(words.tick().warnings()).hasSize(3);
 
     assertThat(defines() - before).as("the new process's, and one copy").isEqualTo(2);
+  }
+
+  @Test
+  void aSetIsWatchedEvenIfItsReaderAddsToAnotherButACacheIsNoReasonToWarn() throws IOException {
+    build("(CACHE.add(note.id()) ? LISTED : LISTED)");
+    restart();
+    long before = defines();
+    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(defines() - before).isEqualTo(1);
+
+    write("new");
+    words.editDeployment(record -> record.put("deployedAtMillis", 1));
+
+    assertThat(words.tick().warnings()).singleElement().asString().contains("Mine.LISTED");
   }
 
   private long defines() throws IOException {

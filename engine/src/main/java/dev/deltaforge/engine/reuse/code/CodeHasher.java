@@ -38,7 +38,7 @@ public final class CodeHasher {
    * @param withoutDefaults covers what {@code hash} does, but for the JVM's locale, time zone and
    *     character set. Empty if the objects hold a function whose code cannot be found
    * @param readings the settings that it reads, and the static fields that {@code define} may have
-   *     set and that no step changes
+   *     set
    */
   public record Hashed(CodeHash hash, OptionalLong withoutDefaults, List<Reading> readings) {}
 
@@ -137,9 +137,9 @@ public final class CodeHasher {
         }
       }
       for (Member field : sorted(reach.staticsRead())) {
-        if (!hashedStatics.contains(field) || writes.isChangedBySteps(field)) {
+        if (!hashedStatics.contains(field)) {
           continue;
-        } else if (job.agreesWithRunningJob(fieldOf(field))) {
+        } else if (writes.isChangedBySteps(field) || job.agreesWithRunningJob(fieldOf(field))) {
           readings.add(
               new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name()));
         } else {
