@@ -63,7 +63,8 @@ That is five alternating runs on a busy machine, both without the JVM's class ar
   `init` and `deploy` now refuse that. When each map gets a label of its own, it adopts the answers of the map that captured the same values.
 - **The search gave up.** Six unlabelled maps of one name have 7⁶ combinations, so a store of e80d6dd2 was asked for all its answers again. The name of each step's set says which answers it uses, and that is now both the first try and the fallback.
 - **An executor kept a copy that it had defined during an edit.** After the edit was undone, `deploy` rightly found the saved signatures, so the identity stayed, and with it the copy. Executors now keep a job by deployment.
-- **A block list went unwatched** if the method that read it also added to any collection, since it was taken for a cache. Such fields are now watched too, and a run hashes them before its tasks can fill a real cache.
+- **A block list went unwatched** if the method that read it also added to any collection, since it was taken for a cache. Such fields of the job's own classes are now watched too, and a run hashes them before its tasks can fill a real cache.
+  Watching those of libraries as well gave a false warning about Hadoop's `Configuration.REGISTRY`.
 - **`System.getProperties().putAll(own)` was accepted,** because the method also made a `Properties`. ASM's data-flow analysis now says which object is changed. And a job in `org.apache.nutch` was refused for a setter in Hadoop.
 
 ## JDK objects

@@ -36,6 +36,10 @@ public final class JobCopy {
         : Optional.empty();
   }
 
+  public String className() {
+    return running.className();
+  }
+
   public Graph graph() {
     return graph;
   }

@@ -222,6 +222,28 @@ class RedeployTest {
     assertThat(words.tick().warnings()).singleElement().asString().contains("Mine.LISTED");
   }
 
+  @Test
+  void aLibrarysOwnStateIsNoReasonToWarn() throws IOException {
+    String library =
+        """
+        package org.library;
+        public class Lib {
+          static final java.util.Set<String> SEEN = new java.util.HashSet<>();
+          public static String seen(String text) { SEEN.add(text); return text; }
+        }""";
+    String job =
+        SOURCE
+            .formatted("org.library.Lib.seen(note.id())")
+            .replace("LISTED.add(", "org.library.Lib.seen(");
+    jar = JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Lib.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
+    write("new");
+    restart();
+
+    assertThat(words.tick().warnings()).isEmpty();
+  }
+
   private long defines() throws IOException {
     try (var files = Files.list(folder)) {
       return files.filter(file -> file.toString().endsWith(".define")).count();

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,6 +31,7 @@ public final class CodeHasher {
   private final ClassLoader loader;
   private final Set<String> loadedByDefine;
   private final Jars jars;
+  private final Predicate<String> isOwn;
   private final Initializers initializers;
 
   /**
@@ -51,6 +53,7 @@ public final class CodeHasher {
             .map(name -> name.replace('.', '/'))
             .collect(Collectors.toCollection(TreeSet::new));
     jars = new Jars(job.jars());
+    isOwn = JvmSettings.ownedLike(job.className().replace('.', '/'));
     initializers = new Initializers(jars);
   }
 
@@ -137,9 +140,12 @@ public final class CodeHasher {
         }
       }
       for (Member field : sorted(reach.staticsRead())) {
-        if (!hashedStatics.contains(field)) {
+        // What looks like a cache may be a block list, but in a library it is the library's own
+        // state.
+        boolean mayBeCache = writes.isChangedBySteps(field);
+        if (!hashedStatics.contains(field) || (mayBeCache && !isOwn.test(field.owner()))) {
           continue;
-        } else if (writes.isChangedBySteps(field) || job.agreesWithRunningJob(fieldOf(field))) {
+        } else if (mayBeCache || job.agreesWithRunningJob(fieldOf(field))) {
           readings.add(
               new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name()));
         } else {

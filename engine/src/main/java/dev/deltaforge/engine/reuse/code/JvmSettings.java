@@ -97,7 +97,8 @@ public final class JvmSettings {
     }
   }
 
-  private static Predicate<String> ownedLike(String job) {
+  /** Tells the job's own classes from its libraries', by their internal names. */
+  static Predicate<String> ownedLike(String job) {
     String owner = OWNER.matcher(job).results().findFirst().orElseThrow().group();
     return name ->
         (owner.isEmpty() ? !name.contains("/") : name.startsWith(owner))
