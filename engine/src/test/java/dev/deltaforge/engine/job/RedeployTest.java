@@ -222,6 +222,21 @@ class RedeployTest {
     assertThat(words.tick().warnings()).singleElement().asString().contains("Mine.LISTED");
   }
 
+  /** The full run records the signature of a new copy of the job, but computes with the old one. */
+  @Test
+  void aFullRunWithTheListFromBeforeAnEditDoesNotHideItFromTheNextDeployment() throws IOException {
+    build("(CACHE.add(note.id()) ? LISTED : LISTED)");
+    restart();
+    words.tick();
+    write("new");
+    words.publish(Mode.FULL);
+
+    deployer().deployTo(store);
+    words.run();
+
+    assertThat(words.words()).contains("[{\"word\":\"[new]-fox\",\"count\":2}]");
+  }
+
   @Test
   void aLibrarysOwnStateIsNoReasonToWarn() throws IOException {
     String library =
