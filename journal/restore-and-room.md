@@ -34,9 +34,15 @@ Three killed runs of a batch of 40 MB each left about 18 MB, which only a publis
 | Writer and cleaner race to rename one marker | Built first, and safe in Spin. But that model left out that a failed call may take effect later: a repeated `mkdir` could bring the marker back after the writer had renamed it. Never committed |
 | **Each makes its own marker, and then looks for the other's** | Chosen. Every step can be repeated or arrive late. `model/abandoned.pml` has a counterexample for each of its five safeguards |
 
-A version now costs two more folders, each synced, and on HDFS one more barrier. We have not measured what that adds to a small run.
+At first every draft had markers (6458d5a8), which cost each version two more synced folders, and on HDFS one more barrier. An independent review changed three things:
 
-Our first thought was that clean-up should abandon all drafts but the latest. Two living runs beside a periodic clean-up would then end each other for ever. So clean-up waits a day, and only a process's first run, or one that finds the disk full, is bolder.
+- Only a draft that can leave much behind has them: a large run's, a branch's, or any before its process has published, as all in a crash loop are. A server's small runs make the same calls as before.
+  The price is that a small batch whose run writes much, such as a rollback, can leave one draft that stays until its version is published.
+- A run that was taken for dead starts again without markers. Otherwise a slow `run` that cron starts again and again could be ended by each later one, and none would finish.
+- Each side looks for its own marker too. A NameNode that is cut off from its journal answers a repeated `mkdir` from memory, so a failover could lose a marker that had been acknowledged.
+  Spin's model takes a marker to be durable once made, and could not show this. `HdfsFaultsIT` does.
+
+Our first thought was that clean-up should abandon all drafts but the latest. Two living runs beside a periodic clean-up would then end each other for ever. So clean-up waits a day, and only a process that has not published yet, or a run that finds the disk full, is bolder.
 
 ## A failed rollback stopped clean-up for a day
 

@@ -24,7 +24,7 @@ proctype writer(byte me) {
 #else
      sealed[me] = true; !abandoned[me]
 #endif
-  :: files[me] = true /* a release that makes no marker */
+  :: files[me] = true /* a run that makes no marker */
   fi;
   d_step { published == NONE -> published = me }
 }

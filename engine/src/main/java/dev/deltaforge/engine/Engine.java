@@ -21,7 +21,9 @@ import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.DiskFullException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
@@ -38,6 +40,9 @@ import org.slf4j.LoggerFactory;
 public final class Engine {
   private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
+  /** A run on fewer bytes of batches leaves little behind if it is killed. */
+  private static final long LARGE_RUN_BYTES = 16 << 20;
+
   private final Store store;
   private final Runner runner;
   private final PoisonPolicy poison;
@@ -45,7 +50,10 @@ public final class Engine {
   /** The next version, begun in the quiet after the last; or null. */
   private NextVersion prepared;
 
-  private boolean hasRun;
+  private boolean hasPublished;
+
+  /** The head after which a run of this engine last lost its draft or its race. */
+  private long lostAfter = -1;
 
   /** How many bytes the next quiet may merge. Runs earn it, so its cost follows theirs. */
   private final AtomicLong mergeBudget = new AtomicLong(Merger.budgetFor(0));
@@ -142,9 +150,12 @@ public final class Engine {
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;
-      if (!hasRun) {
-        // In a crash loop each run is a first one, so what the killed ones wrote cannot pile up.
-        hasRun = true;
+      // A run gives way only once, or overlapping processes could end each other's runs for ever.
+      if (head.number() != lostAfter && (!hasPublished || isLarge(batches, choice))) {
+        next.allowAbandoning();
+      }
+      if (!hasPublished) {
+        // In a crash loop each process gets here, so what the killed ones wrote cannot pile up.
         freeRoom(OpenDrafts::abandonAllButTheLatest);
       }
       AutoQuarantine.Result result =
@@ -152,14 +163,25 @@ public final class Engine {
                   store, head, run.job(), poison, (taken, how) -> next.compute(run, taken, how))
               .run(batches, choice);
       RunReport report = next.commit(run, result.batches(), result.outcome(), startNanos);
+      hasPublished = true;
       mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
       return report;
-    } catch (DiskFullException e) {
-      freeRoom(OpenDrafts::abandonAll);
+    } catch (DeltaForgeException e) {
+      if (e instanceof DiskFullException) {
+        freeRoom(OpenDrafts::abandonAll);
+      } else if (e.code() == ErrorCode.LOST_RACE) {
+        lostAfter = head.number();
+      }
       throw e;
     } finally {
       run.tracker().close();
     }
+  }
+
+  private static boolean isLarge(List<Batch> batches, Choice choice) {
+    return choice.isFull()
+        || batches.stream().flatMap(it -> it.parts().stream()).mapToLong(Part::rawBytes).sum()
+            >= LARGE_RUN_BYTES;
   }
 
   private void freeRoom(Consumer<OpenDrafts> abandon) {

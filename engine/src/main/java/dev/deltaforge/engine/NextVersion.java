@@ -89,6 +89,10 @@ final class NextVersion implements AutoCloseable {
     return this;
   }
 
+  void allowAbandoning() {
+    draft.allowAbandoning();
+  }
+
   /** Damaged state turns the run into a rebuild. Damaged input stops it. */
   Outcome compute(Run run, List<Batch> pending, Choice choice) {
     try {

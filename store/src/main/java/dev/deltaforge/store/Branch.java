@@ -98,6 +98,7 @@ public final class Branch implements AutoCloseable {
    * {@code LOST_RACE} may be followed by another commit.
    */
   public Draft draft(Version head) {
+    folders.allowAbandoning();
     return new Draft(folders, ledger.versions(), head, this);
   }
 

@@ -15,8 +15,8 @@ import java.util.Set;
 
 /**
  * An attempt to publish the version after its base: folders for new files, and one commit. It may
- * stay open for any length of time. If another process {@linkplain OpenDrafts takes it for
- * abandoned}, it loses as if that version had been published.
+ * stay open for any length of time, and clean-up leaves it alone until that version is published,
+ * unless it {@linkplain #allowAbandoning allows otherwise}.
  */
 public final class Draft implements AutoCloseable {
   private final VersionLog versions;
@@ -37,6 +37,14 @@ public final class Draft implements AutoCloseable {
 
   public Version base() {
     return base;
+  }
+
+  /**
+   * Lets another process {@linkplain OpenDrafts take this draft for dead} and delete its files. It
+   * then loses as if its version had been published. This costs three more calls to the storage.
+   */
+  public void allowAbandoning() {
+    folders.allowAbandoning();
   }
 
   /**

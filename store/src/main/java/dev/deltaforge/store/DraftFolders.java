@@ -19,17 +19,20 @@ final class DraftFolders {
     this.name = name;
   }
 
-  synchronized String input() {
-    String folder = workspace.made(OpenDrafts.inputFolder(name));
+  synchronized void allowAbandoning() {
     if (!opened) {
-      drafts.open(name);
+      input();
+      // Set first, since a marker whose making fails may appear all the same.
       opened = true;
+      drafts.open(name);
     }
-    return folder;
+  }
+
+  String input() {
+    return workspace.made(OpenDrafts.inputFolder(name));
   }
 
   String state() {
-    input();
     return workspace.made(OpenDrafts.stateFolder(name));
   }
 

@@ -167,7 +167,7 @@ public final class Fixtures {
         .containsExactlyInAnyOrderElementsOf(named);
   }
 
-  static Version after(Version base, List<String> ids) {
+  public static Version after(Version base, List<String> ids) {
     return new Version(
         base.number() + 1,
         base.inputVersion() + ids.size(),

@@ -153,6 +153,7 @@ class OpenDraftsTest {
 
   private record Written(Draft draft, State state) {
     static Written in(Store store, Draft draft) {
+      draft.allowAbandoning();
       Segment words = Fixtures.write(store.storage(), draft.inputFolder() + "/words", "word");
       Segment count = Fixtures.write(store.storage(), draft.stateFolder() + "/count", "1");
       var sets = Map.of(Fixtures.WORDS, List.of(words), Fixtures.COUNT, List.of(count));

@@ -102,13 +102,13 @@ class VersionsTest {
   }
 
   @Test
-  void openDraftOutlastsACleanUpInItsProcessButMayNotNameAnothersFiles() {
+  void openDraftOutlastsAnyCleanUpButMayNotNameAnothersFiles() {
     advance(store, "b", 3);
     Draft draft = store.draft(store.head());
     State state = stateOf(draft);
     Version next = after(draft.base(), List.of());
 
-    store.clean(1);
+    openLater(disk).clean(1);
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> store.draft(draft.base()).commit(next, state));

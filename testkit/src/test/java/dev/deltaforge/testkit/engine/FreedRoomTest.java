@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DiskFullException;
 import dev.deltaforge.store.io.LocalStorage;
@@ -45,13 +48,14 @@ class FreedRoomTest {
 
   @TempDir Path folder;
   private Store store;
+  private MeddlingRunner runner;
   private JobDriver driver;
   private volatile Runnable beforeEachTask = () -> {};
 
   @BeforeEach
   void start() {
     store = Drivers.newStore(folder, 1);
-    var runner = new MeddlingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
+    runner = new MeddlingRunner(new ThreadRunner(store.storage(), 1), this::attempt);
     driver = new JobDriver(TWO_INPUTS, store, runner);
   }
 
@@ -119,10 +123,44 @@ class FreedRoomTest {
       untilStruck.set(task);
       driver.submit("docs", docs(3, 2000 + task));
 
-      assertThat(driver.run().version()).isEqualTo(task + 1);
+      Engine fresh = new Engine(store, runner);
+
+      assertThat(fresh.run(driver.job(), Mode.INCREMENTAL).version()).isEqualTo(task + 1);
     }
     assertThat(task).isGreaterThan(2);
     driver.checkAgainstRerun();
+  }
+
+  /** As when a command that takes long is started again and again. */
+  @Test
+  void aRunIsTakenForDeadOnlyOnce() {
+    AtomicInteger tasks = new AtomicInteger();
+    beforeEachTask =
+        () -> {
+          if (tasks.incrementAndGet() < 200) {
+            anotherProcess().openDrafts().abandonAll();
+          }
+        };
+    driver.submit("docs", docs(3, 2000));
+
+    driver.run();
+
+    assertThat(tasks).hasValueLessThan(200);
+  }
+
+  @Test
+  void afterItsFirstVersionAnEngineSpendsMarkersOnlyOnLargeRuns() {
+    assertThat(isMarkedRunOn(docs(3, 2000))).isTrue();
+    assertThat(isMarkedRunOn(docs(3, 2002))).isFalse();
+    assertThat(isMarkedRunOn(docs(20, 1 << 20))).isTrue();
+  }
+
+  private boolean isMarkedRunOn(List<Change> docs) {
+    driver.submit("docs", docs);
+    long version = driver.engine().run(driver.job(), Mode.INCREMENTAL).version();
+    return store.storage().list("input").stream()
+        .filter(name -> name.startsWith(version + "-"))
+        .anyMatch(name -> store.storage().list("input/" + name).contains("sealed"));
   }
 
   private <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
@@ -131,7 +169,9 @@ class FreedRoomTest {
   }
 
   private Path leftByAKilledRun() throws IOException {
-    String input = anotherProcess().draft(store.head()).inputFolder();
+    Draft draft = anotherProcess().draft(store.head());
+    draft.allowAbandoning();
+    String input = draft.inputFolder();
     return Files.writeString(folder.resolve("store").resolve(input).resolve("0.seg"), "rows");
   }
 
