@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -66,7 +67,7 @@ public final class OpenDrafts {
 
   /** Returns whether the draft is now safe from being abandoned, and so may be committed. */
   boolean seal(String name) {
-    return storage.makeFolder(inputFolder(name) + SEALED) && !isAbandoned(name);
+    return markUnopposed(name, SEALED, ABANDONED);
   }
 
   /** Confirmed. */
@@ -112,8 +113,7 @@ public final class OpenDrafts {
   /** The markers stay until the version is published, since the writer may yet wake up. */
   private int abandon(Found draft) {
     String folder = inputFolder(draft.name);
-    if (!storage.makeFolder(folder + ABANDONED)
-        || storage.confirm(() -> has(draft.name, SEALED))
+    if (!markUnopposed(draft.name, ABANDONED, SEALED)
         // The clean-up after a version deletes its markers, so a missing one proves nothing then.
         || ledger.versions().has(Folders.numberIn(folder))) {
       return 0;
@@ -124,6 +124,22 @@ public final class OpenDrafts {
     storage.stamp(stateFolder(draft.name)).ifPresent(it -> garbage.add(stateFolder(draft.name)));
     storage.delete(garbage);
     return garbage.size();
+  }
+
+  /**
+   * Makes a marker, and returns whether the rival one is missing after that. A NameNode that is cut
+   * off from its journal may acknowledge a folder and lose it, so the look covers both.
+   */
+  private boolean markUnopposed(String name, String marker, String rival) {
+    while (storage.makeFolder(inputFolder(name) + marker)) {
+      Optional<Boolean> opposed =
+          storage.confirm(
+              () -> has(name, marker) ? Optional.of(has(name, rival)) : Optional.empty());
+      if (opposed.isPresent()) {
+        return !opposed.get();
+      }
+    }
+    return false;
   }
 
   private boolean has(String name, String marker) {

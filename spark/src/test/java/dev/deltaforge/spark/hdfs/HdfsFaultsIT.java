@@ -8,6 +8,8 @@ import static dev.deltaforge.store.io.StorageContract.atOnce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.store.Accepted;
+import dev.deltaforge.store.Draft;
+import dev.deltaforge.store.Fixtures;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.error.ErrorCode;
@@ -15,6 +17,7 @@ import dev.deltaforge.store.io.NewFile;
 import dev.deltaforge.store.io.OpenFile;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.Log;
+import dev.deltaforge.store.model.State;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Channel;
@@ -329,6 +332,63 @@ class HdfsFaultsIT {
         succeedsWhileTheJournalIsCutOff(() -> storage.move("input/before", "input/after"));
 
     assertThat(read(moved ? "input/after" : "input/before")).isEqualTo(BYTES);
+  }
+
+  /** A NameNode that is asked again says that the folder is there, though it is in no journal. */
+  @Test
+  void draftIsNotSealedByANameNodeThatCannotJournalIt() throws Exception {
+    connectImpatiently();
+    Draft draft = abandonableDraft(Store.open(storage));
+    String folder = draft.inputFolder();
+
+    assertThat(succeedsWhileTheJournalIsCutOff(() -> commitEmpty(draft))).isTrue();
+
+    assertThat(storage.list(folder)).contains("sealed");
+  }
+
+  @Test
+  void draftIsNotAbandonedByANameNodeThatCannotJournalIt() throws Exception {
+    Draft draft = abandonableDraft(store);
+    String file = draft.inputFolder() + "/file";
+    write(file);
+    connectImpatiently();
+    Store other = Store.open(storage);
+    other.head();
+    other.kept().oldest();
+
+    assertThat(succeedsWhileTheJournalIsCutOff(other.openDrafts()::abandonAll)).isTrue();
+
+    assertThat(storage.size(file)).isEmpty();
+    assertFails(ErrorCode.LOST_RACE, () -> commitEmpty(draft));
+  }
+
+  @Test
+  void draftStaysAbandonedThroughAFailover() {
+    Draft draft = abandonableDraft(store);
+    String file = draft.inputFolder() + "/file";
+    write(file);
+
+    try (Store other = Store.open(hdfs.connect("store"))) {
+      other.openDrafts().abandonAll();
+    }
+    hdfs.failOver();
+
+    assertThat(storage.size(file)).isEmpty();
+    assertFails(ErrorCode.LOST_RACE, () -> commitEmpty(draft));
+    submit(store, "b");
+    assertThat(wordsOf(store, run(store).number())).containsExactly("b");
+    store.clean(1);
+    assertThat(storage.list("input")).hasSize(1);
+  }
+
+  private static Draft abandonableDraft(Store in) {
+    Draft draft = in.draft(in.head());
+    draft.allowAbandoning();
+    return draft;
+  }
+
+  private static void commitEmpty(Draft draft) {
+    draft.commit(Fixtures.after(draft.base(), List.of()), State.EMPTY);
   }
 
   @Test

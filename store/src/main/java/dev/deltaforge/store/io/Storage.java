@@ -60,7 +60,10 @@ public interface Storage extends FileSystem, AutoCloseable {
   /** Makes the directory itself, with its parents, unless it exists. */
   void makeRoot();
 
-  /** Makes a folder unless it exists. Returns false if its parent is missing. */
+  /**
+   * Makes a folder unless it exists. Returns false if its parent is missing. A failover may undo
+   * this until a later change is durable, or {@link #confirm} has seen the folder.
+   */
   boolean makeFolder(String folder);
 
   /**
