@@ -22,6 +22,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import dev.deltaforge.engine.quarantine.Quarantines;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
@@ -83,6 +86,30 @@ class FreedRoomTest {
 
     assertThat(bytesOfKeptInput()).isLessThan(before / 10);
     driver.checkAgainstRerun();
+  }
+
+  @Test
+  void deletedBodiesGoThoughTheirFileAlsoHoldsQuarantinedOnes() {
+    Quarantines quarantines = new Quarantines(store, driver.job());
+    driver.submit("docs", docs(200, 10_000));
+    quarantines.quarantine(QuarantineRequest.of("docs", List.of("0", "1")));
+    driver.run();
+    long before = bytesOfKeptInput();
+    byte[] setAside = quarantines.record(Optional.of("docs"), List.of("1"));
+
+    driver.submit(
+        "docs", LongStream.range(2, 200).mapToObj(id -> Change.delete(new Doc(id, ""))).toList());
+    driver.run();
+    for (int i = 0; i < 3; i++) {
+      driver.engine().prepare(driver.job());
+      driver.submit("notes", docs(1, 10 + 2 * i));
+      driver.run();
+    }
+    store.clean(1);
+
+    assertThat(bytesOfKeptInput()).isLessThan(before / 10);
+    assertThat(quarantines.record(Optional.of("docs"), List.of("1"))).isEqualTo(setAside);
+    assertThat(driver.engine().verify(driver.job(), store.head().number()).ok()).isTrue();
   }
 
   @Test

@@ -102,9 +102,9 @@ class QuarantinedBodiesTest {
     assertThat(driver.run(Mode.FULL).quarantinedRecords()).isEqualTo(1);
     assertThat(listed()).singleElement().returns(LARGE + 3L, QuarantineList.Entry::bytes);
     assertThat(driver.engine().verify(driver.job(), 2).ok()).isFalse();
-    assertThatThrownBy(() -> record("a")).hasMessageContaining(blobs.file());
+    assertThatThrownBy(() -> record("a")).hasMessageContainingAll(blobs.file(), "of input 'crawl'");
     quarantines.releaseAll(QuarantineRequest.of("crawl", List.of()));
-    assertThatThrownBy(driver::run).hasMessageContaining(blobs.file());
+    assertThatThrownBy(driver::run).hasMessageContainingAll(blobs.file(), "of input 'crawl'");
   }
 
   @Test
