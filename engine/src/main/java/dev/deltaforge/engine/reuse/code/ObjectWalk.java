@@ -39,6 +39,8 @@ final class ObjectWalk {
   /** The static field that is being walked, or null. */
   private Field origin;
 
+  private boolean metClosedFunction;
+
   ObjectWalk(ClassLoader loader, Reach reach) {
     this.loader = loader;
     this.reach = reach;
@@ -46,6 +48,13 @@ final class ObjectWalk {
 
   long hash() {
     return out.getAsLong();
+  }
+
+  /**
+   * Returns whether it has met a function whose parts it cannot see, as one from {@code andThen}.
+   */
+  boolean metClosedFunction() {
+    return metClosedFunction;
   }
 
   void add(Object root) {
@@ -61,9 +70,9 @@ final class ObjectWalk {
     Object value = valueOf(field, null);
     boolean isFinal = Modifier.isFinal(field.getModifiers());
     if (isFinal && value instanceof DateTimeFormatter formatter) {
-      // Its text omits some settings. The initializer that chose them is hashed, and it is
+      // Some of its parts cannot be read. The initializer that chose them is hashed, and it is
       // immutable.
-      add(formatter.toString());
+      add(JdkObjects.settingsOf(formatter));
     } else {
       add(isFinal && JdkObjects.isLogger(field.getType()) ? null : value);
     }
@@ -171,6 +180,7 @@ final class ObjectWalk {
   }
 
   private void doubt(Class<?> type) {
+    metClosedFunction |= type.isHidden();
     String holder =
         origin == null
             ? "its functions hold"
