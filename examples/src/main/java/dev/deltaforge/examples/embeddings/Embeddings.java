@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jsoup.Jsoup;
+import org.jsoup.nodes.Document;
 
 /**
  * Keeps an embedding for each paragraph of a crawl. The {@link EmbeddingService} is asked once for
@@ -57,8 +58,15 @@ public final class Embeddings implements Job {
   }
 
   private static void paragraphs(Fetched page, Consumer<Paragraph> out) {
+    Document document;
+    try {
+      document = Jsoup.parse(page.html);
+    } catch (RuntimeException e) {
+      // jsoup throws on some pages that leave over 512 elements open. They have no paragraphs.
+      return;
+    }
     int position = 0;
-    for (String text : Jsoup.parse(page.html).getElementsByTag("p").eachText()) {
+    for (String text : document.getElementsByTag("p").eachText()) {
       String line = text.replaceAll("[\\r\\n]+", " ");
       if (!line.isBlank()) {
         out.accept(new Paragraph(page.url, position++, line));

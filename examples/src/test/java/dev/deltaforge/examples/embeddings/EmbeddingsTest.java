@@ -37,6 +37,21 @@ class EmbeddingsTest {
     }
   }
 
+  @Test
+  void aPageOnWhichJsoupThrowsHasNoParagraphs() throws IOException {
+    try (EmbeddingService service = new EmbeddingService(0);
+        JobDriver driver =
+            JobDriver.of(new Embeddings(), Map.of("service", service.url().toString()))) {
+      driver.submit(
+          "crawl", List.of(page("a", "<div><p><b>Item</p>".repeat(600)), page("b", "<p>Fine.")));
+      driver.run();
+
+      assertThat(driver.rows("embeddings", Embedded.class))
+          .extracting(Embedded::url)
+          .containsExactly("https://b.com/");
+    }
+  }
+
   private static Change page(String site, String html) {
     return Change.upsert(new Fetched("https://" + site + ".com/", html));
   }
