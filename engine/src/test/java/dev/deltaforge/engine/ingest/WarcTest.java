@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.stream.Packing;
@@ -33,11 +34,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarcTest extends SiteTest {
   private static final String HTML =
       "HTTP/1.1 200 OK\r\nContent-Type: text/html; charset=iso-8859-1\r\n";
   private static final String CHUNKED = "Transfer-Encoding: chunked\r\n";
+  private static final String CAPPED = "\r\nWARC-Truncated: length";
   private static final String TEXT =
       "<html><body>" + "the information available in the world, ".repeat(3) + "</body></html>";
 
@@ -107,6 +110,12 @@ class WarcTest extends SiteTest {
         named("an unknown encoding", response(url("a"), "Content-Encoding: dcb\r\n", "plain")),
         named("cut after a chunk", response(url("a"), CHUNKED, "2\r\nab\r\n")),
         named("truncated by the crawler", response(url("a\r\nWARC-Truncated: time"), "", "te")),
+        named("truncated to nothing", response(url("a") + CAPPED, "", "")),
+        named("a truncated bomb", response(url("a") + CAPPED, gzip, gzipped("a".repeat(65 << 20)))),
+        named(
+            "an unknown type",
+            response(url("a"), "", "t")
+                .replace("text/html; charset=iso-8859-1", "%-29s".formatted("unknown/unknown"))),
         named("only an interim response", record("response", url("a"), "HTTP/1.1 100 Go\r\n\r\n")),
         named("no Content-Type", record("response", url("a"), "HTTP/1.1 200 OK\r\n\r\ntext")),
         named("not HTTP", record("response", url("a"), "<html>text")),
@@ -182,6 +191,68 @@ class WarcTest extends SiteTest {
     }
     assertThat(site.submit("crawl.warc").skipped()).isOne();
     assertThat(site.publish()).containsEntry(url("a"), "kept").containsEntry(url("1"), "one");
+  }
+
+  @Test
+  void aFileThatAnOlderReleaseStagedWithSkippedRecordsIsInNoSnapshot() throws IOException {
+    List<Staged> whole = stagedByOlderRelease(response(url("1"), "", "one"));
+    List<Staged> skipping =
+        stagedByOlderRelease(response(url("2"), "", "two") + status(url("1"), 304));
+
+    site.ingest.accept(snapshot(SNAPSHOT), whole);
+    assertRefused(
+        () -> site.ingest.accept(snapshot(CONFIRMED_SNAPSHOT), skipping), BAD_INPUT, "older");
+    site.ingest.accept(Submission.fresh(), skipping);
+    assertThat(site.publish()).containsOnlyKeys(url("1"), url("2"));
+  }
+
+  private List<Staged> stagedByOlderRelease(String archive) throws IOException {
+    var bytes = new ByteArrayInputStream(archive.getBytes(ISO_8859_1));
+    Staged staged = site.ingest.stage("pages", "crawl.warc", Packing.UNSTATED, bytes);
+    ObjectNode receipt = WIRE.mapper().valueToTree(staged);
+    assertThat(receipt.withObjectProperty("lines").remove("gaps")).isNotNull();
+    return List.of(WIRE.read(WIRE.write(receipt), Staged.class));
+  }
+
+  /** Common Crawl corrects the HTTP header of such a page, and other crawlers leave it. */
+  @Test
+  void aPageThatTheCrawlerCutAtItsLimitIsReadAsFarAsItGoes() throws IOException {
+    String page = new Random(1).ints(5000).mapToObj(Integer::toString).toList().toString();
+    String start = page.substring(0, 10_000);
+    String gzip = "Content-Encoding: gzip\r\n";
+    String packed = gzipped(page).substring(0, 10_000);
+    String archive =
+        response(url("corrected") + CAPPED, "Content-Length: 10000\r\n", start)
+            + response(url("left") + CAPPED, "Content-Length: 99999\r\n", start)
+            + response(url("chunked") + CAPPED, CHUNKED, "fffff\r\n" + start)
+            + response(url("packed") + CAPPED, gzip + CHUNKED, "fffff\r\n" + packed);
+    site.file("crawl.warc", archive.getBytes(ISO_8859_1));
+
+    site.submit(snapshot(SNAPSHOT), "crawl.warc");
+
+    assertThat(site.publish())
+        .hasSize(4)
+        .allSatisfy((url, html) -> assertThat(html).as(url).startsWith(start).isSubstringOf(page));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Transfer-Encoding: binary",
+        "Content-Encoding: UTF-8",
+        "Content-Type: */*",
+        "Content-Type: text/html charset=utf-8",
+        "Content-Length: -1",
+        "Content-Length: 0",
+        "Content-Length: 50",
+        "Content-Length: unknown"
+      })
+  void aSloppyHeaderCostsNoPartOfThePage(String header) throws IOException {
+    site.file("crawl.warc", response(url("a"), header + "\r\n", TEXT));
+
+    site.submit("crawl.warc");
+
+    assertThat(site.publish()).isEqualTo(Map.of(url("a"), TEXT));
   }
 
   @Test

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.netpreserve.jwarc.HttpParser;
 import org.netpreserve.jwarc.HttpResponse;
@@ -41,12 +40,14 @@ record Capture(Kind kind, String text) {
   private static final int MOST_CONTROL_CHARACTERS = 1 << 20;
 
   private static final Set<String> HTML = Set.of("text/html", "application/xhtml+xml");
+  private static final Set<String> NO_TYPE =
+      Set.of("*/*", "unknown/unknown", "application/unknown");
   private static final Capture GONE = new Capture(Kind.GONE, "");
   private static final Capture NO_PAGE = new Capture(Kind.NO_PAGE, "");
   private static final Capture REVISIT = new Capture(Kind.UNCHANGED, "a revisit record");
 
-  /** The final response of a record, whose status line is at {@code start}. */
-  private record Head(int start, int status, MessageHeaders headers) {
+  /** The header of a record's final response, and where in the record it starts and ends. */
+  private record Head(int start, int end, int status, MessageHeaders headers) {
     /** Passes over interim responses, such as 100 Continue and 103 Early Hints. */
     static Head of(byte[] block) throws IOException {
       ByteBuffer rest = ByteBuffer.wrap(block);
@@ -58,7 +59,7 @@ record Capture(Kind kind, String text) {
         if (!parser.isFinished()) {
           throw new IOException("its HTTP header is cut short or garbled");
         } else if (parser.status() / 100 != 1 || parser.status() == 101) {
-          return new Head(start, parser.status(), parser.headers());
+          return new Head(start, rest.position(), parser.status(), parser.headers());
         }
       }
     }
@@ -101,7 +102,8 @@ record Capture(Kind kind, String text) {
       } else if (block.length > LARGEST_RESPONSE || isPartial(record.headers())) {
         return failed("it is too large, truncated or in segments");
       }
-      String html = Charsets.decode(bodyOf(block, head), encodingIn(head.headers()), type);
+      byte[] body = bodyOf(block, head, isCapped(record.headers()));
+      String html = Charsets.decode(body, head.headers().all("Content-Type"), type);
       return fits(html) ? new Capture(Kind.PAGE, html) : failed("it is too large");
     } catch (IOException | RuntimeException | StackOverflowError e) {
       // A revisit need not repeat the headers. The JDK's gzip recurses once for each empty member.
@@ -121,35 +123,46 @@ record Capture(Kind kind, String text) {
     };
   }
 
+  /** A crawler with a limit on size will never send more of this page, so its start must do. */
+  private static boolean isCapped(MessageHeaders warc) {
+    return warc.contains("WARC-Truncated", "length");
+  }
+
+  /** What a timeout or a broken connection left of a page must not replace the whole one. */
   private static boolean isPartial(MessageHeaders warc) {
-    return warc.first("WARC-Truncated").or(() -> warc.first("WARC-Segment-Number")).isPresent();
+    return (warc.first("WARC-Truncated").isPresent() && !isCapped(warc))
+        || warc.first("WARC-Segment-Number").isPresent();
   }
 
   /** Of several Content-Type headers, browsers obey the last. */
   private static String mediaType(MessageHeaders headers) {
     return headers.all("Content-Type").stream()
-        .map(value -> value.split("[;,]", 2)[0].strip().toLowerCase(Locale.ROOT))
-        .filter(type -> type.contains("/"))
+        .map(value -> value.strip().split("[;,\\s]", 2)[0].toLowerCase(Locale.ROOT))
+        .filter(type -> type.contains("/") && !NO_TYPE.contains(type))
         .reduce("", (earlier, later) -> later);
   }
 
-  private static Optional<WebEncoding> encodingIn(MessageHeaders headers) {
-    return headers.all("Content-Type").stream()
-        .flatMap(value -> MetaScanner.inContentType(value).stream())
-        .reduce((earlier, later) -> later);
-  }
-
-  private static byte[] bodyOf(byte[] block, Head head) throws IOException {
+  private static byte[] bodyOf(byte[] block, Head head, boolean isCapped) throws IOException {
     ReadableByteChannel response = channelOf(block, head.start());
     // Given the record's length, the parser also reads a body that ends with its connection.
     // Without, it trusts Content-Length, and so notices a page that was cut short.
-    if (head.headers().first("Content-Length").isEmpty()) {
+    if (isCapped || !statesAllOfBody(head, block.length - head.end())) {
       response = LengthedBody.create(response, ByteBuffer.allocate(0), block.length - head.start());
     }
-    byte[] body = HttpResponse.parse(response).body().stream().readAllBytes();
+    ContentEncoding reader = new ContentEncoding(LARGEST_PAGE, isCapped);
+    byte[] body = reader.read(HttpResponse.parse(response).body().stream());
     List<String> codings = new ArrayList<>(head.headers().all("Content-Encoding"));
     codings.addAll(head.headers().all("Transfer-Encoding"));
-    return ContentEncoding.decode(body, codings, LARGEST_PAGE);
+    return reader.decode(body, codings);
+  }
+
+  /**
+   * A crawler that stores a body decompressed may leave the length that it was sent with. A few
+   * bytes more are only the line ends that some writers count as part of the record.
+   */
+  private static boolean statesAllOfBody(Head head, int bodyBytes) {
+    String stated = head.headers().first("Content-Length").orElse("");
+    return stated.matches("[0-9]{1,18}") && Long.parseLong(stated) + 4 >= bodyBytes;
   }
 
   private static ReadableByteChannel channelOf(byte[] bytes, int start) {

@@ -1,24 +1,34 @@
 package dev.deltaforge.engine.ingest.convert;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Decodes a page as browsers do (the HTML Standard, "Determining the character encoding"): by its
- * byte order mark, its header, its {@code <meta>}, its XML declaration, or else as UTF-8.
+ * byte order mark, its header, its {@code <meta>}, its XML declaration, or else by a guess.
  */
 final class Charsets {
   private static final int HEAD_BYTES = 1024;
+
+  /** Java is slow to find that it does not know a name. */
+  private static final int MOST_LOOSE_LABELS = 8;
+
   private static final Pattern IN_XML_DECLARATION =
       Pattern.compile("<\\?xml[^>]*?encoding\\s*=\\s*[\"']([^\"'>]*)[\"']");
+  private static final Pattern ANY_CHARSET =
+      Pattern.compile("(?i)charset\\s*+=[\\s\"']*+(\\p{Alnum}[\\w.:-]*)");
 
   private Charsets() {}
 
-  /** Takes the encoding and the media type that the response's header names. */
-  static String decode(byte[] page, Optional<WebEncoding> inHeader, String mediaType) {
+  /** Takes the response's Content-Type headers, and the media type that they name. */
+  static String decode(byte[] page, List<String> contentTypes, String mediaType) {
     String head = new String(page, 0, Math.min(page.length, HEAD_BYTES), ISO_8859_1);
     if (head.startsWith("\u00EF\u00BB\u00BF")) {
       return WebEncoding.UTF_8.decode(page, 3);
@@ -27,14 +37,50 @@ final class Charsets {
     } else if (head.startsWith("\u00FF\u00FE")) {
       return WebEncoding.UTF_16LE.decode(page, 2);
     }
-    return inHeader
+    return contentTypes.stream()
+        .flatMap(value -> MetaScanner.inContentType(value).stream())
+        .reduce((earlier, later) -> later)
         .or(() -> mediaType.endsWith("+xml") ? inXmlDeclaration(head) : Optional.empty())
         // A browser starts with what its prescan finds, but changes to what its parser meets.
         .or(() -> MetaScanner.parse(page))
         .or(() -> MetaScanner.prescan(page, HEAD_BYTES))
         .or(() -> inXmlDeclaration(head))
-        .orElse(WebEncoding.UTF_8)
+        .map(encoding -> encoding.decode(page, 0))
+        .orElseGet(() -> guess(page, contentTypes + head));
+  }
+
+  /**
+   * Browsers guess from the statistics of languages. We take UTF-8 if most of the page is that,
+   * then a declaration that is not quite by the standard, and then the standard's usual default.
+   */
+  private static String guess(byte[] page, String declarations) {
+    String text = new String(page, UTF_8);
+    if (text.indexOf('\uFFFD') < 0
+        || text.chars().map(c -> c == '\uFFFD' ? -1 : c < 0x80 ? 0 : 1).sum() >= 0
+        || Arrays.equals(text.getBytes(UTF_8), page)) {
+      return text;
+    }
+    return ANY_CHARSET
+        .matcher(declarations)
+        .results()
+        .limit(MOST_LOOSE_LABELS)
+        .flatMap(found -> ofLooseLabel(found.group(1)).stream())
+        .findFirst()
+        .orElse(WebEncoding.WINDOWS_1252)
+        .whenNamedInPage()
         .decode(page, 0);
+  }
+
+  /** Servers that are written in Java send its names, such as {@code MS949}. */
+  private static Optional<WebEncoding> ofLooseLabel(String label) {
+    Optional<WebEncoding> standard = WebEncoding.ofLabel(label);
+    if (standard.isPresent() || !Charset.isSupported(label)) {
+      return standard;
+    }
+    Charset charset = Charset.forName(label);
+    return WebEncoding.ofLabel(charset.name())
+        .or(() -> Optional.of(new WebEncoding(charset.name())))
+        .filter(unused -> new String(new byte[] {'<', 'a'}, charset).equals("<a"));
   }
 
   private static Optional<WebEncoding> inXmlDeclaration(String head) {

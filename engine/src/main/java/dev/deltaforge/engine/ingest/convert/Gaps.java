@@ -19,13 +19,24 @@ public record Gaps(Count unchanged, Count failed, long otherUrlRevisits) impleme
   public record Count(long records, String example) implements Serializable {
     static final Count ZERO = new Count(0, "");
 
+    /** Strangers wrote some of these words, so they must not be able to steer a terminal. */
+    public Count {
+      example = example.replaceAll("[\\p{Cc}\\p{Cs}]", "?");
+    }
+
     Count plus(Count later) {
       return records == 0 ? later : new Count(records + later.records, example);
     }
   }
 
-  public static Gaps ofFailed(long records, String example) {
-    return records == 0 ? NONE : new Gaps(Count.ZERO, new Count(records, example), 0);
+  public static Gaps ofFailed(String example) {
+    return new Gaps(Count.ZERO, new Count(1, example), 0);
+  }
+
+  /** Older releases did not say why they skipped records, so any may be an unchanged page. */
+  public static Gaps ofUnknown(long skipped) {
+    String example = "perhaps one in a file that an older release staged; send that file again";
+    return skipped == 0 ? NONE : new Gaps(new Count(skipped, example), Count.ZERO, 0);
   }
 
   static Gaps ofUnchanged(String example, long otherUrlRevisits) {

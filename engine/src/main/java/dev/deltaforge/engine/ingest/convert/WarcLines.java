@@ -19,7 +19,7 @@ import org.netpreserve.jwarc.WarcRecord;
  */
 public final class WarcLines extends Conversion {
   /** Raise it when a file gives other lines than before, so that snapshots parse it anew. */
-  public static final int REVISION = 2;
+  public static final int REVISION = 3;
 
   private static final int LONGEST_URL = 1 << 20;
 
@@ -80,7 +80,7 @@ public final class WarcLines extends Conversion {
         boolean ofOtherUrl = !urls.containsAll(urlsIn(record, "WARC-Refers-To-Target-URI"));
         gaps.accept(Gaps.ofUnchanged(describe(url, capture), ofOtherUrl ? 1 : 0));
       }
-      case FAILED -> gaps.accept(Gaps.ofFailed(1, describe(url, capture)));
+      case FAILED -> gaps.accept(Gaps.ofFailed(describe(url, capture)));
       case NO_PAGE -> {}
     }
   }
@@ -107,8 +107,7 @@ public final class WarcLines extends Conversion {
         .toList();
   }
 
-  /** Strangers wrote these words, so they are kept short and cannot steer a terminal. */
   private static String describe(String url, Capture capture) {
-    return "%.200s (%.100s)".formatted(url, capture.text()).replaceAll("[\\p{Cc}\\p{Cs}]", "?");
+    return "%.200s (%.100s)".formatted(url, capture.text());
   }
 }

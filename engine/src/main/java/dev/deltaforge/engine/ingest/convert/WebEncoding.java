@@ -21,12 +21,13 @@ import java.util.function.IntUnaryOperator;
  * A character encoding of the WHATWG Encoding Standard. On the web a label often means more than
  * Java's character set of that name: {@code gb2312} means GBK, and {@code latin1} windows-1252.
  *
- * @param name as in {@code encoding-labels.properties}
+ * @param name as in {@code encoding-labels.properties}, or else of a character set of Java
  */
 record WebEncoding(String name) {
   static final WebEncoding UTF_8 = new WebEncoding("UTF-8");
   static final WebEncoding UTF_16BE = new WebEncoding("utf-16be");
   static final WebEncoding UTF_16LE = new WebEncoding("utf-16le");
+  static final WebEncoding WINDOWS_1252 = new WebEncoding("windows-1252");
 
   private static final Map<String, WebEncoding> BY_LABEL = readLabels();
 
@@ -47,7 +48,7 @@ record WebEncoding(String name) {
   WebEncoding whenNamedInPage() {
     return switch (name) {
       case "utf-16be", "utf-16le" -> UTF_8;
-      case "x-user-defined" -> new WebEncoding("windows-1252");
+      case "x-user-defined" -> WINDOWS_1252;
       default -> this;
     };
   }

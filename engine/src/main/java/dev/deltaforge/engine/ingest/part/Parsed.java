@@ -20,7 +20,7 @@ public record Parsed(List<Part> parts, Content content, long skipped, Gaps gaps,
 
   public Parsed {
     if (gaps == null) {
-      gaps = Gaps.ofFailed(skipped, "one that was staged by an older release");
+      gaps = Gaps.ofUnknown(skipped);
     }
   }
 

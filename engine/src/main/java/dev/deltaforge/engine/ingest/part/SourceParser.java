@@ -106,9 +106,7 @@ final class SourceParser {
         } else if (format != SourceFormat.WARC) {
           throw new BadLineException(problem.get());
         } else {
-          add(
-              Gaps.ofFailed(
-                  1, "a record of %s that %.200s".formatted(source.name(), problem.get())));
+          add(Gaps.ofFailed("a record of %s that %.200s".formatted(source.name(), problem.get())));
         }
       }
       Optional<Parsed> parsed = onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();

@@ -131,6 +131,33 @@ class CharsetsTest {
   }
 
   @Test
+  void aPageThatNamesNoEncodingIsUtf8IfMostOfItIsAndElseWindows1252() {
+    byte[] cut = Arrays.copyOf("привет".getBytes(UTF_8), 11);
+
+    assertThat(decode("naïve œuvre".getBytes(Charset.forName("cp1252")), "text/html"))
+        .isEqualTo("naïve œuvre");
+    assertThat(decode(cut, "text/html")).isEqualTo("приве\uFFFD");
+    assertThat(decode("caf\uFFFD".getBytes(UTF_8), "text/html")).isEqualTo("caf\uFFFD");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          text/html; charset=MS949             | <p>                                        | MS949
+          text/html; charset=koi8-r, text/html | <p>                                        | koi8-r
+          text/html; charset=none              | <meta content="text/html; charset=koi8-r"> | koi8-r
+          text/html; charset=utf-32            | <meta charset=koi8-r/>                     | koi8-r
+          """)
+  void aSloppyDeclarationCountsOnlyIfThePageIsNotUtf8(String header, String markup, String actual) {
+    String page = markup + "привет";
+
+    assertThat(decode(page.getBytes(Charset.forName(actual)), header)).isEqualTo(page);
+    assertThat(decode(page.getBytes(UTF_8), header)).isEqualTo(page);
+  }
+
+  @Test
   void aPageMayEndAnywhereAndAnUnfinishedMetaDoesNotCount() {
     byte[] page =
         "я<!-- a --></b c=d><title>e</title><meta f g='h' charset=\"koi8-r\"".getBytes(UTF_8);
@@ -140,6 +167,6 @@ class CharsetsTest {
   }
 
   private static String decode(byte[] page, String contentType) {
-    return Charsets.decode(page, MetaScanner.inContentType(contentType), contentType);
+    return Charsets.decode(page, List.of(contentType), contentType);
   }
 }
