@@ -39,6 +39,17 @@ all but two are control characters that Java makes U+FFFD. To be exact we would 
 The `<meta>` is found by a small scanner of our own. To use jsoup for it would put an HTML parser into the engine, and build a tree for every page that names no encoding.
 The scanner makes one pass: eight hostile pages of 32 MiB took from 0.1 to 1.0 s each. Like the HTML Standard it obeys a `<meta>` anywhere in the page.
 
+## Where being strict lost pages
+
+A second independent review sent 34 sloppy responses through the old reader and the new one. The new one skipped four that the old one had read, and garbled four more.
+
+- **Truncated pages.** We had skipped all records marked `WARC-Truncated`. But a crawler with a size limit cuts a long page on every visit, so that page would never be indexed,
+  and a confirmed snapshot would delete it. Such a page is now read as far as it goes, even inside a chunk or a gzip stream. One that a timeout or a broken connection cut is still
+  skipped: the next visit may get all of it, and until then the kept page is better than half of the new one.
+- **Declarations that the standard ignores,** such as `charset=MS949` or `<meta charset=koi8-r/>`. Browsers can afford to ignore them because they then guess from the text.
+  We ship no such detector, so we obey them, but only if the page is mostly not UTF-8. With no hint at all such a page is windows-1252; as UTF-8 it lost every accented letter.
+- **A `Content-Length` below the stored body's size** cut the page without a word, in the old reader too. The record's own length now wins.
+
 ## Files that looked whole
 
 A `.gz` of no bytes was accepted as a file without lines. So were an empty `.zst` and `.warc`, and an empty request that said `Content-Encoding: gzip`.

@@ -106,7 +106,8 @@ public final class Upload implements AutoCloseable {
           ErrorCode.ID_REUSED,
           """
           Cannot accept batch '%s': that id was accepted before, as input version %d, with other \
-          content. None of this batch was accepted. Submit it under a new id."""
+          content. None of this batch was accepted. If it is meant to be another batch, submit it \
+          under a new id."""
               .formatted(batch.id(), receipt.number()));
     }
     return new Accepted(receipt.number(), !own);
