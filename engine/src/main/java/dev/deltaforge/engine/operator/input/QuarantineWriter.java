@@ -83,8 +83,8 @@ public record QuarantineWriter(Input<?> input, Shape key) implements Operator {
 
     Pass(Step step) {
       this.step = step;
-      changes = new KeptInput(step, set());
-      bodies = new KeptBodies(step, input.name());
+      changes = new KeptInput(step, set(), input);
+      bodies = new KeptBodies(step, input);
     }
 
     void apply(Group change) {
