@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Named.named;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.ingest.stream.Packing;
@@ -191,27 +190,6 @@ class WarcTest extends SiteTest {
     }
     assertThat(site.submit("crawl.warc").skipped()).isOne();
     assertThat(site.publish()).containsEntry(url("a"), "kept").containsEntry(url("1"), "one");
-  }
-
-  @Test
-  void aFileThatAnOlderReleaseStagedWithSkippedRecordsIsInNoSnapshot() throws IOException {
-    List<Staged> whole = stagedByOlderRelease(response(url("1"), "", "one"));
-    List<Staged> skipping =
-        stagedByOlderRelease(response(url("2"), "", "two") + status(url("1"), 304));
-
-    site.ingest.accept(snapshot(SNAPSHOT), whole);
-    assertRefused(
-        () -> site.ingest.accept(snapshot(CONFIRMED_SNAPSHOT), skipping), BAD_INPUT, "older");
-    site.ingest.accept(Submission.fresh(), skipping);
-    assertThat(site.publish()).containsOnlyKeys(url("1"), url("2"));
-  }
-
-  private List<Staged> stagedByOlderRelease(String archive) throws IOException {
-    var bytes = new ByteArrayInputStream(archive.getBytes(ISO_8859_1));
-    Staged staged = site.ingest.stage("pages", "crawl.warc", Packing.UNSTATED, bytes);
-    ObjectNode receipt = WIRE.mapper().valueToTree(staged);
-    assertThat(receipt.withObjectProperty("lines").remove("gaps")).isNotNull();
-    return List.of(WIRE.read(WIRE.write(receipt), Staged.class));
   }
 
   /** Common Crawl corrects the HTTP header of such a page, and other crawlers leave it. */

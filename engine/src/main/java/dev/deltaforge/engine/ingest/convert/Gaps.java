@@ -33,12 +33,6 @@ public record Gaps(Count unchanged, Count failed, long otherUrlRevisits) impleme
     return new Gaps(Count.ZERO, new Count(1, example), 0);
   }
 
-  /** Older releases did not say why they skipped records, so any may be an unchanged page. */
-  public static Gaps ofUnknown(long skipped) {
-    String example = "perhaps one in a file that an older release staged; send that file again";
-    return skipped == 0 ? NONE : new Gaps(new Count(skipped, example), Count.ZERO, 0);
-  }
-
   static Gaps ofUnchanged(String example, long otherUrlRevisits) {
     return new Gaps(new Count(1, example), Count.ZERO, otherUrlRevisits);
   }

@@ -18,12 +18,6 @@ import java.util.TreeMap;
 public record Parsed(List<Part> parts, Content content, long skipped, Gaps gaps, String hash)
     implements Serializable {
 
-  public Parsed {
-    if (gaps == null) {
-      gaps = Gaps.ofUnknown(skipped);
-    }
-  }
-
   public static Parsed join(List<Parsed> pieces) {
     return new Parsed(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),
