@@ -50,6 +50,8 @@ A second independent review sent 34 sloppy responses through the old reader and 
   We ship no such detector, so we obey them, but only if the page is mostly not UTF-8. With no hint at all such a page is windows-1252; as UTF-8 it lost every accented letter.
 - **A `Content-Length` below the stored body's size** cut the page without a word, in the old reader too. The record's own length now wins.
 
+The same review sent four responses whose HTTP headers had millions of short fields. With a heap of 2 GB, neither reader had finished after 25 s. A header may now have 256 KiB, as in Chromium.
+
 ## Files that looked whole
 
 A `.gz` of no bytes was accepted as a file without lines. So were an empty `.zst` and `.warc`, and an empty request that said `Content-Encoding: gzip`.

@@ -115,6 +115,7 @@ class WarcTest extends SiteTest {
             "an unknown type",
             response(url("a"), "", "t")
                 .replace("text/html; charset=iso-8859-1", "%-29s".formatted("unknown/unknown"))),
+        named("an endless header", response(url("a"), "a:b\r\n".repeat(60_000), "text")),
         named("only an interim response", record("response", url("a"), "HTTP/1.1 100 Go\r\n\r\n")),
         named("no Content-Type", record("response", url("a"), "HTTP/1.1 200 OK\r\n\r\ntext")),
         named("not HTTP", record("response", url("a"), "<html>text")),

@@ -36,6 +36,9 @@ record Capture(Kind kind, String text) {
   private static final int LARGEST_PAGE = 64 << 20;
   private static final int LARGEST_RESPONSE = LARGEST_PAGE + (4 << 20);
 
+  /** As in Chromium. Parsed, a header of many short fields takes dozens of times its size. */
+  private static final int LARGEST_HEADER = 256 << 10;
+
   /** JSON takes six bytes for a control character, so a page full of them would fill the heap. */
   private static final int MOST_CONTROL_CHARACTERS = 1 << 20;
 
@@ -50,14 +53,14 @@ record Capture(Kind kind, String text) {
   private record Head(int start, int end, int status, MessageHeaders headers) {
     /** Passes over interim responses, such as 100 Continue and 103 Early Hints. */
     static Head of(byte[] block) throws IOException {
-      ByteBuffer rest = ByteBuffer.wrap(block);
+      ByteBuffer rest = ByteBuffer.wrap(block, 0, Math.min(block.length, LARGEST_HEADER));
       while (true) {
         int start = rest.position();
         HttpParser parser = new HttpParser();
         parser.lenientResponse();
         parser.parse(rest);
         if (!parser.isFinished()) {
-          throw new IOException("its HTTP header is cut short or garbled");
+          throw new IOException("its HTTP header is cut short, garbled or too large");
         } else if (parser.status() / 100 != 1 || parser.status() == 101) {
           return new Head(start, rest.position(), parser.status(), parser.headers());
         }
