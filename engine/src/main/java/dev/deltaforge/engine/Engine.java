@@ -12,6 +12,7 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.report.Verification;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Explainer;
 import dev.deltaforge.engine.run.Run;
@@ -138,7 +139,10 @@ public final class Engine {
   private RunReport advance(
       Version head, List<Batch> batches, Run run, Choice choice, long startNanos) {
     if (choice.mode() == Mode.NONE) {
-      return RunReport.none(head.number(), head.inputVersion());
+      return RunReport.none(
+          head.number(),
+          head.inputVersion(),
+          Drift.warnings(run.job(), store.state(head.number())));
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;
@@ -172,7 +176,8 @@ public final class Engine {
 
   private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
     JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
-    boolean isSafe = able.borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
+    boolean isSafe =
+        able.graph().borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
     return Run.on(store, runner, isSafe ? able : job, new Tracker(head.number() + 1, progress));
   }
 
