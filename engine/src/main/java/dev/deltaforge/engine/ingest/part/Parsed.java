@@ -18,12 +18,6 @@ import java.util.TreeMap;
 public record Parsed(List<Part> parts, Content content, long skipped, Gaps gaps, String hash)
     implements Serializable {
 
-  public Parsed {
-    if (gaps == null) {
-      gaps = Gaps.ofFailed(skipped, "one that was staged by an older release");
-    }
-  }
-
   public static Parsed join(List<Parsed> pieces) {
     return new Parsed(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),
