@@ -83,8 +83,8 @@ public record QuarantineWriter(Input<?> input, Shape key) implements Operator {
 
     Pass(Step step) {
       this.step = step;
-      changes = new KeptInput(step, set());
-      bodies = new KeptBodies(step, input.name());
+      changes = new KeptInput(step, set(), input.name(), key);
+      bodies = new KeptBodies(step, input.name(), key);
     }
 
     void apply(Group change) {
