@@ -39,6 +39,10 @@ backed up and verified, and all its 49 records were released in one run.
 
 The set of an input that the job no longer declares stays as it is until a job declares it again, since only the job knows where a key ends.
 
+**What we missed.** At first the log's format stayed at 2, so `e80d6dd2` still opened an upgraded store. An independent review let it drop two quarantined
+records with a snapshot. It retracted their rows but not the count of their bodies, and `verify` called the store damaged from then on, even after a full run.
+Log entries now have format 3, at which that build stops.
+
 ## Who sees why
 
 The same review found that the reason of an automatic quarantine quotes the job's exception, which often quotes the record, and that the read token saw it.

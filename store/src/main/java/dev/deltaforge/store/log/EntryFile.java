@@ -22,10 +22,11 @@ public final class EntryFile implements AutoCloseable {
   private static final int MAGIC = 0x44464C47;
 
   /**
-   * Release 0.1 reads only format 1. It does not know that a version names blob files, so it must
-   * stop at these entries before its clean-up takes those files for garbage.
+   * An earlier build stops at a later format, before it can do harm. From format 2 on, a version
+   * names blob files, which the clean-up of release 0.1 would take for garbage. From format 3 on,
+   * quarantined rows point into them too, and an earlier build would take a pointer for a note.
    */
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   private static final int OLDEST_FORMAT = 1;
   private static final int HEADER = 32;

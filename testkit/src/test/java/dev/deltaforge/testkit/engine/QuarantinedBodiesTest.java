@@ -29,6 +29,7 @@ import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
 import java.io.Serializable;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -162,6 +163,23 @@ class QuarantinedBodiesTest {
     quarantines.releaseAll(QuarantineRequest.of("crawl", List.of()));
     assertThat(driver.run().records()).isEqualTo(6);
     assertThat(driver.engine().verify(driver.job(), store.head().number()).ok()).isTrue();
+  }
+
+  /** That build would retract a row and keep its body counted, which no later run could mend. */
+  @Test
+  void theUpgradeIsPublishedInAFormatThatTheEarlierBuildRefuses() throws IOException {
+    start(unzip("store-with-inline-quarantine.zip"));
+    int earlier = formatOfHead();
+
+    driver.run(Mode.FULL);
+
+    assertThat(state().blobFiles(SET)).isNotEmpty();
+    assertThat(formatOfHead()).isGreaterThan(earlier);
+  }
+
+  private int formatOfHead() throws IOException {
+    Path entry = folder.resolve("logs/versions/0/" + store.head().number());
+    return ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(Integer.BYTES);
   }
 
   private void assertSetAside(String... urls) {
