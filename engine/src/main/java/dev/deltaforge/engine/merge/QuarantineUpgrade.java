@@ -92,11 +92,6 @@ record QuarantineUpgrade(
           "%s should be %s once its bodies are moved, but is %s"
               .formatted(set, expected, next.contentDigest(set)));
     }
-    if (!result.segments().equals(segments)) {
-      DeadBytes dead = new DeadBytes(state);
-      dead.add(segments);
-      next = dead.notedIn(next);
-    }
     List<String> upgraded = new ArrayList<>(upgradedIn(state));
     upgraded.add(set);
     return UPGRADED.savedIn(next, upgraded);
