@@ -71,7 +71,7 @@ class DecimalInputTest {
 
   @Test
   void verifyChecksTheFilesOfAVersionThatItCannotRecompute() throws IOException {
-    unzip("store-0.1-decimals.zip");
+    Site.unzip(folder, "store-0.1-decimals.zip");
     try (Site site =
         new Site(folder, Store.open(new LocalStorage(folder.resolve("store"))), SALES, "id")) {
       Engine engine = new Engine(site.store, site.runner);

@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.QuarantinedRow;
@@ -19,11 +19,11 @@ final class KeptBodies {
   private final SetCursor quarantined;
   private final BlobReader quarantinedBodies;
 
-  KeptBodies(Step step, String input, Shape key) {
-    live = step.saved(Sets.records(input));
-    liveBodies = step.bodies(Sets.records(input), input, key);
-    quarantined = step.saved(Sets.quarantined(input));
-    quarantinedBodies = step.bodies(Sets.quarantined(input), input, key);
+  KeptBodies(Step step, InputLayout input) {
+    live = step.saved(Sets.records(input.name()));
+    liveBodies = step.bodies(Sets.records(input.name()), input);
+    quarantined = step.saved(Sets.quarantined(input.name()));
+    quarantinedBodies = step.bodies(Sets.quarantined(input.name()), input);
   }
 
   /** Makes {@code record} the key's live record, and returns whether it has one. */
