@@ -37,7 +37,11 @@ class EarlierFormatsTest {
   @TempDir Path folder;
 
   @ParameterizedTest(name = "format {0}")
-  @CsvSource({"1, version until halts", "2, version until halts freezes", "3, version until halts freezes"})
+  @CsvSource({
+    "1, version until halts",
+    "2, version until halts freezes",
+    "3, version until halts freezes"
+  })
   void pinsAndBackupsAddNothingThatTheFormatLacks(int format, String fieldsOfAPin)
       throws IOException {
     Path source = folder.resolve("source");

@@ -2,7 +2,7 @@ package dev.deltaforge.engine.merge;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.Progress;
@@ -91,7 +91,7 @@ public final class Merger {
   /** Returns the state with no large body left in the rows of the job's quarantined records. */
   public State upgradeQuarantines(State state, Destination destination) {
     State upgraded = state;
-    for (Input<?> input : job.graph().inputs()) {
+    for (InputLayout input : job.graph().storedInputs()) {
       String set = Sets.quarantined(input.name());
       if (QuarantineUpgrade.isDue(state, set)) {
         var task =

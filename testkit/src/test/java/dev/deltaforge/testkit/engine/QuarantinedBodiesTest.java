@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.quarantine.QuarantineList;
 import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.quarantine.Quarantines;
 import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.Verification;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.engine.task.Runner;
@@ -34,6 +37,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -165,7 +169,27 @@ class QuarantinedBodiesTest {
     assertThat(driver.engine().verify(driver.job(), store.head().number()).ok()).isTrue();
   }
 
-  /** That build would retract a row and keep its body counted, which no later run could mend. */
+  @Test
+  void aJobThatOnlyBorrowsTheInputUpgradesItToo() throws IOException {
+    start(unzip("store-with-inline-quarantine.zip"));
+    Graph other =
+        Pipeline.graphOf(
+            pipeline ->
+                pipeline.output(
+                    "memos", pipeline.input(Input.of("memos", Page.class, "url")), "url"),
+            Map.of());
+    Graph borrowing = other.borrowing(driver.job().graph().storedInputs());
+
+    driver.engine().run(new JobCode("other", borrowing, "Other", List.of()), Mode.AUTO);
+
+    assertThat(state().blobFiles(SET)).isNotEmpty();
+    driver.run();
+    assertSetAside("b", "c", "d", "e");
+  }
+
+  /**
+   * Commit e80d6dd2 would retract a row and keep its body counted, which no later run could mend.
+   */
   @Test
   void theUpgradeIsPublishedInAFormatThatTheEarlierBuildRefuses() throws IOException {
     start(unzip("store-with-inline-quarantine.zip"));
@@ -192,7 +216,8 @@ class QuarantinedBodiesTest {
         }
       }
     }
-    assertThat(driver.engine().verify(driver.job(), store.head().number()).ok()).isTrue();
+    Verification found = driver.engine().verify(driver.job(), store.head().number());
+    assertThat(found.ok()).as("%s", found).isTrue();
   }
 
   private void start(Store opened) {
