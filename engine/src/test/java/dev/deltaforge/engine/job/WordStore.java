@@ -1,8 +1,10 @@
 package dev.deltaforge.engine.job;
 
+import static dev.deltaforge.store.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.Rebuilds;
 import dev.deltaforge.engine.ingest.Ingest;
@@ -24,6 +26,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -86,6 +89,13 @@ final class WordStore implements AutoCloseable {
     Jobs.deploy(store, "Mine", List.of(jar));
   }
 
+  /** Replaces the record of the newest deployment. */
+  void editDeployment(Consumer<ObjectNode> edit) {
+    ObjectNode record = WIRE.read(store.deployment().orElseThrow(), ObjectNode.class);
+    edit.accept(record);
+    store.deploy(WIRE.write(record));
+  }
+
   /** Submits a note whose key is the number of its batch. */
   void submit(String input, String word) {
     put(input, String.valueOf(store.accepted() + 1), word);
@@ -118,6 +128,11 @@ final class WordStore implements AutoCloseable {
 
   void compact() {
     engine.prepare(deployments.publisher().orElseThrow());
+  }
+
+  void verify(long version) {
+    JobCode maker = deployments.makerOf(store.version(version)).orElseThrow();
+    assertThat(engine.verify(maker, version).ok()).isTrue();
   }
 
   void verifyHead() {
@@ -164,8 +179,7 @@ final class WordStore implements AutoCloseable {
         assertThat(new String(tables.rows(query).json(), UTF_8))
             .contains(
                 "[{\"word\":\"%s-fox\",\"count\":%d}]".formatted(prefix, version.inputVersion()));
-        JobCode maker = deployments.makerOf(version).orElseThrow();
-        assertThat(engine.verify(maker, version.number()).ok()).isTrue();
+        verify(version.number());
       }
     }
   }
