@@ -47,5 +47,7 @@ unless that would refuse an older upload. A test then showed a second fault: the
 
 Only compaction counted dead bytes, so a blob file that a run released was never counted, and a few rows of another input kept 40 MB on disk. Now each run's state is compared with the one that it started from, which also counts the sets that a rollback or a new job drops.
 In the review's case `input/` goes from 42 MB to 1 MB. A sibling was a file in which the survivors are bodies too. Those are now moved once the file holds four times their size in other dead bytes.
+At first they were moved into one file with their new rows. If those were the larger part, the next merge stranded the bodies again, and so on until the budget was spent: 30 s for one page
+that compresses well. Compaction now writes bodies and rows to separate files.
 
 Bytes that were already lost to the count in an existing store are not found again. They go when compaction rewrites the rest of their file.

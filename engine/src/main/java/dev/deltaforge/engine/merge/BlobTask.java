@@ -30,14 +30,17 @@ record BlobTask(int lane, Destination destination, long segmentBytes, List<BlobJ
   @Override
   public Result run(TaskContext context) {
     Result result = new Result(new ArrayList<>(), new BlobChanges());
-    try (TaskFiles files = new TaskFiles(context.files(), destination, lane, segmentBytes)) {
+    // In one file with their rows, which a merge soon replaces, small bodies would be moved again.
+    try (TaskFiles files = new TaskFiles(context.files(), destination, lane, segmentBytes);
+        TaskFiles bodies = new TaskFiles(context.files(), destination, lane, segmentBytes)) {
       for (BlobJob job : jobs) {
         SetWriter rows = files.writer(job.set());
-        RecordWriter records = new RecordWriter(job.set(), rows, files, result.blobs());
+        RecordWriter records = new RecordWriter(job.set(), rows, bodies, result.blobs());
         moveBodies(job, records, context);
         records.finish();
         rows.finish().forEach(segment -> result.segments().add(new Addition(job.set(), segment)));
       }
+      bodies.finish();
       files.finish();
     }
     return result;

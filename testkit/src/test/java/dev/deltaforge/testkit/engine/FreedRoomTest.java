@@ -81,6 +81,21 @@ class FreedRoomTest {
     driver.checkAgainstRerun();
   }
 
+  /** Their rows are larger than they are, and die in the next merge. */
+  @Test
+  void bodiesThatCompressWellAreNotMovedOverAndOver() {
+    for (int run = 0; run < 3; run++) {
+      driver.submit("docs", List.of(Change.upsert(new Doc(0, "x".repeat(20_000 + run)))));
+      driver.run();
+    }
+    AtomicInteger tasks = new AtomicInteger();
+    beforeEachTask = () -> assertThat(tasks.incrementAndGet()).isLessThan(20);
+
+    driver.engine().prepare(driver.job());
+
+    assertThat(tasks).hasPositiveValue();
+  }
+
   @Test
   void aFirstRunStartsBesideTheFilesOfAtMostOneKilledRun() throws IOException {
     List<Path> left = List.of(leftByAKilledRun(), leftByAKilledRun(), leftByAKilledRun());
