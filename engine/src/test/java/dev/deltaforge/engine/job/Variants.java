@@ -17,6 +17,7 @@ record Variants(Path jar) {
         public record AsLong(String id, Optional<Long> lang) {}
         public record AsText(String id, Optional<String> lang) {}
         public record Wider(String id, Optional<Long> lang, Optional<Long> size) {}
+        public record Sized(String id, Optional<String> size) {}
         public record Numbered(long id) {}
         public record Picky(String id, String text) {
           public Picky { if (text.isBlank()) throw new IllegalArgumentException("needs a text"); }
