@@ -3,7 +3,6 @@ package dev.deltaforge.engine;
 import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
-import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.quarantine.AutoQuarantine;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Explanation;
@@ -172,16 +171,7 @@ public final class Engine {
 
   private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
     JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
-    boolean isSafe =
-        able.graph().borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
-    return Run.on(store, runner, isSafe ? able : job, new Tracker(head.number() + 1, progress));
-  }
-
-  /** Saved state goes by these, and a step is renamed if it has the name of one of an input's. */
-  private static List<String> stepNamesOf(JobCode job) {
-    return Plan.of(job.graph()).stations().stream()
-        .map(station -> station.operator().kind() + " " + station.operator().name())
-        .toList();
+    return Run.on(store, runner, able, new Tracker(head.number() + 1, progress));
   }
 
   private List<Batch> pendingAfter(Version head) {

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.plan;
 
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.store.error.DeltaForgeException;
@@ -37,7 +38,10 @@ final class Stations {
    * some channels. Returns its own channel.
    */
   int add(Operator operator, Flow<?> output, int... sendsTo) {
-    names.add(operator.name());
+    // Saved state goes by a step's name, which an input that is only borrowed must not change.
+    if (!(owner.declaration instanceof InputLayout)) {
+      names.add(operator.name());
+    }
     owner.channels.add(operators.size());
     operators.add(operator);
     outputs.add(output.andStraightTo(sendsTo));

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a deployment, with a live job that publishes meanwhile. */
 class DeploymentsTest {
@@ -234,17 +236,22 @@ class DeploymentsTest {
     assertThat(one.words()).contains(count("fourth-hen", 1));
   }
 
-  @Test
-  void anInputIsNotBorrowedIfThatWouldRenameAStepAndSoHideItsState() throws IOException {
-    one.deploy(WordStore.jarWithStep(folder, "clash", "scan extra"));
+  @ParameterizedTest
+  @ValueSource(strings = {"scan extra", "map extra", "quarantine extra"})
+  void aStepThatIsNamedLikeOneOfABorrowedInputKeepsItsState(String step) throws IOException {
+    one.deploy(WordStore.jarWithStep(folder, "clash", step));
     one.build();
     one.deploy(fourth);
     one.submit("extra", "hen");
 
-    assertThatThrownBy(one::tick).hasMessageContaining("which the job does not declare");
+    one.tick();
+    assertThat(one.words()).contains(count("clash-fox", 2));
+    one.tick();
+    assertThat(one.words()).contains(count("clash-fox", 3));
+    one.verifyHead();
 
     one.run();
-    assertThat(one.words()).contains(count("fourth-fox", 2), count("fourth-hen", 1));
+    assertThat(one.words()).contains(count("fourth-fox", 3), count("fourth-hen", 1));
   }
 
   private static String count(String word, int count) {
