@@ -7,16 +7,11 @@ import dev.deltaforge.store.Store;
 public final class DeployedJars {
   private DeployedJars() {}
 
-  /**
-   * Throws if a jar of the live job, or of one that waits to be built, is damaged.
-   *
-   * @param ofAllJobs whether the other jobs that the store remembers count too, as they do while
-   *     one may have to lend its input to a pending batch
-   */
-  public static void check(Store store, boolean ofAllJobs) {
+  /** Throws if a jar of the live job, or of one that waits to be built, is damaged. */
+  public static void check(Store store) {
     Deployment.of(store).stream()
         .flatMap(newest -> newest.andEarlier().stream())
-        .filter(it -> ofAllJobs || isNeeded(it.rollout().phase()))
+        .filter(it -> isNeeded(it.rollout().phase()))
         .flatMap(it -> it.jars().stream())
         .distinct()
         .forEach(jar -> StoredJar.at(jar).read(store.storage()));

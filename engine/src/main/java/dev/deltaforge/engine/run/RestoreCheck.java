@@ -34,10 +34,9 @@ record RestoreCheck(Store store, Run run) {
     try {
       store.checkLogs();
       var unused = run.schemas().get();
-      List<Batch> pending = pending();
-      DeployedJars.check(store, pending.stream().anyMatch(this::isOfAnotherJob));
+      DeployedJars.check(store);
       damage.addAll(damageInBatches());
-      Rewind.of(pending).toVersion().ifPresent(this::checkInputOf);
+      Rewind.of(pending()).toVersion().ifPresent(this::checkInputOf);
     } catch (DeltaForgeException e) {
       if (e.code().blame() != ErrorCode.Blame.DATA) {
         throw e;
@@ -45,10 +44,6 @@ record RestoreCheck(Store store, Run run) {
       damage.add(e.getMessage());
     }
     return damage;
-  }
-
-  private boolean isOfAnotherJob(Batch batch) {
-    return !batch.parts().isEmpty() && !run.job().hasInput(batch.input());
   }
 
   private List<Batch> pending() {
