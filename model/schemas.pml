@@ -66,7 +66,7 @@ active [2] proctype retirer() {
      d_step { if :: seenUpload > 0 && fence <= seenUpload -> fence = seenUpload + 1 :: else fi }
 #endif
 #ifndef SEARCH_BEFORE_FENCE
-     found = found || hasBatch;
+     found = found || (seenUpload > 0 && hasBatch); /* without a claim there is no search */
 #endif
 #ifdef COMMIT_BLINDLY
      seen = revision;

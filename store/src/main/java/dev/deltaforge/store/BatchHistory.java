@@ -49,10 +49,11 @@ record BatchHistory(Store store, Ledger ledger) {
     return new BatchList(last - after, batches);
   }
 
-  /** Returns the receipt of every batch that was accepted before the call. */
-  Stream<Receipt> allReceipts() {
+  /** Returns the receipt of every later batch that was accepted before the call. */
+  Stream<Receipt> receiptsAfter(long inputVersion) {
     long accepted = store.accepted();
-    return Stream.iterate(0L, after -> after < accepted, after -> after + RECEIPTS_IN_MEMORY)
+    return Stream.iterate(
+            inputVersion, after -> after < accepted, after -> after + RECEIPTS_IN_MEMORY)
         .flatMap(
             after ->
                 receipts(after, Math.min(accepted, after + RECEIPTS_IN_MEMORY)).values().stream());

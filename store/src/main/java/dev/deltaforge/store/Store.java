@@ -191,10 +191,10 @@ public final class Store implements AutoCloseable {
     return ledger.batches().receipt(id).map(Receipt::content);
   }
 
-  /** Returns the {@link Batch#content} of every batch that an input has had. Reads all receipts. */
-  public Stream<String> contentsOf(String input) {
+  /** Returns the {@link Batch#content} of an input's batches after an input version. */
+  public Stream<String> contentsOf(String input, long after) {
     return new BatchHistory(this, ledger)
-        .allReceipts()
+        .receiptsAfter(after)
         .filter(receipt -> receipt.input().equals(input))
         .map(Receipt::content);
   }

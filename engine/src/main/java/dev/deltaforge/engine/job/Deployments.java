@@ -158,6 +158,13 @@ public record Deployments(Store store) {
     update(newest -> phaseOf(newest) == Phase.LIVE ? newest : settled(newest));
   }
 
+  /** A deployment that has failed may have been cancelled just as it went live. */
+  void settleIfFailed() {
+    if (Deployment.of(store).filter(newest -> phaseOf(newest) == Phase.FAILED).isPresent()) {
+      settle();
+    }
+  }
+
   /** Returns the deployment whose inputs the store accepts. */
   static Deployment accepting(Deployment newest) {
     return phaseOf(newest) == Phase.FAILED ? live(newest).orElse(newest) : newest;
@@ -256,9 +263,8 @@ public record Deployments(Store store) {
   /** A deployment that ends takes its unused schema versions with it, in the same commit. */
   private boolean commit(Deployment before, Deployment after) {
     Optional<byte[]> seen = store.knownSchemas();
-    boolean hasEnded = phaseOf(before) != Phase.LIVE && phaseOf(after) != Phase.BUILDING;
     Optional<byte[]> schemas =
-        hasEnded && Schemas.anyChanged(seen) ? schemasAfterEndOf(after, seen) : seen;
+        phaseOf(before) != Phase.LIVE && Schemas.anyChanged(seen) ? schemasFor(after, seen) : seen;
     boolean isSame = after.equals(before) && Arrays.equals(seen.orElse(null), schemas.orElse(null));
     if (!isSame && !before.replaceWith(store, seen, after, schemas)) {
       return false;
@@ -267,10 +273,15 @@ public record Deployments(Store store) {
     return true;
   }
 
-  private Optional<byte[]> schemasAfterEndOf(Deployment newest, Optional<byte[]> seen) {
-    boolean hasFailed = phaseOf(newest) == Phase.FAILED;
+  private Optional<byte[]> schemasFor(Deployment newest, Optional<byte[]> seen) {
+    Phase phase = phaseOf(newest);
     return liveJob(newest)
-        .map(live -> new Retirement(store, false).leaving(live.graph(), hasFailed, seen))
+        .map(JobCode::graph)
+        .map(
+            live ->
+                phase == Phase.BUILDING
+                    ? Retirement.besideBuild(live, seen)
+                    : new Retirement(store, false).leaving(live, phase == Phase.FAILED, seen))
         .orElse(seen);
   }
 

@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.graph.Graph;
-import dev.deltaforge.engine.job.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -39,6 +38,7 @@ public final class Jobs {
   public static JobCode deploy(
       Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
     Candidate candidate = new Candidate(Origin.of(pipeline, jars, parameters));
+    new Deployments(store).settleIfFailed();
     JobCode job = load(store, Deployment.make(store, candidate));
     new Deployments(store).settle();
     return job;
@@ -93,9 +93,7 @@ public final class Jobs {
    */
   public static void followUpgrade(Store store) {
     try {
-      if (deployed(store).rollout().phase() == Phase.FAILED) {
-        new Deployments(store).settle(); // It may have been cancelled just as it went live.
-      }
+      new Deployments(store).settleIfFailed();
       Deployment newest = deployed(store);
       Deployment deployed = Deployments.accepting(newest);
       if (!deployed.differsFromOrigin()) {

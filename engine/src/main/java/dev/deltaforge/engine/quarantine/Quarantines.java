@@ -5,6 +5,7 @@ import dev.deltaforge.engine.ingest.Submitted;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.run.Pending;
 import dev.deltaforge.engine.schema.BatchSchema;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Sets;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
@@ -117,6 +118,10 @@ public record Quarantines(Store store, JobCode job) {
     List<RecordKey> keys = RecordKey.parseAll(input, request.keys(), store.partitions());
     if (request.fingerprint().isPresent()) {
       QuarantineRequest.require(keys.size() == 1, "A fingerprint goes with exactly one key.");
+      // Until an input has a batch, a deployment may change how its keys are encoded.
+      QuarantineRequest.require(
+          Schemas.in(store).of(input).usage().written() >= 0,
+          "The input '%s' has had no batch yet.".formatted(input.name()));
       return List.of(new Operation.Revision(keys.get(0).hex(), request.fingerprint().get()));
     } else if (store.acceptedAs(request.id()).isPresent()) {
       // The lookup reads every pending batch, and a repeat may come from a client that timed out.

@@ -32,7 +32,8 @@ public record InputSchema(
     @JsonInclude(JsonInclude.Include.NON_NULL) String deleteMarker)
     implements Serializable {
   public InputSchema {
-    usage = Objects.requireNonNullElse(usage, Usage.OF_FIRST_VERSION);
+    // An older release saved no usage. Its writers make no claims, so none of its versions can go.
+    usage = Objects.requireNonNullElse(usage, Usage.NONE.writtenIn(versions.size() - 1));
   }
 
   /** Returns the schema of an input that has never changed. */
@@ -128,6 +129,11 @@ public record InputSchema(
   /** Returns the schema under which new batches suit this job as well as those before it. */
   InputSchema alsoFor(Shape.Struct declared) {
     return then((Shape.Struct) Evolution.forBoth(current(), declared), declared);
+  }
+
+  /** As {@link #alsoFor}, for a job that is not the last deployed. */
+  InputSchema alsoKeeping(Shape.Struct live) {
+    return then((Shape.Struct) Evolution.forBoth(current(), live), deployed);
   }
 
   /** Returns the schema under which new batches need suit only the last deployed job. */

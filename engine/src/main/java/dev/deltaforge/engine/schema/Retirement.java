@@ -27,7 +27,8 @@ public record Retirement(Store store, boolean isPreview) {
 
   /** Returns whether the upload with this number may offer a batch of this version to the log. */
   public static boolean claim(Store store, String input, int version, long upload) {
-    InputSchema after = note(store, input, version, usage -> usage.claimedBy(upload, version));
+    InputSchema after =
+        note(store, input, version, usage -> usage.claimedBy(upload, version, store.accepted()));
     return after == null || after.has(version);
   }
 
@@ -68,17 +69,38 @@ public record Retirement(Store store, boolean isPreview) {
   }
 
   /**
+   * Returns the schemas to save while a deployment is being built. A job that it superseded just as
+   * that was published is live, and needs its fields back.
+   */
+  public static Optional<byte[]> besideBuild(Graph live, Optional<byte[]> saved) {
+    Schemas before = Schemas.parse(saved);
+    Schemas after = before;
+    for (Input<?> input : live.inputs()) {
+      InputSchema schema = before.of(input);
+      if (!Evolution.hasAllFields(schema.current(), input.shape()) && schema.suits(input)) {
+        after = after.with(input.name(), schema.alsoKeeping(input.shape()));
+      }
+    }
+    return after.equals(before) ? saved : Optional.of(after.save());
+  }
+
+  /**
    * Applies a retirement to what the batch log says. Save the result only in place of {@code seen}.
    */
   InputSchema retire(String input, InputSchema seen, UnaryOperator<InputSchema> retiring) {
-    if (retiring.apply(seen).equals(seen)) {
-      return seen;
-    }
     Usage usage = seen.usage();
-    if (!isPreview && usage.claimed() > usage.written()) {
+    InputSchema hoped = retiring.apply(seen);
+    if (hoped.equals(seen) || !usage.hasOpenClaim()) {
+      return hoped;
+    } else if (!isPreview) {
       store.fenceUploads(usage.lastUpload() + 1);
     }
-    int written = store.contentsOf(input).mapToInt(BatchContent::versionOf).max().orElse(-1);
+    int written =
+        store
+            .contentsOf(input, usage.batchesBefore())
+            .mapToInt(BatchContent::versionOf)
+            .max()
+            .orElse(-1);
     return retiring.apply(seen.with(usage.writtenIn(written)));
   }
 

@@ -12,25 +12,34 @@ import java.util.stream.Stream;
  *     retired. It may lag behind the log
  * @param claimed the newest version that an upload may have offered to the log
  * @param lastUpload the highest number among the uploads that made a claim
+ * @param batchesBefore none of this many first batches has a version after {@code written}
  * @param retired the versions that no record has or will have
  */
-public record Usage(int written, int claimed, long lastUpload, List<Integer> retired)
+public record Usage(
+    int written, int claimed, long lastUpload, long batchesBefore, List<Integer> retired)
     implements Serializable {
-  static final Usage NONE = new Usage(-1, -1, 0, List.of());
+  static final Usage NONE = new Usage(-1, -1, 0, 0, List.of());
 
   /** An input's first version takes batches without a claim until the input's schema is saved. */
   static final Usage OF_FIRST_VERSION = NONE.writtenIn(0);
 
   Usage writtenIn(int version) {
-    return new Usage(Math.max(written, version), claimed, lastUpload, retired);
+    return new Usage(Math.max(written, version), claimed, lastUpload, batchesBefore, retired);
   }
 
-  Usage claimedBy(long upload, int version) {
-    return new Usage(written, Math.max(claimed, version), Math.max(lastUpload, upload), retired);
+  /** Returns whether the log may have, or yet get, a batch of a version after {@code written}. */
+  boolean hasOpenClaim() {
+    return claimed > written;
+  }
+
+  Usage claimedBy(long upload, int version, long accepted) {
+    long before = hasOpenClaim() ? batchesBefore : accepted;
+    return new Usage(
+        written, Math.max(claimed, version), Math.max(lastUpload, upload), before, retired);
   }
 
   Usage retiring(int version) {
     List<Integer> all = Stream.concat(retired.stream(), Stream.of(version)).sorted().toList();
-    return new Usage(written, claimed, lastUpload, all);
+    return new Usage(written, claimed, lastUpload, batchesBefore, all);
   }
 }

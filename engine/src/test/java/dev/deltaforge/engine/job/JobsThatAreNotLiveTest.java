@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.ingest.Staged;
 import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.ingest.stream.Packing;
+import dev.deltaforge.engine.quarantine.QuarantineRequest;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -167,7 +170,7 @@ class JobsThatAreNotLiveTest {
   }
 
   @Test
-  void aBatchOfAnOlderReleaseKeepsItsVersionAlsoOnceItsEntryIsCleanedUp() throws IOException {
+  void aBatchThatWasNeverNotedKeepsItsVersionAlsoOnceItsEntryIsCleanedUp() throws IOException {
     start();
     deploy("rows=AsLong");
     submit("rows", AS_LONG);
@@ -176,10 +179,7 @@ class JobsThatAreNotLiveTest {
     }
     process.publish(Mode.AUTO);
     store.clean(1);
-    ObjectNode saved = (ObjectNode) JSON.readTree(store.schemas().orElseThrow());
-    assertThat(((ObjectNode) saved.at("/changed/rows")).remove("usage")).isNotNull();
-    byte[] older = JSON.writeValueAsBytes(saved);
-    store.updateSchemas(now -> Optional.of(older));
+    editSchemas(rows -> ((ObjectNode) rows.get("usage")).put("written", 0));
 
     process.deployments.cancel();
 
@@ -219,6 +219,76 @@ class JobsThatAreNotLiveTest {
     process.run();
 
     assertThat(site.table()).contains(AS_LONG);
+  }
+
+  @Test
+  void aJobThatIsCancelledJustAsItIsPublishedBindsTheNextDeployment() {
+    start();
+    JobCode late = deploy("rows=AsLong");
+    process.deployments.cancel();
+    site.run(late, Mode.AUTO);
+
+    assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
+  }
+
+  @Test
+  void aJobThatIsSupersededJustAsItIsPublishedGetsItsFieldsBack() {
+    start();
+    JobCode late = deploy("rows=AsLong");
+    deploy("rows=Sized");
+    site.run(late, Mode.AUTO);
+    process.deployments.settle();
+
+    submit("rows", "{'id':'a','lang':1,'size':'s'}");
+    process.publish(Mode.AUTO);
+    assertThat(site.table()).containsExactly("{'id':'a','lang':1}");
+    process.run();
+    assertThat(site.table()).containsExactly("{'id':'a','size':'s'}");
+  }
+
+  @Test
+  void aLateJobThatCannotReadItsSuccessorsBatchesPublishesNothingOfThem() {
+    start();
+    JobCode late = deploy("rows=AsLong");
+    process.deployments.cancel();
+    deploy("rows=AsText");
+    site.run(late, Mode.AUTO);
+    submit("rows", AS_TEXT);
+
+    assertThatThrownBy(() -> process.publish(Mode.AUTO)).hasMessageContaining("cannot be read");
+    process.build();
+    process.publish(Mode.AUTO);
+    assertThat(site.table()).containsExactly("{'id':'a','lang':null}", AS_TEXT);
+  }
+
+  @Test
+  void noKeyIsQuarantinedWhileItsEncodingMayStillChange() {
+    start();
+    deploy("memos=Numbered");
+    var request =
+        new QuarantineRequest(
+            "q",
+            Optional.of("memos"),
+            List.of("7"),
+            Optional.of("ab".repeat(Parts.FINGERPRINT)),
+            "");
+
+    assertThatThrownBy(() -> site.quarantines().quarantine(request))
+        .hasMessageContaining("no batch yet");
+    submit("memos", "{'id':7}");
+    site.quarantines().quarantine(request);
+  }
+
+  /** A writer of that release may be about to commit a batch, of which it has told nobody. */
+  @Test
+  void noVersionThatAnOlderReleaseMadeIsRetired() throws IOException {
+    start();
+    deploy("rows=AsLong");
+    editSchemas(rows -> assertThat(rows.remove("usage")).isNotNull());
+
+    process.deployments.cancel();
+
+    assertThat(schema("rows").number()).isEqualTo(1);
   }
 
   @Test
@@ -305,6 +375,13 @@ class JobsThatAreNotLiveTest {
         .load(store.storage());
 
     assertThat(isCollected(oldOnExecutor)).isTrue();
+  }
+
+  private void editSchemas(Consumer<ObjectNode> ofRows) throws IOException {
+    ObjectNode saved = (ObjectNode) JSON.readTree(store.schemas().orElseThrow());
+    ofRows.accept((ObjectNode) saved.at("/changed/rows"));
+    byte[] edited = JSON.writeValueAsBytes(saved);
+    store.updateSchemas(now -> Optional.of(edited));
   }
 
   private static WeakReference<ClassLoader> loaderOf(JobCode job) {

@@ -176,7 +176,7 @@ class RetirementEveryStepIT {
   /** Returns how many batches of the wrong job's version the log has. */
   private static long checkAndCountBatches(Disk disk) {
     try (ChangingStore site = open(disk)) {
-      long batches = site.store.contentsOf("rows").filter(it -> it.endsWith("@1")).count();
+      long batches = site.store.contentsOf("rows", 0).filter(it -> it.endsWith("@1")).count();
       assertThat(tryCorrectedJob(site.store)).isEqualTo(batches == 0);
       assertThat(Schemas.in(site.store).changed().get("rows").has(1)).isEqualTo(batches > 0);
       if (batches > 0) {
