@@ -21,6 +21,7 @@ public record JobName(
     String className,
     List<String> jars,
     Map<String, String> parameters,
+    Binding binding,
     List<Long> steps,
     List<InputLayout> borrowed,
     List<String> heldByDriver)
@@ -31,6 +32,7 @@ public record JobName(
         job.className(),
         List.copyOf(job.jars()),
         Map.copyOf(job.parameters()),
+        Binding.of(job),
         job.plan().hashes(),
         job.graph().borrowed(),
         LoadedJobs.identities());
@@ -39,7 +41,9 @@ public record JobName(
   /** Returns the job's pipeline, or throws if it is not the one that the driver has. */
   public Graph load(FileSystem files) {
     return LoadedJobs.named(
-            identity, heldByDriver, () -> checked(Jobs.define(files, className, jars, parameters)))
+            identity,
+            heldByDriver,
+            () -> checked(Jobs.define(files, className, jars, parameters, binding)))
         .graph()
         .borrowing(borrowed);
   }

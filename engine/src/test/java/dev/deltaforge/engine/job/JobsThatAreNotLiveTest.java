@@ -369,6 +369,7 @@ class JobsThatAreNotLiveTest {
             next.className(),
             next.jars(),
             next.parameters(),
+            next.binding(),
             next.steps(),
             List.of(),
             List.of(next.identity()))

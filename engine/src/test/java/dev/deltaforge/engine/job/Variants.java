@@ -60,7 +60,8 @@ record Variants(Path jar) {
   }
 
   JobCode preview(Store store, String... parameters) {
-    return Jobs.preview(store, "Mine", List.of(jar), parse(parameters));
+    return Jobs.preview(
+        store, new Candidate(Origin.of("Mine", List.of(jar), parse(parameters))), "");
   }
 
   private static Map<String, String> parse(String... parameters) {
