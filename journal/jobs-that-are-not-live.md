@@ -28,6 +28,9 @@ and which the corrected job was promised. Keeping it can only refuse a batch, wh
 **What is left.** A job can go live just after it was cancelled. If a third job has meanwhile given its field another type, and a batch has that, its runs fail until the third job is live.
 Nothing wrong is published: a record that does not convert fails the run, and so does a key that differs.
 
+The first version searched all receipts, so that it could also retire the versions of a release that makes no claims. An independent review pointed out that a writer of that release could
+still commit after the search. Those versions now stay, and the search is made only after an open claim.
+
 ## Borrowing an input without its job
 
 The old job stores the batches of a new job's input. It used to load the new job for the declaration, and so built each record with that job's constructor. To skip the constructor alone
@@ -38,3 +41,6 @@ would have left `define` and the static initializers, which may also throw or fi
 The cache of jobs was emptied when it had more than eight. A smaller limit cannot know which job is the retired one, and soft references would keep dead jobs until the heap is full.
 Now a process holds the jobs whose deployments are live or building, and refers to the others weakly, so that a `verify` under way shares one copy. An executor does not read the deployments,
 so each task names the jobs that its driver holds. On a cluster of one worker, the leader and the executor each had one job's class loader after each of four deployments, and after a `verify` of the first job and one more run.
+
+The review also gave the job a static `ThreadLocal`, as Jackson and jsoup have. A server with 1 GiB and a table of 140 MiB then ran out of heap at the fifth deployment, because the task threads kept every class loader,
+and each loader kept its job. A loader now refers to its job softly, and the local task threads are replaced when the job changes. To clear another thread's locals would need `--add-opens`.

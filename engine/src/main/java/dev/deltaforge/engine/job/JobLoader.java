@@ -13,6 +13,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.SoftReference;
 import java.lang.reflect.InvocationTargetException;
 import java.net.MalformedURLException;
 import java.net.URL;
@@ -50,16 +51,18 @@ final class JobLoader extends ClassLoader implements JobClasses {
 
   /**
    * Whatever uses its classes keeps the job from being unloaded, and so from being loaded twice.
+   * The reference is soft, since that may be only a {@link ThreadLocal} on a thread that never
+   * ends.
    */
   @SuppressWarnings("UnusedVariable")
-  private volatile JobCode job;
+  private volatile SoftReference<JobCode> job;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
   }
 
   void hold(JobCode loaded) {
-    job = loaded;
+    job = new SoftReference<>(loaded);
   }
 
   /** Returns a loader of the same jars that has loaded nothing yet. */

@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
@@ -41,7 +40,7 @@ final class LocalWorkflow implements Workflow {
   /** Is made beforehand, since the failure may be that the heap is full. */
   private static final BinaryOperator<Throwable> EITHER = LocalWorkflow::either;
 
-  private final ExecutorService pool;
+  private final TaskThreads pool;
   private final ThreadRunner.Resources resources;
   private final JobCode job;
   private final Duration recordBudget;
@@ -56,7 +55,7 @@ final class LocalWorkflow implements Workflow {
   private record Letter(int stage, int lane, Block block) {}
 
   LocalWorkflow(
-      ExecutorService pool, ThreadRunner.Resources resources, JobCode job, Duration recordBudget) {
+      TaskThreads pool, ThreadRunner.Resources resources, JobCode job, Duration recordBudget) {
     this.pool = pool;
     this.resources = resources;
     this.job = job;
@@ -213,7 +212,7 @@ final class LocalWorkflow implements Workflow {
     public void checkWanted() {
       if (abandoned) {
         throw new CancellationException("The workflow was abandoned.");
-      } else if (pool.isShutdown()) {
+      } else if (pool.isClosed()) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "The runner was closed. The batches stay pending.");
       }

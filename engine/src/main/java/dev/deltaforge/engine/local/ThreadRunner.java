@@ -8,10 +8,6 @@ import dev.deltaforge.store.io.FileSystem;
 import dev.deltaforge.store.sorted.LookupCache;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs tasks in this process, within a share of its heap. */
@@ -26,8 +22,8 @@ public final class ThreadRunner implements Runner {
   private static final long LEAST_TASK_MEMORY = 48 << 20;
 
   private final int threads;
-  private final ExecutorService pool;
-  private final ThreadPoolExecutor backgroundPool;
+  private final TaskThreads pool;
+  private final TaskThreads backgroundPool;
   private final Resources resources;
   private volatile Duration recordBudget = Supervision.DEFAULT_RECORD_BUDGET;
 
@@ -70,8 +66,8 @@ public final class ThreadRunner implements Runner {
             taskMemory,
             new AtomicLong(threads * taskMemory / 3),
             Path.of(System.getProperty("java.io.tmpdir")));
-    this.pool = newPool(threads);
-    this.backgroundPool = newPool(threads);
+    this.pool = new TaskThreads(threads);
+    this.backgroundPool = new TaskThreads(threads);
   }
 
   /** Sets how much CPU time the maps may spend on one input record, and returns this runner. */
@@ -96,9 +92,12 @@ public final class ThreadRunner implements Runner {
 
   @Override
   public Workflow open(JobCode job, int lanes) {
-    boolean shares = backgroundPool.getActiveCount() > 0;
+    boolean shares = backgroundPool.isBusy();
     return new LocalWorkflow(
-        pool, shares ? resources.withHalfTheTaskMemory() : resources, job, recordBudget);
+        pool.readyFor(job),
+        shares ? resources.withHalfTheTaskMemory() : resources,
+        job,
+        recordBudget);
   }
 
   /**
@@ -112,28 +111,10 @@ public final class ThreadRunner implements Runner {
     return new Background();
   }
 
-  /** Tasks that have not begun, or come later, are still run: they fail at once, and say why. */
   @Override
   public void close() {
-    pool.shutdownNow().forEach(Runnable::run);
-    backgroundPool.shutdownNow().forEach(Runnable::run);
-  }
-
-  private static ThreadPoolExecutor newPool(int threads) {
-    return new ThreadPoolExecutor(
-        threads,
-        threads,
-        0,
-        TimeUnit.SECONDS,
-        new LinkedBlockingQueue<>(),
-        ThreadRunner::daemon,
-        (tooLate, closed) -> tooLate.run());
-  }
-
-  private static Thread daemon(Runnable work) {
-    Thread thread = new Thread(work, "deltaforge-task");
-    thread.setDaemon(true);
-    return thread;
+    pool.close();
+    backgroundPool.close();
   }
 
   private static long taskShareOfHeap() {
@@ -147,7 +128,7 @@ public final class ThreadRunner implements Runner {
   private final class Background implements Runner {
     @Override
     public int slots() {
-      return backgroundPool.getMaximumPoolSize();
+      return threads;
     }
 
     @Override
@@ -158,7 +139,7 @@ public final class ThreadRunner implements Runner {
     @Override
     public Workflow open(JobCode job, int lanes) {
       return new LocalWorkflow(
-          backgroundPool, resources.withHalfTheTaskMemory(), job, recordBudget);
+          backgroundPool.readyFor(job), resources.withHalfTheTaskMemory(), job, recordBudget);
     }
 
     @Override

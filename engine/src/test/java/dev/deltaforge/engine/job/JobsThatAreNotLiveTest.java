@@ -354,6 +354,22 @@ class JobsThatAreNotLiveTest {
   }
 
   @Test
+  void aJobIsUnloadedThoughItHasLeftAThreadLocalOnATasksThread() throws InterruptedException {
+    var retired = loaderOf(deploy("local=yes"));
+    start();
+    deploy("rows=AsText");
+    process.build();
+    submit("rows", AS_TEXT);
+    process.run();
+
+    // Its threads end in their own time.
+    for (int i = 0; i < 100 && !isCollected(retired); i++) {
+      Thread.sleep(100);
+    }
+    assertThat(retired.get()).isNull();
+  }
+
+  @Test
   void anExecutorHoldsOnlyTheJobsThatItsDriverDoes() {
     start();
     JobName old = JobName.of(Jobs.current(store));

@@ -22,6 +22,7 @@ record Variants(Path jar) {
         public record Picky(String id, String text) {
           public Picky { if (text.isBlank()) throw new IllegalArgumentException("needs a text"); }
         }
+        static final ThreadLocal<Plain> LOCAL = ThreadLocal.withInitial(() -> new Plain("x"));
         static Class<? extends Record> type(String name) {
           for (Class<?> type : Mine.class.getDeclaredClasses()) {
             if (type.getSimpleName().equals(name)) return type.asSubclass(Record.class);
@@ -42,6 +43,7 @@ record Variants(Path jar) {
           String memos = given.string("memos", "");
           String marker = given.string("memoMarker", "deleted");
           if (!memos.isEmpty()) copy(job, Input.of("memos", type(memos), "id").deletedWhen(marker), "memos");
+          if (!given.string("local", "").isEmpty()) job.output("local", all.map(Plain.class, row -> LOCAL.get()), "id");
           if (!given.string("costly", "").isEmpty()) {
             var model = dev.deltaforge.api.costly.CostlyMap.<String, Long>of(
                 "score", String.class, Long.class, text -> Long.parseLong(text)).attempts(1).version("1");
