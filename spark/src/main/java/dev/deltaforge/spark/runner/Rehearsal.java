@@ -2,6 +2,7 @@ package dev.deltaforge.spark.runner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
@@ -23,7 +24,8 @@ import org.apache.spark.SparkConf;
  * store.
  */
 final class Rehearsal {
-  private static final JobCode NO_JOB = new JobCode("none", null, "none", List.of());
+  private static final JobCode NO_JOB =
+      new JobCode("none", new Graph(List.of(), List.of(), null), "none", List.of());
   private static final String SECRET = "spark.authenticate.secret";
   private static final String LOOPBACK = "127.0.0.1";
   private static final int STAGES = 3;

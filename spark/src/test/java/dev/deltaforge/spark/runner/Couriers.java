@@ -3,6 +3,7 @@ package dev.deltaforge.spark.runner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Runner;
@@ -22,7 +23,8 @@ import org.apache.spark.SparkEnv;
 
 /** A workflow of tasks that only send and receive, and checks that each got just what was sent. */
 final class Couriers implements AutoCloseable {
-  static final JobCode NO_JOB = new JobCode("none", null, "none", List.of());
+  static final JobCode NO_JOB =
+      new JobCode("none", new Graph(List.of(), List.of(), null), "none", List.of());
 
   /** How much a task sends to each lane of each stage. */
   record Load(int blocks, int blockBytes) implements Serializable {}
