@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-analysis</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.ow2.asm</groupId>
       <artifactId>asm-tree</artifactId>
     </dependency>
     <dependency>
@@ -28,7 +32,7 @@
       <artifactId>jwarc</artifactId>
       <version>0.37.0</version>
     </dependency>
-    <!-- For jwarc: many of the pages that crawlers get are compressed with Brotli. -->
+    <!-- Many of the pages that crawlers get are compressed with Brotli. -->
     <dependency>
       <groupId>org.brotli</groupId>
       <artifactId>dec</artifactId>

@@ -3,7 +3,6 @@ package dev.deltaforge.engine;
 import dev.deltaforge.engine.job.Deployments;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
-import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.quarantine.AutoQuarantine;
 import dev.deltaforge.engine.quarantine.PoisonPolicy;
 import dev.deltaforge.engine.report.Explanation;
@@ -12,30 +11,49 @@ import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.report.Verification;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Explainer;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.store.OpenDrafts;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.DiskFullException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.Rewind;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Publishes versions of one store. Any number of engines may try at once, in any process: each
  * version is won by one, and the others go on from there. Thread-safe; runs take turns.
  */
 public final class Engine {
+  private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+  /** A run on fewer bytes of batches leaves little behind if it is killed. */
+  private static final long LARGE_RUN_BYTES = 16 << 20;
+
   private final Store store;
   private final Runner runner;
   private final PoisonPolicy poison;
 
   /** The next version, begun in the quiet after the last; or null. */
   private NextVersion prepared;
+
+  private boolean hasPublished;
+
+  /** The head after which a run of this engine last lost its draft or its race. */
+  private long lostAfter = -1;
 
   /** How many bytes the next quiet may merge. Runs earn it, so its cost follows theirs. */
   private final AtomicLong mergeBudget = new AtomicLong(Merger.budgetFor(0));
@@ -127,34 +145,61 @@ public final class Engine {
   /** Tries to publish the version after {@code head}. */
   private RunReport advance(
       Version head, List<Batch> batches, Run run, Choice choice, long startNanos) {
+    // Before any task fills a static cache, which only a second define could tell from an edit.
+    List<String> warnings =
+        run.job().identity().equals(head.job())
+            ? Drift.warnings(run.job(), store.state(head.number()))
+            : List.of();
     if (choice.mode() == Mode.NONE) {
-      return RunReport.none(head.number(), head.inputVersion());
+      return RunReport.none(head.number(), head.inputVersion(), warnings);
     }
     try (NextVersion next = nextAfter(head).claim()) {
       prepared = null;
+      // A run gives way only once, or overlapping processes could end each other's runs for ever.
+      if (head.number() != lostAfter && (!hasPublished || isLarge(batches, choice))) {
+        next.allowAbandoning();
+      }
+      if (!hasPublished) {
+        // In a crash loop each process gets here, so what the killed ones wrote cannot pile up.
+        freeRoom(OpenDrafts::abandonAllButTheLatest);
+      }
       AutoQuarantine.Result result =
           new AutoQuarantine(
                   store, head, run.job(), poison, (taken, how) -> next.compute(run, taken, how))
               .run(batches, choice);
       RunReport report = next.commit(run, result.batches(), result.outcome(), startNanos);
+      hasPublished = true;
       mergeBudget.addAndGet(Merger.budgetFor(report.bytesWritten()));
       return report;
+    } catch (DeltaForgeException e) {
+      if (e instanceof DiskFullException) {
+        freeRoom(OpenDrafts::abandonAll);
+      } else if (e.code() == ErrorCode.LOST_RACE) {
+        lostAfter = head.number();
+      }
+      throw e;
     } finally {
       run.tracker().close();
     }
   }
 
-  private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
-    JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
-    boolean isSafe = able.borrowed().isEmpty() || stepNamesOf(able).containsAll(stepNamesOf(job));
-    return Run.on(store, runner, isSafe ? able : job, new Tracker(head.number() + 1, progress));
+  private static boolean isLarge(List<Batch> batches, Choice choice) {
+    return choice.isFull()
+        || batches.stream().flatMap(it -> it.parts().stream()).mapToLong(Part::rawBytes).sum()
+            >= LARGE_RUN_BYTES;
   }
 
-  /** Saved state goes by these, and a step is renamed if it has the name of one of an input's. */
-  private static List<String> stepNamesOf(JobCode job) {
-    return Plan.of(job.graph()).stations().stream()
-        .map(station -> station.operator().kind() + " " + station.operator().name())
-        .toList();
+  private void freeRoom(Consumer<OpenDrafts> abandon) {
+    try {
+      abandon.accept(store.openDrafts());
+    } catch (DeltaForgeException e) {
+      LOG.warn("The files of killed runs stay until a later clean-up. {}", e.getMessage());
+    }
+  }
+
+  private Run runAfter(Version head, JobCode job, List<Batch> batches, Progress progress) {
+    JobCode able = new Deployments(store).ableToKeep(job, Rewind.of(batches).later());
+    return Run.on(store, runner, able, new Tracker(head.number() + 1, progress));
   }
 
   private List<Batch> pendingAfter(Version head) {

@@ -5,6 +5,7 @@ import dev.deltaforge.engine.answers.SavedAnswers;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.rollback.Restorer;
 import dev.deltaforge.engine.run.Choice;
 import dev.deltaforge.engine.run.Dictionaries;
@@ -15,6 +16,9 @@ import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.store.Draft;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.DiskFullException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.State;
@@ -86,29 +90,40 @@ final class NextVersion implements AutoCloseable {
     return this;
   }
 
+  void allowAbandoning() {
+    draft.allowAbandoning();
+  }
+
   /** Damaged state turns the run into a rebuild. Damaged input stops it. */
   Outcome compute(Run run, List<Batch> pending, Choice choice) {
     try {
       if (!choice.isFull()) {
         checkUndamaged();
       }
+      State upgraded = run.merger().upgradeQuarantines(state(), destination());
       Restorer.Start start =
           new Restorer(store, run.runner(), run.job(), run.tracker())
-              .start(base, state(), pending, destination());
+              .start(base, upgraded, pending, destination());
       Pending lines = Pending.of(start.batches());
       Destination destination =
           new Dictionaries(store.storage(), run.runner().thresholds().blobs(), run.schemas())
-              .addTo(destination(), run.job().graph().inputs(), start.state(), lines, choice);
+              .addTo(destination(), run.job().graph().storedInputs(), start.state(), lines, choice);
       Outcome outcome =
           new SavedAnswers(store, run, destination)
               .around(start.state(), from -> run.compute(from, lines, choice, destination));
-      return start.finish(outcome).withOverdueMerges(run.merger(), destination());
+      return start.finish(outcome).withOverdueMerges(run.merger(), state(), destination());
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {
         throw e;
       }
       return compute(run, pending, Choice.full("saved state is damaged: " + e.getMessage()));
+    } catch (DeltaForgeException e) {
+      // A task cannot create a file in a folder that another process has deleted.
+      if (e.code() == ErrorCode.UNAVAILABLE && !(e instanceof DiskFullException)) {
+        draft.checkNotOvertaken();
+      }
+      throw e;
     }
   }
 
@@ -118,7 +133,10 @@ final class NextVersion implements AutoCloseable {
     long number = base.number() + 1;
     long inputVersion = base.inputVersion() + batches.size();
     Duration wall = Duration.ofNanos(System.nanoTime() - startNanos);
-    RunReport report = outcome.report(number, inputVersion, wall, run.tracker().machines());
+    State next = Drift.markedIn(outcome.state(), job);
+    RunReport report =
+        outcome.report(
+            number, inputVersion, wall, run.tracker().machines(), Drift.warnings(job, next));
     draft.commit(
         new Version(
             number,
@@ -128,7 +146,7 @@ final class NextVersion implements AutoCloseable {
             job.identity(),
             outcome.tables(job.graph()),
             JSON.valueToTree(report)),
-        outcome.state(),
+        next,
         outcome.written());
     return report;
   }

@@ -10,7 +10,6 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.ledger.BatchLog;
 import dev.deltaforge.store.ledger.Receipt;
 import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.Precondition;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -36,6 +35,11 @@ public final class Upload implements AutoCloseable {
   /** Returns the folder, which exists. The batch's files lie directly in it. */
   public String folder() {
     return workspace.made(folder);
+  }
+
+  /** Returns the number by which it can be {@linkplain Store#fenceUploads fenced}. */
+  public long number() {
+    return Folders.numberIn(folder);
   }
 
   /** Returns a path in the folder that it has not returned before. */
@@ -94,31 +98,12 @@ public final class Upload implements AutoCloseable {
    * <p>After {@code UNAVAILABLE} the batch is there once or not at all, and may be offered again.
    */
   public synchronized Accepted accept(Batch batch) {
-    offer(batch);
-    return settle(batch, batches.accept(batch.snapshot() ? folder() : folder, batch));
-  }
-
-  /**
-   * As {@link #accept}, but only at a place where the precondition holds. The batch must not be a
-   * snapshot, and all its files must be this upload's. If this returns nothing, the batch is not in
-   * the log, and may be offered again.
-   */
-  public synchronized Optional<Accepted> acceptIf(Precondition precondition, Batch batch) {
-    offer(batch);
-    Optional<Receipt> receipt = batches.acceptIf(precondition, folder, batch);
-    workspace.mayBeNamed(receipt.isPresent());
-    return receipt.map(given -> settle(batch, given));
-  }
-
-  private void offer(Batch batch) {
     if (offeredId != null && !offeredId.equals(batch.id())) {
       throw new IllegalStateException("This upload belongs to another batch.");
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);
-  }
-
-  private Accepted settle(Batch batch, Receipt receipt) {
+    Receipt receipt = batches.accept(batch.snapshot() ? folder() : folder, batch);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);
     if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {
@@ -126,7 +111,8 @@ public final class Upload implements AutoCloseable {
           ErrorCode.ID_REUSED,
           """
           Cannot accept batch '%s': that id was accepted before, as input version %d, with other \
-          content. None of this batch was accepted. Submit it under a new id."""
+          content. None of this batch was accepted. If it is meant to be another batch, submit it \
+          under a new id."""
               .formatted(batch.id(), receipt.number()));
     }
     return new Accepted(receipt.number(), !own);

@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.ingest;
 
 import dev.deltaforge.api.input.Input;
-import dev.deltaforge.engine.ingest.omit.CheckCaches;
 import dev.deltaforge.engine.ingest.part.Parsed;
 import dev.deltaforge.engine.ingest.part.Parser;
 import dev.deltaforge.engine.ingest.part.Recipe;
@@ -14,20 +13,15 @@ import dev.deltaforge.engine.ingest.stream.Reception;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.job.Jobs;
-import dev.deltaforge.engine.schema.BatchSchema;
-import dev.deltaforge.engine.schema.InputFormat;
-import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.store.Accepted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.sorted.Layout;
-import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,11 +45,10 @@ public final class Ingest implements AutoCloseable {
   private final Workers workers;
   private final Buffers buffers;
   private final Reception reception;
-  private final CheckCaches checkCaches;
   private volatile boolean hasBatches;
 
   /** The last job that was found to have no outgoing job beside it, which is for good. */
-  private volatile JobCode soleJob;
+  private volatile WeakReference<JobCode> soleJob = new WeakReference<>(null);
 
   /** Checks each batch against the job that the store has at that time. */
   public Ingest(Store store, int threads) {
@@ -74,7 +67,6 @@ public final class Ingest implements AutoCloseable {
     workers = new Workers(threads);
     buffers = new Buffers(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     reception = new Reception(heap / 5, WAIT_FOR_TURN);
-    checkCaches = CheckCaches.of(store, BatchFiles.isUrl(store.storage().location()), heap);
   }
 
   /** Accepts local files, and the files under folders, as one batch. */
@@ -102,7 +94,7 @@ public final class Ingest implements AutoCloseable {
       } catch (DeltaForgeException e) {
         return Submitted.of(inbox.settled().orElseThrow(() -> e), List.of());
       }
-      return Submitted.of(inbox.takeOver(batch), parsed);
+      return Submitted.of(intake.accept(batch, inbox::takeOver), parsed);
     }
   }
 
@@ -110,27 +102,6 @@ public final class Ingest implements AutoCloseable {
   public Submitted submit(Submission submission, String name, Packing packing, InputStream sent) {
     try (Intake intake = begin(submission)) {
       return accept(intake, List.of(receive(intake, name, packing, sent)));
-    }
-  }
-
-  /** Opens the stream for an answer, once the batch's outcome is known. */
-  @FunctionalInterface
-  public interface Answering {
-    OutputStream begin() throws IOException;
-  }
-
-  /**
-   * Accepts labelled lines as one batch if the store has every record that they omit, and writes
-   * the answer either way. {@code docs/only-new.md} describes both.
-   *
-   * @param format the {@link InputFormat} by which the client hashed the records
-   */
-  public void submitOnlyNew(
-      Submission submission, String format, Packing packing, InputStream sent, Answering answering)
-      throws IOException {
-    try (Spool spool =
-        new Spool(Path.of(System.getProperty("java.io.tmpdir")), checkCaches.budget())) {
-      receiveOnlyNew(submission, format, packing, sent, spool).writeTo(answering.begin());
     }
   }
 
@@ -155,11 +126,6 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  /** Returns the schema that a batch for one of the job's inputs would be parsed in now. */
-  public InputSchema schemaOf(JobCode of, Input<?> input) {
-    return new BatchSchema(store, of.identity(), input).preview();
-  }
-
   @Override
   public void close() {
     workers.close();
@@ -176,16 +142,32 @@ public final class Ingest implements AutoCloseable {
 
   private Optional<JobName> outgoingBeside(JobCode now) {
     // The same code may be deployed again after other code, so equal is not enough.
-    @SuppressWarnings("ReferenceEquality")
-    boolean isSole = now == soleJob;
+    boolean isSole = soleJob.refersTo(now);
     Optional<JobCode> outgoing =
         isSole
             ? Optional.empty()
             : Jobs.outgoing(store).filter(it -> !it.identity().equals(now.identity()));
-    if (outgoing.isEmpty()) {
-      soleJob = now;
+    if (outgoing.isEmpty() && !isSole) {
+      soleJob = new WeakReference<>(now);
     }
+    outgoing.ifPresent(old -> checkDeleteMarkers(old, now));
     return outgoing.map(JobName::of);
+  }
+
+  /** {@code deploy} refuses such a job, but an older release may have left one to be built. */
+  private void checkDeleteMarkers(JobCode old, JobCode now) {
+    for (Input<?> input : old.graph().inputs()) {
+      if (now.hasInput(input.name())
+          && !now.input(Optional.of(input.name())).deleteMarker().equals(input.deleteMarker())
+          && store.head().inputVersion() > 0) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            The job that is being built has another delete marker for the input '%s' than the live \
+            one. None of the batch was accepted. Let that job go live, or cancel its deployment."""
+                .formatted(input.name()));
+      }
+    }
   }
 
   private List<Parsed> parse(Intake intake, List<FileSource> files, Optional<Runner> runner) {
@@ -206,34 +188,8 @@ public final class Ingest implements AutoCloseable {
         });
   }
 
-  private OnlyNewAnswer receiveOnlyNew(
-      Submission submission, String format, Packing packing, InputStream sent, Spool spool) {
-    try (Intake intake = begin(submission);
-        OnlyNewUpload upload = new OnlyNewUpload(intake, checkCaches, spool)) {
-      if (!format.equals(intake.schema().format())) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_INPUT,
-            "The input's format is %s, not %s. None of the batch was accepted."
-                .formatted(intake.schema().format(), format));
-      }
-      Parser parser = parser(intake, intake.recipe(List.of()));
-      OnlyNewAnswer answer =
-          reception
-              .receive(
-                  sent,
-                  bytes ->
-                      upload.read(
-                          parser, new Incoming("the request's body", packing, bytes, false)))
-              .accept();
-      if (answer.accepted() != null) {
-        hasBatches = true;
-      }
-      return answer;
-    }
-  }
-
   private Submitted accept(Intake intake, List<Staged> files) {
-    Accepted accepted = intake.upload().accept(intake.batch(files));
+    Accepted accepted = intake.accept(intake.batch(files), intake.upload()::accept);
     hasBatches = true;
     return Submitted.of(accepted, files.stream().map(Staged::lines).toList());
   }

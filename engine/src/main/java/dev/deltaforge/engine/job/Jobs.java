@@ -1,7 +1,6 @@
 package dev.deltaforge.engine.job;
 
 import dev.deltaforge.api.graph.Graph;
-import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -10,23 +9,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Deploys and loads jobs. Thread-safe. */
 public final class Jobs {
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
-  private static final int CACHED_JOBS = 8;
-  private static final Map<String, JobCode> LOADED = new ConcurrentHashMap<>();
 
   private Jobs() {}
-
-  /** Throws unless this job could be deployed to a new store. */
-  public static void check(String pipeline, List<Path> jars, Map<String, String> parameters) {
-    var unused = new Candidate(Origin.of(pipeline, jars, parameters));
-  }
 
   /** As {@link #deploy(Store, String, List, Map)}, without parameters. */
   public static JobCode deploy(Store store, String pipeline, List<Path> jars) {
@@ -35,6 +25,8 @@ public final class Jobs {
 
   /**
    * Makes a job the one that the store runs, once {@linkplain Deployments it has been built}.
+   * Unlike the commands, which go through {@code Deployer}, it applies no rules and compares no
+   * signatures.
    *
    * @param pipeline a class, or a name in a jar's {@code META-INF/deltaforge/jobs.properties}
    * @param jars the job's and its libraries'; none for a built-in job
@@ -43,6 +35,13 @@ public final class Jobs {
   public static JobCode deploy(
       Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
     Candidate candidate = new Candidate(Origin.of(pipeline, jars, parameters));
+    bind(store, candidate, "");
+    return deploy(store, candidate);
+  }
+
+  /** Deploys a job as it was last {@linkplain #preview previewed}, if it was. */
+  public static JobCode deploy(Store store, Candidate candidate) {
+    new Deployments(store).settleIfFailed();
     JobCode job = load(store, Deployment.make(store, candidate));
     new Deployments(store).settle();
     return job;
@@ -52,13 +51,36 @@ public final class Jobs {
    * Returns the job that {@link #deploy} would, or throws as it would, and leaves the store as it
    * is. The job can be inspected, but not run on a cluster.
    */
-  public static JobCode preview(
-      Store store, String pipeline, List<Path> jars, Map<String, String> parameters) {
-    Candidate job = new Candidate(Origin.of(pipeline, jars, parameters));
+  public static JobCode preview(Store store, Candidate job, String revision) {
     Deployment.of(store).ifPresent(last -> last.checkReplacement(store, job));
-    PlanFingerprint plan = PlanFingerprint.of(job.graph(), job.className());
-    String identity = Identity.of(job.className(), List.copyOf(job.jars()), parameters, plan);
-    return new JobCode(identity, job.graph(), job.className(), List.of(), plan, parameters);
+    bind(store, job, revision);
+    return job.asJob();
+  }
+
+  /** Returns the job that publishes, unless it cannot be loaded. It only reads the store. */
+  public static Optional<JobCode> live(Store store) {
+    try {
+      return new Deployments(store).publisher();
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
+        throw e;
+      }
+      LOG.debug("The live job cannot be loaded.", e);
+      return Optional.empty();
+    }
+  }
+
+  /** A label that has adopted answers keeps them in all later deployments. */
+  private static void bind(Store store, Candidate job, String revision) {
+    Map<String, String> adopted =
+        Deployment.of(store).map(last -> last.bound().answers()).orElse(Map.of());
+    Optional<JobCode> live =
+        CostlyVersions.mapsOf(job.graph()).isEmpty() ? Optional.empty() : live(store);
+    job.bind(
+        new Binding(
+            revision,
+            live.map(it -> UnlabelledMaps.adoptedBy(job.graph(), it, adopted, store))
+                .orElse(adopted)));
   }
 
   /**
@@ -66,7 +88,9 @@ public final class Jobs {
    * failed, the live one. It only reads the store.
    */
   public static JobCode current(Store store) {
-    return load(store, Deployments.accepting(deployed(store)));
+    Deployment newest = deployed(store);
+    new Deployments(store).unloadRetired(newest);
+    return load(store, Deployments.accepting(newest));
   }
 
   /**
@@ -90,11 +114,14 @@ public final class Jobs {
   /**
    * Deploys this installation's version of a built-in job, if DeltaForge has been upgraded. Only a
    * process that is about to publish versions calls this. A user's own job is left as it is, with a
-   * warning if its jars have been rebuilt. A failure does not stop a store that has a good job.
+   * warning if its jars have been rebuilt. A failure does not stop a store that has a good job. A
+   * deployment that has failed or was cancelled is passed over for the live one.
    */
   public static void followUpgrade(Store store) {
     try {
-      Deployment deployed = deployed(store);
+      new Deployments(store).settleIfFailed();
+      Deployment newest = deployed(store);
+      Deployment deployed = Deployments.accepting(newest);
       if (!deployed.differsFromOrigin()) {
         return;
       } else if (!deployed.origin().isBuiltIn()) {
@@ -104,7 +131,8 @@ public final class Jobs {
         return;
       }
       Candidate installed = new Candidate(deployed.origin());
-      if (deployed.isUpgradedBy(installed) && deployed.replaceWith(store, installed)) {
+      installed.bind(newest.bound());
+      if (newest.isUpgrade(deployed, installed) && newest.replaceWith(store, installed)) {
         LOG.info("DeltaForge was upgraded, and its {} is now deployed.", installed.className());
       }
     } catch (DeltaForgeException e) {
@@ -114,43 +142,49 @@ public final class Jobs {
 
   /** Loads a job from its jars in the store, and runs its {@code define}. */
   static JobCode define(
-      FileSystem files, String className, List<String> jars, Map<String, String> parameters) {
+      FileSystem files,
+      String className,
+      List<String> jars,
+      Map<String, String> parameters,
+      Binding binding) {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     JobLoader loader = new JobLoader();
     stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
     Graph graph = loader.graphOf(className, parameters);
-    PlanFingerprint plan = PlanFingerprint.of(graph, className);
-    return new JobCode(
-        Identity.of(className, stored, parameters, plan), graph, className, jars, plan, parameters);
+    String code = Identity.of(className, stored, parameters, PlanFingerprint.NONE);
+    return bound(
+        new JobCode(code, graph, className, jars, PlanFingerprint.NONE, parameters), binding);
   }
 
-  static JobCode cached(String key, Supplier<JobCode> load) {
-    if (LOADED.size() > CACHED_JOBS && !LOADED.containsKey(key)) {
-      LOADED.clear();
-    }
-    JobCode known = LOADED.get(key);
-    if (known != null && JobClasses.areTainted(known.graph().loader())) {
-      LOADED.remove(key, known);
-    }
-    return LOADED.computeIfAbsent(key, absent -> load.get());
+  /** Binds a job that has just been defined, and gives it the plan and identity that follow. */
+  static JobCode bound(JobCode job, Binding binding) {
+    Graph graph = job.graph();
+    JobLoader loader = (JobLoader) graph.loader();
+    loader.bind(graph, binding);
+    PlanFingerprint plan = PlanFingerprint.of(graph, job.className());
+    String identity = Identity.with(job.identity(), plan, binding.revision());
+    JobCode bound =
+        new JobCode(identity, graph, job.className(), job.jars(), plan, job.parameters());
+    loader.hold(bound);
+    return bound;
   }
 
-  /**
-   * Each deployment is defined anew, even of the same jars, since its settings may have changed.
-   */
   static JobCode load(Store store, Deployment deployed) {
     Map<String, String> parameters = deployed.origin().parameters();
-    return cached(
-        deployed.deployedAtMillis()
-            + " "
-            + deployed.className()
-            + " "
-            + deployed.jars()
-            + parameters,
+    return LoadedJobs.deployed(
+        store,
+        deployed.key(),
         () -> {
-          JobCode job = define(store.storage(), deployed.className(), deployed.jars(), parameters);
+          JobCode job =
+              define(
+                  store.storage(),
+                  deployed.className(),
+                  deployed.jars(),
+                  parameters,
+                  deployed.bound());
           deployed.checkInputsOf(job.graph());
-          return job;
+          ((JobLoader) job.graph().loader()).deployedAt(deployed.deployedAtMillis());
+          return UnlabelledMaps.withSavedAnswers(job, deployed, store);
         });
   }
 

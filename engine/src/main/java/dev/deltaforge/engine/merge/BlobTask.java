@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.merge;
 
+import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.BlobChanges;
 import dev.deltaforge.engine.state.Destination;
@@ -29,14 +30,17 @@ record BlobTask(int lane, Destination destination, long segmentBytes, List<BlobJ
   @Override
   public Result run(TaskContext context) {
     Result result = new Result(new ArrayList<>(), new BlobChanges());
-    try (TaskFiles files = new TaskFiles(context.files(), destination, lane, segmentBytes)) {
+    // In one file with their rows, which a merge soon replaces, small bodies would be moved again.
+    try (TaskFiles files = new TaskFiles(context.files(), destination, lane, segmentBytes);
+        TaskFiles bodies = new TaskFiles(context.files(), destination, lane, segmentBytes)) {
       for (BlobJob job : jobs) {
         SetWriter rows = files.writer(job.set());
-        RecordWriter records = new RecordWriter(job.set(), rows, files, result.blobs());
+        RecordWriter records = new RecordWriter(job.set(), rows, bodies, result.blobs());
         moveBodies(job, records, context);
         records.finish();
         rows.finish().forEach(segment -> result.segments().add(new Addition(job.set(), segment)));
       }
+      bodies.finish();
       files.finish();
     }
     return result;
@@ -45,7 +49,8 @@ record BlobTask(int lane, Destination destination, long segmentBytes, List<BlobJ
   private static void moveBodies(BlobJob job, RecordWriter records, TaskContext context) {
     try (SegmentReader reader = new SegmentReader(context.files())) {
       SetCursor rows = reader.set(job.segments());
-      BlobReader bodies = new BlobReader(reader, job.files());
+      BlobReader bodies =
+          new BlobReader(reader, job.files(), KeyText.ofRecords(job.set(), context.graph()));
       long count = 0;
       for (int partition : job.partitions().stream().toArray()) {
         for (rows.selectPartition(partition); rows.next(); ) {

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.operator;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.exchange.Outbox;
 import dev.deltaforge.engine.exchange.SpooledRows;
 import dev.deltaforge.engine.state.RecordWriter;
@@ -145,8 +146,11 @@ public final class Step {
   }
 
   /** Returns a new reader of the bodies that the set's saved rows point to. */
-  public BlobReader bodies(String set) {
-    return new BlobReader(reader, assignment.blobs().getOrDefault(set, List.of()));
+  public BlobReader bodies(String set, InputLayout input) {
+    return new BlobReader(
+        reader,
+        assignment.blobs().getOrDefault(set, List.of()),
+        KeyText.ofRecords(input.name(), input.keyShape()));
   }
 
   /** As {@link #changes}, for a set of kept records. The caller must finish it. */

@@ -1,8 +1,9 @@
 package dev.deltaforge.engine.rollback;
 
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.exchange.Lanes;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.merge.Merger;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.run.Outcome;
@@ -83,7 +84,8 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
     // The head as it was published shares more segments with its past than a compacted one does.
     State published = store.state(head.number());
     State from = keepsTheSame(published, state) ? published : state;
-    State to = store.state(version);
+    Merger merger = new Merger(runner, job, store.partitions(), tracker);
+    State to = merger.upgradeQuarantines(store.state(version), destination);
     List<SetDifference> differences = differences(from, state, to);
     Restored restored = write(differences, version, destination);
     StateEdit edit = new StateEdit(state);
@@ -109,12 +111,12 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
 
   /**
    * No step of this run updates the fingerprints that an earlier one left when it borrowed an
-   * input. If they stayed, an upload could omit a record that the rollback has undone.
+   * input. If they stayed, the guard against a mistaken snapshot would count keys that are gone.
    */
   private void dropFingerprintsOfUndeclaredInputs(State state, StateEdit edit) {
     Set<String> unused = new HashSet<>(state.sets().keySet());
     unused.removeIf(set -> !Sets.isFingerprints(set));
-    job.graph().inputs().forEach(input -> unused.remove(Sets.fingerprints(input.name())));
+    job.graph().storedInputs().forEach(input -> unused.remove(Sets.fingerprints(input.name())));
     unused.forEach(set -> edit.remove(set, state.segments(set)));
   }
 
@@ -135,8 +137,8 @@ public record Restorer(Store store, Runner runner, JobCode job, Tracker tracker)
    * the pointers of that state, which may not be those that were published.
    */
   private List<SetDifference> differences(State from, State compacted, State to) {
-    Map<String, Input<?>> declared = new HashMap<>();
-    job.graph().inputs().forEach(input -> declared.put(Sets.records(input.name()), input));
+    Map<String, InputLayout> declared = new HashMap<>();
+    job.graph().storedInputs().forEach(input -> declared.put(Sets.records(input.name()), input));
     return Stream.concat(from.sets().keySet().stream(), to.sets().keySet().stream())
         .filter(Sets::isInput)
         .distinct()

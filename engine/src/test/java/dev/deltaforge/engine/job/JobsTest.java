@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.ingest.Ingest;
 import dev.deltaforge.engine.ingest.Submission;
+import dev.deltaforge.engine.reuse.Deployer;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DamagedFileException;
 import dev.deltaforge.store.io.LocalStorage;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +56,9 @@ class JobsTest {
     Files.delete(jar);
 
     assertThat(Jobs.current(store)).isEqualTo(deployed);
-    assertThat(Jobs.define(store.storage(), "Mine", deployed.jars(), Map.of()).identity())
+    assertThat(
+            Jobs.define(store.storage(), "Mine", deployed.jars(), Map.of(), Binding.NONE)
+                .identity())
         .isEqualTo(deployed.identity());
   }
 
@@ -115,6 +119,35 @@ class JobsTest {
     Jobs.followUpgrade(store);
 
     assertThat(table(Jobs.current(store))).isEqualTo("new");
+  }
+
+  @Test
+  void anUpgradeFollowsTheLiveJobAndNotOneThatWasCancelled() throws IOException {
+    build(folder.resolve("old/lib/jobs/mine.jar"), "String id", "old");
+    build(folder.resolve("new/lib/jobs/mine.jar"), "String id", "new");
+    build(folder.resolve("newer/lib/jobs/mine.jar"), "String id", "newer");
+    List<Path> own = List.of(build(jar, "String id", "own"));
+    try (WordStore process = new WordStore(Store.open(new LocalStorage(folder.resolve("store"))))) {
+      beOn("old");
+      Jobs.deploy(store, "Mine", own);
+      process.put(Jobs.current(store).input(Optional.empty()).name(), "a", "");
+      process.run();
+      Jobs.deploy(store, "mine", List.of());
+      process.deployments.cancel();
+
+      beOn("new");
+      Jobs.followUpgrade(store);
+      assertThat(table(Jobs.current(store))).isEqualTo("own");
+
+      Jobs.deploy(store, "mine", List.of());
+      process.run();
+      Jobs.deploy(store, "Mine", own);
+      process.deployments.cancel();
+
+      beOn("newer");
+      Jobs.followUpgrade(store);
+      assertThat(table(Jobs.current(store))).isEqualTo("newer");
+    }
   }
 
   @Test
@@ -183,11 +216,11 @@ class JobsTest {
     List<Path> jars = List.of(build(jar, "String id", "no spaces"));
 
     assertThatThrownBy(() -> Jobs.current(store)).hasMessageContaining("has no job");
-    assertThatThrownBy(() -> Jobs.check("mnie", jars, Map.of()))
+    assertThatThrownBy(() -> new Deployer("mnie", jars, Map.of()))
         .hasMessageContaining("Did you mean 'mine'?");
-    assertThatThrownBy(() -> Jobs.check("mine", jars, Map.of()))
+    assertThatThrownBy(() -> new Deployer("mine", jars, Map.of()))
         .hasMessageContaining("'no spaces'");
-    assertThatThrownBy(() -> Jobs.check("mine", List.of(folder.resolve("absent.jar")), Map.of()))
+    assertThatThrownBy(() -> new Deployer("mine", List.of(folder.resolve("absent.jar")), Map.of()))
         .hasMessageContaining("There is no jar at");
   }
 

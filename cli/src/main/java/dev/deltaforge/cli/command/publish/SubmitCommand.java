@@ -6,7 +6,6 @@ import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.Words;
 import dev.deltaforge.engine.ingest.Submission;
 import dev.deltaforge.engine.ingest.Submitted;
-import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,29 +37,19 @@ public final class SubmitCommand extends WorkCommand {
   @Option(names = "--snapshot", description = "Also delete every record that it does not mention.")
   boolean snapshot;
 
-  @Option(names = "--confirm", description = "Accept a snapshot that deletes most of the input.")
-  boolean confirmed;
-
   @Option(
-      names = "--only-new",
-      paramLabel = "DIR",
+      names = "--confirm",
       description =
-          "Upload only the records that the store lacks. DIR is a cache, and may be lost or stale.")
-  Path cache;
+          "Accept a snapshot that deletes most of the input, or pages whose fetch failed.")
+  boolean confirmed;
 
   @Override
   protected int call(Target target) {
     require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
-    if (cache != null && !target.uploads(paths)) {
-      err().println("--only-new has no effect here, because nothing is uploaded to a server.");
-    }
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
-      accepted =
-          cache == null
-              ? target.submit(submission(), paths)
-              : target.submitOnlyNew(submission(), paths, cache);
+      accepted = target.submit(submission(), paths);
     }
     String text =
         accepted.duplicate()
@@ -72,11 +61,13 @@ public final class SubmitCommand extends WorkCommand {
             : " Skipped "
                 + Words.count(accepted.skipped(), "archive record")
                 + " that held no usable page.";
-    String omitted =
-        accepted.omitted() == 0
+    String revisits =
+        accepted.otherUrlRevisits() == 0
             ? ""
-            : " Omitted " + Words.count(accepted.omitted(), "record") + " that the store had.";
-    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped + omitted);
+            : " That includes "
+                + Words.count(accepted.otherUrlRevisits(), "revisit record")
+                + " that referred to another URL, so the kept pages may be out of date.";
+    return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped + revisits);
   }
 
   private Submission submission() {

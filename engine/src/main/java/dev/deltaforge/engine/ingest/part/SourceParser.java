@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.ingest.part;
 
+import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.engine.ingest.json.BadLineException;
 import dev.deltaforge.engine.ingest.json.Checks;
 import dev.deltaforge.engine.ingest.json.LineReader;
@@ -36,6 +37,7 @@ final class SourceParser {
   private final SourceFormat format;
   private final Optional<Part.Original> original;
   private final Optional<PartWriter> onlyPart;
+  private Gaps gaps = Gaps.NONE;
 
   /** What became of a chunk. If it has a problem, that is in the last of the lines it counts. */
   private record Piece(Optional<Parsed> part, int lines, Optional<String> problem) {
@@ -58,7 +60,8 @@ final class SourceParser {
     List<CompletableFuture<Piece>> pieces = new ArrayList<>();
     try (Chunker chunker =
         new Chunker(
-            () -> format.lines(source, batch.recipe.schema(), batch.input.deleteMarker()),
+            () ->
+                format.lines(source, batch.recipe.schema(), batch.input.deleteMarker(), this::add),
             batch.buffers)) {
       while (chunker.hasNext() && batch.matters(number)) {
         int mib = batch.nextChunkMib();
@@ -76,6 +79,10 @@ final class SourceParser {
     return join(Workers.join(pieces));
   }
 
+  private synchronized void add(Gaps more) {
+    gaps = gaps.plus(more);
+  }
+
   private CompletableFuture<Piece> startNext(Chunker chunker, int mib) {
     Chunk chunk = chunker.next(mib);
     batch.count(chunk.length());
@@ -91,10 +98,6 @@ final class SourceParser {
     try (chunk) {
       List<Checks<?>> checks = batch.newChecks();
       PartWriter part = onlyPart.orElseGet(this::newPart);
-      LabelReader labels = batch.labels == null ? null : batch.labels.apply(chunk);
-      if (labels != null) {
-        addLabelled(lines, chunk, checks, part, labels);
-      }
       while (lines.next()) {
         Optional<String> problem = problemWith(lines, checks);
         // A web archive holds what strangers sent, so a page that the job refuses is only skipped.
@@ -102,6 +105,8 @@ final class SourceParser {
           part.add(lines, chunk);
         } else if (format != SourceFormat.WARC) {
           throw new BadLineException(problem.get());
+        } else {
+          add(Gaps.ofFailed("a record of %s that %.200s".formatted(source.name(), problem.get())));
         }
       }
       Optional<Parsed> parsed = onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
@@ -120,25 +125,6 @@ final class SourceParser {
       problem = checks.get(i).problemWith(line);
     }
     return problem;
-  }
-
-  /** Reads all the chunk's lines. An omitted record passed the job's checks when it was sent. */
-  private static void addLabelled(
-      LineReader lines, Chunk chunk, List<Checks<?>> checks, PartWriter part, LabelReader labels) {
-    lines.expectLabels();
-    while (lines.next()) {
-      byte[] omitted = labels.omitted(lines);
-      if (omitted != null) {
-        part.count(omitted);
-        continue;
-      }
-      Optional<String> problem = problemWith(lines, checks);
-      if (problem.isPresent()) {
-        throw new BadLineException(problem.get());
-      }
-      labels.sent(lines, part.add(lines, chunk));
-    }
-    labels.finish();
   }
 
   private PartWriter newPart() {
@@ -169,6 +155,7 @@ final class SourceParser {
     }
     onlyPart.ifPresent(part -> parts.add(part.finish()));
     Parsed parsed = Parsed.join(parts);
-    return parsed.withSkipped(format == SourceFormat.WARC ? line - parsed.content().lines() : 0);
+    return parsed.withSkipped(
+        format == SourceFormat.WARC ? line - parsed.content().lines() : 0, gaps);
   }
 }

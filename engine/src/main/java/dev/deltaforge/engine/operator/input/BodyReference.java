@@ -1,7 +1,7 @@
 package dev.deltaforge.engine.operator.input;
 
 import dev.deltaforge.api.codec.RowWriter;
-import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.ingest.part.Bodies;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
@@ -12,8 +12,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * A row that the {@link Sieve} sends to the {@link Mapper} in place of a large record: the routed
- * key, then the number of the part and of the line that hold the record.
+ * A row that the {@link Sieve} sends in place of a large record: the routed key, then the number of
+ * the part and of the line that hold the record.
  *
  * <p>The mapper reads a page of 100 KB from its batch in one call. Through {@link Fetch} it would
  * be copied into a sort buffer, spilled to disk and read again. A reference is longer than a
@@ -31,15 +31,27 @@ final class BodyReference {
     return out;
   }
 
-  /** Returns whether the group stands on a reference. */
-  static boolean isAt(Group change) {
-    return change.length() == change.key().length() + BYTES;
+  /** Fills {@code out} with the reference to the key's quarantined record: the key and one byte. */
+  static RowWriter toQuarantined(RowWriter routedKey, RowWriter out) {
+    out.truncate(0).writeBytes(routedKey.bytes(), 0, routedKey.length());
+    out.writeByte(0);
+    return out;
+  }
+
+  /** Returns whether the group's row, up to {@code end}, is a reference to a line. */
+  static boolean endsAt(Group change, int end) {
+    return end == change.key().length() + BYTES;
+  }
+
+  /** Returns whether the group stands on a reference to its key's quarantined record. */
+  static boolean isToQuarantined(Group change) {
+    return change.length() == change.key().length() + 1;
   }
 
   /**
    * Makes {@code record} the one that the group's row refers to, as {@link Fetch} would send it.
    */
-  static void read(Group change, Input<?> input, Step step, RowWriter record) {
+  static void read(Group change, InputLayout input, Step step, RowWriter record) {
     int keyEnd = change.key().length();
     ByteBuffer place = ByteBuffer.wrap(change.row(), keyEnd, BYTES);
     Part part = step.assignment().parts().get(input.name()).get(place.getInt());
