@@ -12,6 +12,7 @@ import dev.deltaforge.client.Client;
 import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -20,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -43,6 +45,20 @@ class BatchesTest extends ServerCase {
     client.run("auto");
 
     assertThat(words(client)).isEqualTo(Map.of("a", 1L));
+  }
+
+  @Test
+  void aPipeIsNotTakenForAnEmptyFile() throws Exception {
+    Client client = Rig.client(rig.start());
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+
+    // To hold both ends keeps the client from waiting for a writer.
+    try (var ends = new RandomAccessFile(pipe.toFile(), "rw")) {
+      ends.write(document("1", "a"));
+      assertRefused(ErrorCode.BAD_USAGE, () -> client.submit(BATCH, List.of(pipe)));
+    }
+    assertThat(client.status().accepted()).isZero();
   }
 
   @Test
@@ -129,6 +145,35 @@ class BatchesTest extends ServerCase {
     client.run("auto");
 
     assertThat(words(client)).isEqualTo(Map.of("kept", 1L, "late", 1L));
+  }
+
+  /** A reader is shown the fingerprints of quarantined records, and could compare guesses. */
+  @Test
+  void aReceiptShowsNothingOfItsLinesFingerprintsNotEvenByItsLength() throws IOException {
+    Client client = Rig.client(rig.start());
+    List<String> receipts = new ArrayList<>();
+    for (int guess = 100; guess < 140; guess++) {
+      receipts.add(client.stage("documents", file("1", "pin" + guess)));
+    }
+
+    assertThat(receipts.stream().map(String::length).distinct()).hasSize(1);
+    for (String piece : receipts.get(0).split("[.~]")) {
+      byte[] bytes = piece.length() < 40 ? new byte[0] : Base64.getUrlDecoder().decode(piece);
+      assertThat(new String(bytes, UTF_8)).doesNotContain("content");
+    }
+  }
+
+  @Test
+  void aReceiptThatIsCutOrChangedAnywhereIsRefused() throws IOException {
+    Client client = Rig.client(rig.start());
+    String receipt = client.stage("documents", file("1", "a"));
+
+    for (int at = 0; at < receipt.length() - 1; at += 1 + at / 8) {
+      String cut = receipt.substring(0, at);
+      String changed = cut + (receipt.charAt(at) == 'A' ? 'B' : 'A') + receipt.substring(at + 1);
+      assertRefused(ErrorCode.BAD_INPUT, () -> client.accept(BATCH, List.of(cut)));
+      assertRefused(ErrorCode.BAD_INPUT, () -> client.accept(BATCH, List.of(changed)));
+    }
   }
 
   @Test

@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 
 /** Describes accepted batches, from the log while it has them and from their receipts after. */
 record BatchHistory(Store store, Ledger ledger) {
+  private static final int RECEIPTS_IN_MEMORY = 250_000;
+
   /** Lists the newest of the batches numbered above {@code after}, up to and with {@code upTo}. */
   BatchList list(long after, long upTo, int limit) {
     Version head = store.head();
@@ -36,12 +38,7 @@ record BatchHistory(Store store, Ledger ledger) {
           new BatchSummary(
               receipt.number(),
               receipt.id(),
-              // A snapshot that omitted records is logged as the changes that it amounts to.
-              batch
-                  .map(Batch::kind)
-                  .filter(kind -> kind != Batch.Kind.CHANGES)
-                  .orElseGet(() -> kindOf(receipt))
-                  .toString(),
+              kindOf(receipt).toString(),
               receipt.input().isEmpty() ? null : receipt.input(),
               RollbackTarget.of(receipt).map(RollbackTarget::version).orElse(null),
               receipt.number() > head.inputVersion(),
@@ -50,6 +47,16 @@ record BatchHistory(Store store, Ledger ledger) {
               batch.map(it -> it.parts().stream().mapToLong(Part::lines).sum()).orElse(null)));
     }
     return new BatchList(last - after, batches);
+  }
+
+  /** Returns the receipt of every later batch that was accepted before the call. */
+  Stream<Receipt> receiptsAfter(long inputVersion) {
+    long accepted = store.accepted();
+    return Stream.iterate(
+            inputVersion, after -> after < accepted, after -> after + RECEIPTS_IN_MEMORY)
+        .flatMap(
+            after ->
+                receipts(after, Math.min(accepted, after + RECEIPTS_IN_MEMORY)).values().stream());
   }
 
   /** The content of every batch but one of changes starts with its kind. */

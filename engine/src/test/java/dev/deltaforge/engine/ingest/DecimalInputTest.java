@@ -2,6 +2,7 @@ package dev.deltaforge.engine.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
@@ -12,14 +13,11 @@ import dev.deltaforge.store.read.RowQuery;
 import dev.deltaforge.store.read.Tables;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,7 +58,7 @@ class DecimalInputTest {
    */
   @Test
   void aStoreOfTheFirstReleaseKeepsItsRecordsAndPendingBatches() throws IOException {
-    unzip("store-0.1-decimals.zip");
+    Site.unzip(folder, "store-0.1-decimals.zip");
     try (Site site =
         new Site(folder, Store.open(new LocalStorage(folder.resolve("store"))), SALES, "id")) {
       assertThat(rows(site)).containsExactly("1.5 100", "2 -0.25", "3 1E+900");
@@ -68,6 +66,21 @@ class DecimalInputTest {
       assertThat(publish(site, "batch", sale("1.50", "100.00")))
           .containsExactly("1.50 100.00", "2 -0.25", "3 1E+900", "4 0", "5 7.7");
       assertThat(publish(site, "batch", sale("5.0", "7.70"))).contains("5.0 7.70").hasSize(5);
+    }
+  }
+
+  @Test
+  void verifyChecksTheFilesOfAVersionThatItCannotRecompute() throws IOException {
+    Site.unzip(folder, "store-0.1-decimals.zip");
+    try (Site site =
+        new Site(folder, Store.open(new LocalStorage(folder.resolve("store"))), SALES, "id")) {
+      Engine engine = new Engine(site.store, site.runner);
+      assertThatThrownBy(() -> engine.verify(site.job, 1)).hasMessageContaining("are sound");
+
+      String pending = site.store.batches(1, 2).get(0).parts().get(0).bodies().file();
+      site.store.storage().delete(List.of(pending));
+
+      assertThatThrownBy(() -> engine.verify(site.job, 1)).hasMessageContaining(pending);
     }
   }
 
@@ -90,18 +103,6 @@ class DecimalInputTest {
           .map(row -> row.group(1) + " " + row.group(2))
           .sorted()
           .toList();
-    }
-  }
-
-  private void unzip(String resource) throws IOException {
-    try (ZipInputStream zip = new ZipInputStream(getClass().getResourceAsStream(resource))) {
-      for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
-        if (entry.isDirectory()) {
-          Files.createDirectories(folder.resolve(entry.getName()));
-        } else {
-          Files.copy(zip, folder.resolve(entry.getName()));
-        }
-      }
     }
   }
 }

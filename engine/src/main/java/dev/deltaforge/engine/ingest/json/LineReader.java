@@ -28,37 +28,29 @@ public final class LineReader {
   private ObjectEncoder.Flag delete;
   private int line;
   private int start;
-  private boolean labelled;
-  private int labelEnd;
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
-    this(input, new BodyEncoder(schema), bytes, length);
+    this(input.deleteMarker(), new BodyEncoder(schema), bytes, length);
   }
 
-  /** As the other constructor, with an encoder that many short-lived readers share. */
-  public LineReader(Input<?> input, BodyEncoder bodies, byte[] bytes, int length) {
+  /** Reads accepted upserts again, with an encoder that many short-lived readers share. */
+  public static LineReader ofUpserts(BodyEncoder bodies, byte[] bytes, int length) {
+    return new LineReader(null, bodies, bytes, length);
+  }
+
+  private LineReader(String markerName, BodyEncoder bodies, byte[] bytes, int length) {
     Shape.Struct shape = bodies.schema().current();
     this.bodies = bodies;
     in = new Scanner(bytes);
     end = length;
     object = new ObjectEncoder(shape);
-    markerName = input.deleteMarker();
-    deleteMarker = ObjectEncoder.encoded(markerName);
-    keyFields = input.keyFields();
+    this.markerName = markerName;
+    deleteMarker = markerName == null ? null : ObjectEncoder.encoded(markerName);
+    keyFields = bodies.schema().keyFields();
     fields = shape.fields().size();
     keyScales = new KeyScales(shape, bodies.schema().key());
     rest = new Shape.Struct(shape.fields().subList(keyFields, fields));
-  }
-
-  /** Expects each line to start with a label, which is a word of printable ASCII. */
-  public void expectLabels() {
-    labelled = true;
-  }
-
-  /** Returns the length of the line's label, which is at its {@link #start}. */
-  public int labelLength() {
-    return labelEnd - start;
   }
 
   /** Reads the next line that is not blank, and returns whether there is one. */
@@ -68,10 +60,6 @@ public final class LineReader {
       start = in.position;
       if (in.take('\n')) {
         continue;
-      }
-      if (labelled) {
-        in.skipWord();
-        labelEnd = in.position;
       }
       if (in.peek() != '{') {
         in.skipValue();
