@@ -28,6 +28,7 @@ final class ShuffleDriver implements DriverPlugin {
   @Override
   public Map<String, String> init(SparkContext spark, PluginContext context) {
     this.spark = spark;
+    InlineBroadcasts.install(spark);
     runner = DriverSide.current().roster();
     health = new ExecutorHealth(InstantSource.system(), runner);
     if (!Mechanism.EXCLUSION.isOn(context.conf())) {

@@ -134,6 +134,24 @@ class SparkRunnerTest {
     }
   }
 
+  /** Spark would have executors fetch it from each other, and so from one that is frozen. */
+  @Test
+  void withThePluginAStagesCodeComesWithItsTasks() {
+    start();
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      var stage = new Stage<>(0, "look", List.of(), List.of(new SeesBroadcast(0)));
+
+      assertThat(workflow.run(stage)).containsExactly(!hasPlugin);
+    }
+  }
+
+  private record SeesBroadcast(int lane) implements Task<Boolean> {
+    @Override
+    public Boolean run(TaskContext context) {
+      return SparkEnv.get().blockManager().getMatchingBlockIds(id -> id.isBroadcast()).nonEmpty();
+    }
+  }
+
   @Test
   void bigBlocksGoInOneHopAndTheirFilesAreDropped() throws Exception {
     start("exchange.directPeers=1");
