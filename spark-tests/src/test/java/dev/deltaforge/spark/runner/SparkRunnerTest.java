@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.deltaforge.engine.task.Block;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Task;
@@ -23,9 +24,11 @@ import dev.deltaforge.store.sorted.SegmentFile;
 import dev.deltaforge.store.sorted.SegmentReader;
 import dev.deltaforge.store.sorted.SegmentWriter;
 import java.io.Serializable;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -36,6 +39,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +135,76 @@ class SparkRunnerTest {
       couriers.run(1);
 
       assertThat(couriers.counts().total()).as("some took two hops").isEqualTo(3 * 12);
+    }
+  }
+
+  /** Lane 0 would pass from two hops to one, and be heard twice. Lane 1 would not be heard. */
+  @Test
+  void aRerunBetweenTheTwoHopsKeepsToTheWayOfItsFirstAttempt() throws Exception {
+    start("exchange.driverBytes=0", "exchange.directPeers=1");
+    Path lost = folder.resolve("lost");
+    List<Integer> lanes = List.of(0, 1, 2, 3);
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, lanes.size())) {
+      var senders = lanes.stream().map(lane -> new Fickle(lane, lanes, lost + "")).toList();
+      var readers = lanes.stream().map(Senders::new).toList();
+      workflow.run(new Stage<>(0, "send", List.of(2), senders));
+      workflow.run(new Stage<>(1, "first hop", List.of(3), readers));
+      Files.createFile(lost);
+      ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker())
+          .unregisterAllMapAndMergeOutput(0);
+
+      assertThat(workflow.run(new Stage<>(2, "read", List.of(), readers)))
+          .containsOnly(new ArrayList<>(lanes));
+      assertThat(workflow.counts().retried()).isEqualTo(lanes.size());
+    }
+  }
+
+  /** Sends its lane's number, with padding that suits one hop or with none. A file swaps that. */
+  private record Fickle(int lane, List<Integer> lanes, String swap) implements Task<String> {
+    @Override
+    public String run(TaskContext context) {
+      boolean isPadded = (lane % 2 == 0) == Files.exists(Path.of(swap));
+      byte[] block = new byte[isPadded ? 100_000 : 1];
+      new SplittableRandom(lane).nextBytes(block);
+      block[0] = (byte) lane;
+      lanes.forEach(to -> context.send(2, to, block));
+      return "";
+    }
+  }
+
+  /** Returns the first byte of each block that it got, in ascending order. */
+  private record Senders(int lane) implements Task<ArrayList<Integer>> {
+    @Override
+    public ArrayList<Integer> run(TaskContext context) {
+      ArrayList<Integer> senders = new ArrayList<>();
+      for (Block block : context.inbox()) {
+        byte[] first = new byte[1];
+        block.read(0, first, 0, 1);
+        senders.add((int) first[0]);
+      }
+      senders.sort(null);
+      return senders;
+    }
+  }
+
+  @Test
+  void sparkRunsNoTaskBesidesTheEnginesOwn() {
+    start("exchange.driverBytes=0");
+    try (Couriers couriers = new Couriers(runner, 3, TINY)) {
+      couriers.run(0, 1);
+      couriers.run(1, 2);
+    }
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      var stage = new Stage<>(0, "look", List.of(), List.of(new AttemptsBefore(0)));
+
+      assertThat(workflow.run(stage)).containsExactly(6L);
+    }
+  }
+
+  private record AttemptsBefore(int lane) implements Task<Long> {
+    @Override
+    public Long run(TaskContext context) {
+      return org.apache.spark.TaskContext.get().taskAttemptId();
     }
   }
 

@@ -2,7 +2,6 @@ package dev.deltaforge.spark.exchange;
 
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.rdd.ShuffledRDD;
@@ -29,12 +28,10 @@ public final class Output {
   }
 
   /**
-   * Returns an RDD on which any action runs the tasks.
-   *
-   * @param freeHosts is asked, once they have ended, where a core is likely to be free
+   * Returns an RDD on which any action runs the tasks. It may end with {@link StageEnd.Reached}.
    */
-  public RDD<?> job(Supplier<List<String>> freeHosts) {
-    return shuffle == null ? tasks : new StageEnd(shuffle, freeHosts);
+  public RDD<?> job() {
+    return shuffle == null ? tasks : new StageEnd(shuffle);
   }
 
   RDD<Tuple2<Integer, byte[]>> shuffle() {

@@ -1,8 +1,6 @@
 package dev.deltaforge.spark.exchange;
 
 import java.util.Collections;
-import java.util.List;
-import java.util.function.Supplier;
 import org.apache.spark.Partition;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
@@ -12,23 +10,28 @@ import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.ClassTag;
 
 /**
- * One task that depends on a shuffle, and reads none of it. Spark has no public call that runs only
- * the map side of a shuffle.
+ * Ends a job once the map side of a shuffle has run, for which Spark has no public call.
+ *
+ * <p>Spark plans this RDD's only task when all the map output exists. The planning throws, so the
+ * job ends there and then, and Spark records it as failed. If the task ran, it would do nothing,
+ * but every stage would wait for one more round trip, which no speculative attempt can shorten.
  */
 public final class StageEnd extends RDD<Object> {
-  /** By this name a listener can tell it from the engine's work. */
-  public static final String NAME = "end of stage";
-
   private static final long serialVersionUID = 1;
+
+  /** The cause of the failure of a job that has done all its work. */
+  public static final class Reached extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Reached() {
+      super("This is no failure: the job's map output is complete.", null, false, false);
+    }
+  }
 
   private record Only(int index) implements Partition {}
 
-  private final transient Supplier<List<String>> hosts;
-
-  StageEnd(RDD<?> shuffle, Supplier<List<String>> hosts) {
+  StageEnd(RDD<?> shuffle) {
     super(shuffle.context(), shuffle.dependencies(), ClassTag.Object());
-    this.hosts = hosts;
-    setName(NAME);
   }
 
   @Override
@@ -38,7 +41,7 @@ public final class StageEnd extends RDD<Object> {
 
   @Override
   public Seq<String> getPreferredLocations(Partition partition) {
-    return CollectionConverters.asScala(hosts.get()).toList();
+    throw new Reached();
   }
 
   @Override

@@ -7,7 +7,6 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,11 +78,6 @@ public final class Roster extends SparkListener implements RunnerState {
   /** Returns whether an executor has been introduced, and not removed since. */
   public synchronized boolean isAlive(String executor) {
     return attendance.isIntroduced(executor);
-  }
-
-  /** Returns an executor's host, unless it has left. */
-  public synchronized Optional<String> hostOf(String executor) {
-    return Optional.of(executor).filter(attendance.executors()::contains).map(attendance::hostOf);
   }
 
   /** Notes the room on an executor's disk, unless that executor was given up. */

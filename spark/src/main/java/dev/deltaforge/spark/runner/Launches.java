@@ -2,7 +2,6 @@ package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.task.Machines;
 import dev.deltaforge.engine.task.WorkflowStatus;
-import dev.deltaforge.spark.exchange.StageEnd;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -52,11 +51,9 @@ final class Launches extends SparkListener {
       String name = job.properties().getProperty("spark.job.description");
       for (StageInfo stage : CollectionConverters.asJava(job.stageInfos())) {
         RDDInfo tasks = stage.rddInfos().head();
-        if (!tasks.name().equals(StageEnd.NAME)) {
-          stages.put(
-              stage.stageId(),
-              byRdd.computeIfAbsent(tasks.id(), first -> new Launched(name, new BitSet())));
-        }
+        stages.put(
+            stage.stageId(),
+            byRdd.computeIfAbsent(tasks.id(), first -> new Launched(name, new BitSet())));
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.spark.exchange.StageEnd;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.Serializable;
@@ -77,7 +78,9 @@ final class SparkJob {
       check.run();
     } catch (ExecutionException e) {
       check.run();
-      throw failure(e.getCause());
+      if (!(e.getCause().getCause() instanceof StageEnd.Reached)) {
+        throw failure(e.getCause());
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw failure(e);

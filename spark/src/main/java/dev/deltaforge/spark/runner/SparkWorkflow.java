@@ -133,8 +133,7 @@ final class SparkWorkflow implements Workflow {
       application.hopChoices().open(outcomes.id());
       describeJob(stage.name());
       output = exchange.plan(stage, work(stage, outcomes));
-      running =
-          new SparkJob(application, group, stage.name(), output.job(() -> lastHostOf(outcomes)));
+      running = new SparkJob(application, group, stage.name(), output.job());
     } catch (IllegalStateException e) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
@@ -204,14 +203,6 @@ final class SparkWorkflow implements Workflow {
     spark.setLocalProperty(
         RunnerState.WORKFLOW_MILLIS, "" + Duration.between(opened, Instant.now()).toMillis());
     spark.setLocalProperty(RunnerState.WORKFLOW_IS_LARGE, "" + isLarge);
-  }
-
-  /** The executor that finished last has a free core, and was alive a moment ago. */
-  private <R> List<String> lastHostOf(CollectionAccumulator<Outcome<R>> outcomes) {
-    List<Outcome<R>> all = outcomes.value();
-    return !all.isEmpty() && all.get(all.size() - 1) instanceof Outcome.Done<R> done
-        ? application.roster().hostOf(done.executor()).stream().toList()
-        : List.of();
   }
 
   private <R extends Serializable> StageWork<R> work(

@@ -6,13 +6,8 @@ import java.io.Serializable;
 
 /** What an attempt reports to the driver, if Spark has no reason to try it again. */
 public sealed interface Outcome<R> extends Serializable {
-  /**
-   * The attempt finished.
-   *
-   * @param executor where it ran
-   */
-  record Done<R>(int lane, R result, long blocks, Sent sent, String executor)
-      implements Outcome<R> {}
+  /** The attempt finished. */
+  record Done<R>(int lane, R result, long blocks, Sent sent) implements Outcome<R> {}
 
   /** Every attempt would fail in this way. */
   record Failed<R>(DeltaForgeException failure) implements Outcome<R> {}

@@ -71,12 +71,7 @@ public record StageWork<R extends Serializable>(
       List<Traffic> trays = outbox.finish(routing.driverBytesOfEach(tasks));
       BitSet twoHops = twoHops(task.lane(), trays, site.driver());
       outcomes.add(
-          new Outcome.Done<>(
-              task.lane(),
-              result,
-              outbox.blocks(),
-              new Sent(trays, twoHops),
-              site.driver().executorID()));
+          new Outcome.Done<>(task.lane(), result, outbox.blocks(), new Sent(trays, twoHops)));
       return outbox.parcels(twoHops);
     } catch (DeltaForgeException e) {
       // To kill an attempt, Spark interrupts it, and what it throws then means nothing.
