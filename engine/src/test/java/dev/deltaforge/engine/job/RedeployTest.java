@@ -30,11 +30,16 @@ class RedeployTest {
       public class Mine implements Job {
         record Note(String id, String text) {}
         record Word(String word, long count) {}
-        static String prefix;
+        static String prefix, second, third;
         static long started;
+        static final Set<String> LISTED = new HashSet<>(), CACHE = new HashSet<>();
         public void define(Pipeline job) {
           try { prefix = Files.readString(Path.of(job.parameters().string("file"))); }
           catch (java.io.IOException e) { throw new IllegalStateException(e); }
+          try { Files.createTempFile(Path.of(job.parameters().string("file")).getParent(), "", ".define"); }
+          catch (java.io.IOException e) { throw new IllegalStateException(e); }
+          second = third = prefix;
+          LISTED.add(prefix);
           started = System.nanoTime();
           Rows<Note> notes = job.input(Input.of("notes", Note.class, "id"));
           job.output("words", notes.groupBy(String.class, note -> %s + "-" + note.text())
@@ -125,6 +130,19 @@ class RedeployTest {
   }
 
   @Test
+  void norTheOneThatItDefinedDuringAnEditThatWasUndone() throws Exception {
+    build("prefix");
+    write("mistake");
+    assertThat(prefixOnAnExecutor(Jobs.current(store))).isEqualTo("mistake");
+    write("old");
+
+    JobCode again = deployer().deployTo(store).job();
+
+    assertThat(again.identity()).isEqualTo(store.head().job());
+    assertThat(prefixOnAnExecutor(again)).isEqualTo("old");
+  }
+
+  @Test
   void withoutADeploymentRunsGoOnAndWarn() throws IOException {
     build("prefix");
     assertThat(Drift.warnings(store)).isEmpty();
@@ -175,6 +193,76 @@ class RedeployTest {
     restart();
 
     assertThat(words.tick().warnings()).isEmpty();
+  }
+
+  @Test
+  void severalChangedFieldsCostOneMoreDefine() throws IOException {
+    build("prefix + second + third");
+    write("new");
+    restart();
+    long before = defines();
+
+    assertThat(words.tick().warnings()).hasSize(3);
+    assertThat(words.tick().warnings()).hasSize(3);
+
+    assertThat(defines() - before).as("the new process's, and one copy").isEqualTo(2);
+  }
+
+  @Test
+  void aSetIsWatchedEvenIfItsReaderAddsToAnotherButACacheIsNoReasonToWarn() throws IOException {
+    build("(CACHE.add(note.id()) ? LISTED : LISTED)");
+    restart();
+    long before = defines();
+    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(defines() - before).isEqualTo(1);
+
+    write("new");
+    words.editDeployment(record -> record.put("deployedAtMillis", 1));
+
+    assertThat(words.tick().warnings()).singleElement().asString().contains("Mine.LISTED");
+  }
+
+  /** The full run records the signature of a new copy of the job, but computes with the old one. */
+  @Test
+  void aFullRunWithTheListFromBeforeAnEditDoesNotHideItFromTheNextDeployment() throws IOException {
+    build("(CACHE.add(note.id()) ? LISTED : LISTED)");
+    restart();
+    words.tick();
+    write("new");
+    words.publish(Mode.FULL);
+
+    deployer().deployTo(store);
+    words.run();
+
+    assertThat(words.words()).contains("[{\"word\":\"[new]-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void aLibrarysOwnStateIsNoReasonToWarn() throws IOException {
+    String library =
+        """
+        package org.library;
+        public class Lib {
+          static final java.util.Set<String> SEEN = new java.util.HashSet<>();
+          public static String seen(String text) { SEEN.add(text); return text; }
+        }""";
+    String job =
+        SOURCE
+            .formatted("org.library.Lib.seen(note.id())")
+            .replace("LISTED.add(", "org.library.Lib.seen(");
+    jar = JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Lib.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
+    write("new");
+    restart();
+
+    assertThat(words.tick().warnings()).isEmpty();
+  }
+
+  private long defines() throws IOException {
+    try (var files = Files.list(folder)) {
+      return files.filter(file -> file.toString().endsWith(".define")).count();
+    }
   }
 
   private void build(String prefix) throws IOException {
