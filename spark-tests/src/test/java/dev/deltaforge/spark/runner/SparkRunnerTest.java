@@ -35,6 +35,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,6 +43,8 @@ import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerJobStart;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -256,6 +259,44 @@ class SparkRunnerTest {
 
       assertThat(couriers.counts().retried()).isPositive();
       assertThat(couriers.counts().blocks()).isEqualTo(3 * 20 * 20 * 2);
+    }
+  }
+
+  @Test
+  void theRetryOfATaskThatCallsCostlyMapsGetsItsTurnThoughNoEventArrives() {
+    start();
+    Semaphore events = new Semaphore(0);
+    SparkContext.getOrCreate()
+        .addSparkListener(
+            new SparkListener() {
+              @Override
+              public void onJobStart(SparkListenerJobStart job) {
+                events.acquireUninterruptibly();
+              }
+            });
+    try (Workflow workflow = runner.open(Couriers.NO_JOB, 1)) {
+      try {
+        assertThat(workflow.run(new Stage<>(0, "call", List.of(), List.of(new FailsOnce(0)))))
+            .containsExactly(1);
+      } finally {
+        events.release();
+      }
+    }
+  }
+
+  private record FailsOnce(int lane) implements Task<Integer> {
+    @Override
+    public boolean callsCostlyMaps() {
+      return true;
+    }
+
+    @Override
+    public Integer run(TaskContext context) {
+      int attempt = org.apache.spark.TaskContext.get().attemptNumber();
+      if (attempt == 0) {
+        throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "A passing fault");
+      }
+      return attempt;
     }
   }
 

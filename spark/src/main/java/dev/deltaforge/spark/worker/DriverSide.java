@@ -8,8 +8,6 @@ import java.util.Map;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.scheduler.SparkListener;
-import org.apache.spark.scheduler.SparkListenerTaskEnd;
 
 /** Answers the executors' questions, and keeps what the driver knows of them. */
 public final class DriverSide implements DriverPlugin {
@@ -44,13 +42,6 @@ public final class DriverSide implements DriverPlugin {
     mapAttempts = new MapAttempts(roster::isAlive);
     turns = new Turns(roster::isAlive);
     spark.addSparkListener(roster);
-    spark.addSparkListener(
-        new SparkListener() {
-          @Override
-          public void onTaskEnd(SparkListenerTaskEnd end) {
-            turns.ended(end.taskInfo().taskId());
-          }
-        });
     current = this;
     return Map.of();
   }
@@ -69,6 +60,9 @@ public final class DriverSide implements DriverPlugin {
       return mapAttempts.receive(report);
     } else if (message instanceof Turns.Request request) {
       return turns.grant(request);
+    } else if (message instanceof Turns.Release release) {
+      turns.release(release);
+      return null;
     } else if (message instanceof HopChoices.Proposal proposal) {
       return hopChoices.decide(proposal);
     }

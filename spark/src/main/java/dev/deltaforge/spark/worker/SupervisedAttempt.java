@@ -9,12 +9,14 @@ import dev.deltaforge.spark.worker.MapAttempts.Range;
 import dev.deltaforge.store.error.FailedRecord;
 import dev.deltaforge.store.error.PoisonRecordException;
 import java.io.IOException;
+import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.util.TaskCompletionListener;
 import org.slf4j.LoggerFactory;
 
 /** Runs one attempt under {@link Supervision}. It is the executor's end of {@link MapAttempts}. */
@@ -63,7 +65,7 @@ final class SupervisedAttempt implements Witness {
       succeeded = true;
       return result;
     } finally {
-      end(succeeded);
+      tell(new MapAttempts.Ends(id, succeeded));
     }
   }
 
@@ -94,6 +96,7 @@ final class SupervisedAttempt implements Witness {
   }
 
   private void awaitTurn() {
+    spark.addTaskCompletionListener((TaskCompletionListener) ended -> tell(new Turns.Release(id)));
     boolean stoodBy = false;
     while (!SparkCalls.ask(driver, new Turns.Request(id), Boolean.class)) {
       stoodBy = true;
@@ -132,9 +135,9 @@ final class SupervisedAttempt implements Witness {
     return SparkCalls.ask(driver, report, Briefing.class);
   }
 
-  private void end(boolean succeeded) {
+  private void tell(Serializable end) {
     try {
-      driver.send(new MapAttempts.Ends(id, succeeded));
+      driver.send(end);
     } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(SupervisedAttempt.class).debug("The driver did not hear the end", e);
     }

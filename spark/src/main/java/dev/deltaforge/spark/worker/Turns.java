@@ -14,6 +14,12 @@ final class Turns {
   /** Is answered with whether the attempt may begin. */
   record Request(MapAttempts.Id id) implements Serializable {}
 
+  /**
+   * Says that an attempt has ended. Unlike Spark's event, it is never dropped, and never overtakes
+   * that attempt's request.
+   */
+  record Release(MapAttempts.Id id) implements Serializable {}
+
   private final Predicate<String> isAlive;
   private final Map<MapAttempts.TaskId, MapAttempts.Id> holders = new HashMap<>();
 
@@ -27,8 +33,7 @@ final class Turns {
     return holders.computeIfAbsent(asking.task(), free -> asking).equals(asking);
   }
 
-  /** Notes that Spark has seen an attempt end, in whatever way. */
-  synchronized void ended(long attempt) {
-    holders.values().removeIf(holder -> holder.attempt() == attempt);
+  synchronized void release(Release release) {
+    holders.remove(release.id().task(), release.id());
   }
 }
