@@ -4,9 +4,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +40,7 @@ public final class ExecutorDemand {
 
   // Only the thread that adjusts uses these.
   private int requested = UNKNOWN;
-  private final Set<String> leaving = new HashSet<>();
+  private final List<String> surplus = new ArrayList<>();
 
   /** Borrowed executors are kept until they have been {@code idle} for so long. */
   public ExecutorDemand(Roster roster, Cluster cluster, InstantSource clock, Duration idle) {
@@ -63,22 +61,19 @@ public final class ExecutorDemand {
 
   /** Brings the cluster in line with the demand. One thread calls this, again and again. */
   public void adjust() {
-    List<String> surplus = new ArrayList<>();
     int total;
     synchronized (this) {
       if (mayGiveBack()) {
         wanted = 0;
-        surplus.addAll(roster.borrowed());
-        leaving.retainAll(Set.copyOf(surplus));
-        surplus.removeAll(leaving);
+        surplus.addAll(roster.dismissBorrowed());
       }
       total = Math.max(wanted, roster.executorsToKeep());
     }
     if (!surplus.isEmpty()) {
       LOG.info("Giving back {} executors", surplus.size());
       requested = UNKNOWN;
-      cluster.release(surplus);
-      leaving.addAll(surplus);
+      cluster.release(List.copyOf(surplus));
+      surplus.clear();
     }
     if (total != requested && cluster.request(total)) {
       LOG.info("Asked for {} executors in all", total);

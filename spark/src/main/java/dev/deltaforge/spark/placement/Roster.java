@@ -78,9 +78,15 @@ public final class Roster extends SparkListener implements RunnerState {
     return Math.min(mostExecutors, (cores - 1) / attendance.mostCoresOfOne() + 1);
   }
 
-  /** Returns the executors that are here only for large runs. */
-  public synchronized List<String> borrowed() {
-    return attendance.borrowed();
+  /**
+   * Forgets the executors that are here only for large runs, and returns them for the caller to
+   * end. Spark may tell of that only seconds later, and no work must count on them meanwhile.
+   */
+  synchronized List<String> dismissBorrowed() {
+    List<String> borrowed = attendance.borrowed();
+    borrowed.forEach(this::forget);
+    borrowed.forEach(exclusions::forget);
+    return borrowed;
   }
 
   /** Returns whether this application gives executors back. */
@@ -166,15 +172,8 @@ public final class Roster extends SparkListener implements RunnerState {
 
   @Override
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
-    boolean wasBorrowed = attendance.borrowed().contains(event.executorId());
-    attendance.remove(event.executorId());
-    disks.forget(event.executorId());
-    excludedUntil.remove(event.executorId());
-    if (wasBorrowed && !workInProgress.leavesHomes()) {
-      exclusions.forget(event.executorId());
-    } else {
-      exclusions.lost(event.executorId(), event.reason());
-    }
+    forget(event.executorId());
+    exclusions.lost(event.executorId(), event.reason());
   }
 
   public Exclusions exclusions() {
@@ -285,6 +284,12 @@ public final class Roster extends SparkListener implements RunnerState {
         .mapToObj(lane -> places.executors(lane, lanes))
         .map(ids -> ids.stream().map(attendance::hostOf).toList())
         .toList();
+  }
+
+  private void forget(String executor) {
+    attendance.remove(executor);
+    disks.forget(executor);
+    excludedUntil.remove(executor);
   }
 
   private String locationOf(String executor) {

@@ -1,7 +1,9 @@
 package dev.deltaforge.spark.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.engine.task.Machines.Excluded;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -103,6 +105,38 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
     assertThat(released).hasSize(28).doesNotHaveDuplicates();
   }
 
+  /** YARN reports the end of a container some seconds later, when other work may have begun. */
+  @Test
+  void executorThatWasGivenBackIsNeitherCountedOnNorReportedAsLost() {
+    endsAtOnce = false;
+    beginLargeRun();
+    roster.workInProgress().ended(this);
+    pass(IDLE);
+
+    beginLargeRun();
+    assertThat(roster.capacityHere().coresHere()).isEqualTo(4);
+    end(running.get(0));
+    assertThat(roster.homeNames()).noneMatch(name -> name.endsWith("/container4"));
+    released.forEach(this::end);
+
+    assertThat(roster.exclusions().since(Instant.EPOCH))
+        .extracting(Excluded::host)
+        .containsExactly("host0");
+  }
+
+  @Test
+  void returnThatFailedIsRepeated() {
+    beginLargeRun();
+    roster.workInProgress().ended(this);
+    isReachable = false;
+    assertThatThrownBy(() -> pass(IDLE)).hasMessage("unreachable");
+    isReachable = true;
+
+    pass(Duration.ZERO);
+
+    assertThat(running).hasSize(4);
+  }
+
   @Test
   void requestThatDidNotArriveIsRepeated() {
     isReachable = false;
@@ -149,6 +183,9 @@ class ExecutorDemandTest implements ExecutorDemand.Cluster {
 
   @Override
   public void release(List<String> executors) {
+    if (!isReachable) {
+      throw new IllegalStateException("unreachable");
+    }
     released.addAll(executors);
     if (endsAtOnce) {
       executors.forEach(this::end);
