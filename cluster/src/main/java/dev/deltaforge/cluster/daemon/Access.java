@@ -34,6 +34,9 @@ public final class Access {
     variables.put("DELTAFORGE_SPARK", topology.sparkUrl());
     variables.put("HADOOP_CONF_DIR", conf.toString());
     variables.put("SPARK_CONF_DIR", conf.toString());
+    // These executors run the bundled Spark, so a driver must not take another that the shell
+    // names.
+    variables.put("SPARK_HOME", "");
     variables.putAll(tokens(site));
     if (!topology.isOnLoopback()) {
       variables.put("DELTAFORGE_TOKEN", token(site, "ADMIN"));

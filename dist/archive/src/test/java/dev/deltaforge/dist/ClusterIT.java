@@ -87,6 +87,14 @@ class ClusterIT {
     assertThat(progress[1]).isBetween(applied, applied + 1000);
   }
 
+  /** The driver would otherwise run other classes than this cluster's executors. */
+  @Test
+  @Order(2)
+  void envOverridesTheShellsSparkHome() throws Exception {
+    assertThat(product.run("cluster", "env", cluster).json().required("SPARK_HOME").asText())
+        .isEmpty();
+  }
+
   @Test
   @Order(2)
   void statusCountsTheBlocksThatLackAReplica() throws Exception {
