@@ -85,6 +85,13 @@ final class TeamCluster implements AutoCloseable {
     await(() -> log("namenode").contains("processReport"));
   }
 
+  /** Copies a local file to HDFS. */
+  void put(Product product, Path file, String url) throws Exception {
+    String path = folder + ":" + hadoopConf + ":" + product.lib("hdfs").resolve("*");
+    assertThat(java("put", path, "org.apache.hadoop.fs.FsShell", "-put", file, url).waitFor())
+        .isZero();
+  }
+
   /** Starts a master and two workers of two cores, and returns the master's URL. */
   String startStandalone(Path sparkHome, Path hadoopConf) throws Exception {
     int port = freePort();

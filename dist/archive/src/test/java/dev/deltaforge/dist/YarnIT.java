@@ -104,6 +104,19 @@ class YarnIT {
     assertThat(server.verifiedTables()).isEqualTo(crawl.tables());
   }
 
+  @Test
+  void verifyingABackupSparesTheApplicationOfTheOriginal() throws Exception {
+    useSpark("4.3.0", "spark.deltaforge.homes 1", "spark.deltaforge.executors.max 1");
+    TeamServer server = TeamServer.start(product, team, STORE, "--spark=yarn");
+    server.publish(crawl.build());
+    JsonNode original = applications("RUNNING").get(0).get("id");
+    product.run("backup", STORE, STORE + "-copy").json();
+
+    product.run("verify", STORE + "-copy", "--spark=yarn").json();
+
+    assertThat(applications("RUNNING").findValues("id")).containsExactly(original);
+  }
+
   private Path useSpark(String release, String... settings) throws Exception {
     Path home = TeamCluster.spark(release);
     List<String> all = new ArrayList<>(List.of(settings));

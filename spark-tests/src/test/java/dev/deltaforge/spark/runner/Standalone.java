@@ -42,7 +42,9 @@ final class Standalone implements AutoCloseable {
     for (String entry : classPath().split(File.pathSeparator, -1)) {
       Path jar = Path.of(entry);
       if (entry.endsWith(".jar")
-          && !jar.getFileName().toString().matches("(deltaforge|hash4j|asm-tree).*")) {
+          && !jar.getFileName()
+              .toString()
+              .matches("(deltaforge|hash4j|asm|caffeine|jwarc|dec)-.*")) {
         Files.createSymbolicLink(home.resolve("jars").resolve(jar.getFileName()), jar);
       }
     }

@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.runner;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.spark.cache.CacheSettings;
@@ -12,6 +13,7 @@ import dev.deltaforge.spark.worker.WorkerPlugin;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.StorageProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
@@ -23,11 +25,15 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.ServiceLoader;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
+import org.brotli.dec.BrotliInputStream;
+import org.netpreserve.jwarc.WarcReader;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.analysis.Analyzer;
 
 /**
  * Spark's settings: ours, then the shuffle plug-in's, then those in {@code spark-defaults.conf},
@@ -66,7 +72,7 @@ final class Settings {
 
   /** Returns {@code settings}, completed for an application that works on {@code store}. */
   static SparkConf forApplication(SparkConf settings, String masterUrl, Store store) {
-    SparkConf conf = settings.clone().setAppName("deltaforge-" + store.id());
+    SparkConf conf = settings.clone().setAppName(applicationName(store));
     WorkerPlugin.install(conf, store.storage().location(), store.id(), store.partitions());
     Optional<ShufflePlugin> plugin = shufflePlugin(conf);
     plugin.ifPresent(chosen -> chosen.install(conf));
@@ -116,6 +122,15 @@ final class Settings {
         conf.getDouble("spark.deltaforge.faults.twin", 0));
   }
 
+  /**
+   * A new application ends all others of its name. A backup has the id of its original, and work on
+   * it must not end the application of the original's servers.
+   */
+  private static String applicationName(Store store) {
+    String place = store.id() + store.storage().location();
+    return "deltaforge-" + UUID.nameUUIDFromBytes(place.getBytes(StandardCharsets.UTF_8));
+  }
+
   private static void fillGaps(SparkConf conf, String properties) throws IOException {
     Properties settings = new Properties();
     settings.load(new StringReader(properties));
@@ -146,8 +161,15 @@ final class Settings {
             Settings.class,
             Hashing.class,
             ClassReader.class,
-            ClassNode.class);
-    return Stream.concat(always, plugin.map(Object::getClass).stream())
+            ClassNode.class,
+            Analyzer.class,
+            Caffeine.class,
+            WarcReader.class,
+            BrotliInputStream.class);
+    Stream<Class<?>> storages =
+        ServiceLoader.load(StorageProvider.class).stream().map(ServiceLoader.Provider::type);
+    return Stream.of(always, storages, plugin.map(Object::getClass).stream())
+        .flatMap(types -> types)
         .map(type -> type.getProtectionDomain().getCodeSource().getLocation().toString())
         .distinct()
         .collect(Collectors.joining(","));
