@@ -32,6 +32,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -78,7 +79,20 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    bindLogger();
     System.exit(run(Output.standard(), Output.standardError(), args));
+  }
+
+  /**
+   * Beside a team's Spark, the start script names our logger by these properties. A job's own SLF4J
+   * must not read them too, since that logger is not among its classes.
+   */
+  private static void bindLogger() {
+    if (System.getProperty("slf4j.provider") != null) {
+      var unused = LoggerFactory.getILoggerFactory();
+      System.clearProperty("slf4j.provider");
+      System.clearProperty("slf4j.internal.verbosity");
+    }
   }
 
   /** Runs one command, and returns its exit code. */

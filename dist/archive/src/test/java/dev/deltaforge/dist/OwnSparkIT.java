@@ -8,7 +8,9 @@ import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.dist.Product.Outcome;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -22,7 +24,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.slf4j.Logger;
 
 /** One distribution runs on standalone clusters of several releases, with their own jars. */
 @Tag("long")
@@ -75,6 +79,36 @@ class OwnSparkIT {
       product
           .run("export", store, "--spark", url, "--format=parquet", "--out", store + "-out")
           .json();
+    }
+  }
+
+  /** No Spark has the libraries for this, or our client of HDFS. */
+  @ParameterizedTest
+  @CsvSource({"4.0.5, true", "4.3.0, false"})
+  void executorsParseAWebArchive(String release, boolean hasSparkHome) throws Exception {
+    String name = "archive-" + release;
+    try (TeamCluster team = new TeamCluster(folder.resolve(name))) {
+      String url = team.startStandalone(useSpark(release), hdfs.hadoopConf);
+      use(team);
+      if (!hasSparkHome) {
+        product.environment.put("SPARK_HOME", "");
+      }
+      String store = "hdfs://team/stores/" + name;
+      Crawl.init(product, store);
+      Path archive = Crawl.archiveWithBrotli(folder.resolve(name + ".warc"));
+      String source = store + ".warc";
+      hdfs.put(product, archive, source);
+      Path kept = folder.resolve(name + "-kept");
+
+      product.run("submit", store, source, "--spark", url).json();
+      product.run("run", store, "--spark", url).json();
+      product
+          .run("export", store, "--spark", url, "--format=parquet", "--out", store + "-out")
+          .json();
+
+      product.run("verify", store).json();
+      product.run("export", store, "--input=crawl", "--out", kept).json();
+      assertThat(linesIn(kept)).singleElement().asString().contains(Crawl.BROTLI_TEXT);
     }
   }
 
@@ -174,6 +208,28 @@ class OwnSparkIT {
   }
 
   @Test
+  void jobWithItsOwnSlf4jIsTheSameJobWithTheirSparkAndWithout() throws Exception {
+    useSpark("4.0.5");
+    use(hdfs);
+    Path store = folder.resolve("logging");
+    Path jar = folder.resolve("logging.jar");
+    Path tool = Path.of(System.getProperty("java.home"), "bin", "jar");
+    Product.system(tool, "cf", jar, "-C", "target/test-classes", "dev");
+    Path slf4j = Path.of(Logger.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    product
+        .run("init", store, "--pipeline", LoggingJob.class.getName(), "--jar", jar, "--jar", slf4j)
+        .json();
+    product.run("submit", store, crawl.build()).json();
+    product.run("run", store).json();
+    product.run("submit", store, crawl.changes()).json();
+
+    Outcome refresh = product.run("run", store, "--spark=local[1]", "--mode=incremental");
+
+    assertThat(refresh.json().path("warnings")).isEmpty();
+    assertThat(refresh.err()).doesNotContain("SLF4J(E)", "multiple SLF4J providers");
+  }
+
+  @Test
   void refusesASparkHomeWithoutSpark4() throws Exception {
     product.environment.put("SPARK_HOME", folder.toString());
 
@@ -181,6 +237,16 @@ class OwnSparkIT {
 
     assertThat(refused.exitCode()).isNotZero();
     assertThat(refused.err()).contains("has no Spark 4");
+  }
+
+  private static List<String> linesIn(Path export) throws IOException {
+    List<String> lines = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(export)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".jsonl")).toList()) {
+        lines.addAll(Files.readAllLines(file));
+      }
+    }
+    return lines;
   }
 
   /** Counts the executors of which a worker's log says so. */
