@@ -29,6 +29,9 @@ Ending an application only frees room. A leader that wakes up cannot harm the st
 
 Kubernetes has no adapter. We have no real API server or kubelet to test one against, and would rather say so than ship one that has met only a mock.
 
+An application's name at first came from the store's id alone. An independent review found that a backup has the same id,
+so that `verify COPY --spark yarn` ended the application of the original's server. The name now depends on the store's location too.
+
 ## Holding only what we use
 
 | option | verdict |
@@ -45,10 +48,15 @@ Three things had to change with it.
 - **A large run is cut for the executors that it will ask for,** and starts without them. If they never come, the homes do its tasks in waves.
 - **Background work waits for its executors.** Cut for executors that a full cluster never grants, the tasks of a `verify` would queue on the homes in front of every run.
 
+Executors leave the roster when we give them back, and not when Spark reports their end. On YARN that report came seconds later,
+so a `verify` that began in between was cut for executors that were gone, and then listed them as lost.
+
 The least number of homes is 32 on our own cluster, where the cores are there anyway. On a shared one it is 2.
 
 We expected to hold far fewer core-hours than a rerun every 30 minutes uses. [The arithmetic](../docs/own-cluster.md#holding-only-what-we-use) says that with the default cache of 8 GiB we hold 3.5 times as many,
 because the number of homes follows the size of the state and not the work. It takes caches of 32 GiB to come out ahead.
+We did not make that the default on shared clusters. A container's disk is not ours to assume, and a quarter of the homes would each have four times the state
+behind the same heap and lookup cache, which we have not measured.
 
 ## What left the HDFS client
 
