@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -24,6 +26,7 @@ final class TeamCluster implements AutoCloseable {
   static final String HOST = "127.0.0.1";
 
   private static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
+  private static final Set<Integer> GIVEN_PORTS = ConcurrentHashMap.newKeySet();
 
   /** What {@code HADOOP_CONF_DIR} is to name. */
   final Path hadoopConf;
@@ -227,9 +230,14 @@ final class TeamCluster implements AutoCloseable {
     }
   }
 
+  /** The system may offer a port again until its daemon has bound it, so each is given once. */
   static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
-      return socket.getLocalPort();
+    while (true) {
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName(HOST))) {
+        if (GIVEN_PORTS.add(socket.getLocalPort())) {
+          return socket.getLocalPort();
+        }
+      }
     }
   }
 
