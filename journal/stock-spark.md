@@ -33,11 +33,11 @@ We considered Spark's own exclusion events in place of `RunnerState`, but they c
 
 | we had used | now | the price |
 | --- | --- | --- |
-| `submitMapStage` | an empty task that depends on the shuffle, on the host that finished last | one more task and broadcast for each stage that sends |
+| `submitMapStage` | a last task that depends on the shuffle, and fails to be planned | Spark records the job as failed |
 | reading a range of senders, for two hops | each sender addresses its small pieces to the lane that will pass them on | a call to the driver from each task, in stages of over 48 tasks |
 | the map output tracker, to drop a shuffle early | `cleanShuffleDependencies` | none. A loss after such a drop used to fail the run, and now Spark repeats the earlier stages |
 | changing the locality wait while a large run was open (`Roaming`) | a task names only its host, for which Spark is set not to wait | one speculation threshold for all runs: twice the median |
-| the scheduler's list of live executors and attempts | listener events | they come late, so the retry of a task that killed its executor may wait for them |
+| the scheduler's list of live executors and attempts | listener events, and a message from each attempt that calls costly maps | events come late, so the retry of a task that killed its executor may wait for them |
 | the block manager's folder | a folder of our own in Spark's local directory | without the plug-in, a dead executor's shuffle files stay until the application ends |
 
 **Two hops needed the most thought.** The driver used to choose the way after a stage had ended, which worked because our reader could read any range of senders and partitions.
@@ -52,7 +52,7 @@ Spark's public reader takes one partition from all senders, so the layout must b
 | each task chooses, and the driver holds all its attempts to the first choice (`HopChoices`) | chosen |
 
 To end a stage we also tried a last task that fails to be planned, and so never runs. Side by side with the empty task, on the cluster described below, a tick cost the same processor time
-(2.31 against 2.28 core-seconds) and took 0.73 s against 0.91, once, on a machine with a load of 55. We kept the empty task: the other way rests on behaviour that Spark does not document, and its history would show most jobs as failed.
+(2.31 against 2.28 core-seconds) and took 0.73 s against 0.91, once, on a machine with a load of 55. We kept the empty task at first: the other way rests on behaviour that Spark does not document, and its history shows most jobs as failed. [That changed later](#winning-back-the-tick).
 
 ## What it costs when all is healthy
 
@@ -64,10 +64,30 @@ Core-seconds are those of the servers and executors. A tick is the median of 18,
 | a tick | 0.39; 1.68 | 0.59; 2.19 | 0.60; 2.41 |
 | a full run | 6.0; 23.9 | 6.1; 24.3 | 5.9; 22.2 |
 
-So Spark's own shuffle cost 1.10 times as much in a tick, and no more in a full run. These ticks are nearly all overhead, and the public API adds 0.2 s to them. We did not find out how that divides among the broadcasts,
-the empty tasks and Spark's record of each task, which we used to switch off.
+So Spark's own shuffle cost 1.10 times as much in a tick, and no more in a full run. These ticks are nearly all overhead, and the public API adds 0.2 s to them. The next section wins that back.
 
 In an earlier pair of runs, one after the other, a tick without the plug-in cost 1.19 times as much. Spark makes a Kryo for every task and registers hundreds of classes in it, so the shuffles now have a bare one (`ParcelSerializer`).
+
+## Winning back the tick
+
+An independent review measured where those 0.2 s went. Each variant took turns, tick by tick, with a cluster of `e80d6dd2`: four workers, 50,000 pages and 64 partitions.
+Both clusters were started afresh for each row, and a cell is the median of 30 ticks, after at least 20 others. The machine's load was between 30 and 110, so compare only within a row.
+
+| seconds; core-seconds | the variant | `e80d6dd2` beside it | ratio of the seconds |
+| --- | --- | --- | --- |
+| Spark's broadcast, and an empty task (`25f1321d`) | 1.06; 1.27 | 0.76; 0.90 | 1.40 |
+| the code inside the tasks, and an empty task | 0.76; 1.10 | 0.64; 0.98 | 1.18 |
+| **the code inside the tasks, and no empty task** | 0.70; 0.97 | 0.72; 0.92 | 0.97 |
+| no plug-in, so Spark's shuffle and broadcast, and no empty task | 0.90; 1.33 | 0.67; 0.96 | 1.34 |
+
+**`InlineBroadcasts` is back, in the plug-in.** It needs a private field, and it earns that in two ways. Besides the time above, Spark's source shows that an executor fetches a broadcast from a random holder, by a path
+that takes none of our relays. Under the plug-in's timeouts a missing link would cost 8 s, and a frozen holder up to 120 s, unless a speculative attempt won first. We did not provoke that.
+We found no public way to make executors ask the driver: Spark prefers only holders on the same host or rack, and the driver cannot share a rack with every executor unless they all share one.
+
+**The empty task is gone.** Every sending stage waited for its round trip, and Spark starts no speculative attempt in a stage of one task. If a release of Spark should stop aborting a job whose planning throws,
+the last task would run and do nothing, and `SparkRunnerTest` would say so. We also weighed going on without waiting for the empty task. Its job would then outlive the stage, and a live job's shuffle must not be dropped.
+
+What remains is mostly Spark's record of each task for its web pages, which cannot be switched off in public. It costs the driver about 16 ms a tick, on a thread that no run waits for.
 
 ## Defaults without the plug-in
 
@@ -79,12 +99,12 @@ and with missing and slow links. Every promise held, over 135 versions. `fault-t
 
 ## What was deleted
 
-`HomeRetries`, `InlineBroadcasts` and `Roaming` changed Spark's insides for a gain of seconds at most, and `Rehearsal` ran a second Spark inside each follower. `e80d6dd2` has them all.
+`HomeRetries` and `Roaming` changed Spark's insides for a gain of seconds at most, and `Rehearsal` ran a second Spark inside each follower. `e80d6dd2` has them all.
 We gave up these, knowingly:
 
 - A failed task's retry may run on a cold cache.
 - A new leader takes [about 2 to 3 s longer](new-leader.md) to publish.
-- Each stage's code comes by Spark's broadcast, so an executor may ask a peer that is frozen or out of reach, and the driver calls every executor to remove it. We have not measured that on a large cluster.
+- Without the plug-in, each stage's code comes by Spark's broadcast, so an executor may ask a peer that is frozen or out of reach, and the driver calls every executor to remove it. We have not measured that on a large cluster.
 
 ## Holding the line
 
