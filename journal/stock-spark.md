@@ -87,7 +87,7 @@ We found no public way to make executors ask the driver: Spark prefers only hold
 **The empty task is gone.** Every sending stage waited for its round trip, and Spark starts no speculative attempt in a stage of one task. If a release of Spark should stop aborting a job whose planning throws,
 the last task would run and do nothing, and `SparkRunnerTest` would say so. We also weighed going on without waiting for the empty task. Its job would then outlive the stage, and a live job's shuffle must not be dropped.
 
-What remains is mostly Spark's record of each task for its web pages, which cannot be switched off in public. It costs the driver about 16 ms a tick, on a thread that no run waits for.
+Spark's record of each task for its web pages stays, since no public call switches it off. The driver's listener threads take 26 ms a tick with it, against 10 at `e80d6dd2`.
 
 ## Defaults without the plug-in
 
