@@ -1,11 +1,14 @@
 package dev.deltaforge.engine.ingest.convert;
 
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,9 +22,11 @@ import org.netpreserve.jwarc.WarcRecord;
 /**
  * What one record of a web archive says about the page at its URL.
  *
- * @param text the page's HTML, or the reason why it is unchanged or has failed
+ * @param reason why it is unchanged or has failed
+ * @param html the page, in valid UTF-8
  */
-record Capture(Kind kind, String text) {
+@SuppressWarnings("ArrayRecordComponent") // Captures are never compared.
+record Capture(Kind kind, String reason, byte[] html) {
   enum Kind {
     PAGE,
     GONE,
@@ -36,10 +41,13 @@ record Capture(Kind kind, String text) {
   private static final int LARGEST_PAGE = 64 << 20;
   private static final int LARGEST_RESPONSE = LARGEST_PAGE + (4 << 20);
 
+  /** So much memory is taken on a record's word, before its bytes have come. */
+  private static final int LARGEST_TRUSTED_SIZE = 1 << 20;
+
   /** As in Chromium. Parsed, a header of many short fields takes dozens of times its size. */
   private static final int LARGEST_HEADER = 256 << 10;
 
-  /** JSON takes six bytes for a control character, so a page full of them would fill the heap. */
+  /** A page with more is no text. As JSON, which takes six bytes for each, it would fill a heap. */
   private static final int MOST_CONTROL_CHARACTERS = 1 << 20;
 
   private static final Set<String> HTML = Set.of("text/html", "application/xhtml+xml");
@@ -68,6 +76,10 @@ record Capture(Kind kind, String text) {
     }
   }
 
+  private Capture(Kind kind, String reason) {
+    this(kind, reason, null);
+  }
+
   static Capture failed(String reason) {
     return new Capture(Kind.FAILED, reason);
   }
@@ -84,7 +96,7 @@ record Capture(Kind kind, String text) {
   }
 
   private static Capture ofResponse(WarcRecord record, boolean isRevisit) throws IOException {
-    byte[] block = record.body().stream().readNBytes(LARGEST_RESPONSE + 1);
+    byte[] block = blockOf(record);
     // The response is in memory now, so whatever fails from here on is the web server's fault.
     try {
       Head head = Head.of(block);
@@ -106,14 +118,29 @@ record Capture(Kind kind, String text) {
         return failed("it is too large, truncated or in segments");
       }
       byte[] body = bodyOf(block, head, isCapped(record.headers()));
-      String html = Charsets.decode(body, head.headers().all("Content-Type"), type);
-      return fits(html) ? new Capture(Kind.PAGE, html) : failed("it is too large");
+      byte[] html = Charsets.toUtf8(body, head.headers().all("Content-Type"), type);
+      return fits(html) ? new Capture(Kind.PAGE, "", html) : failed("it is too large");
     } catch (IOException | RuntimeException | StackOverflowError e) {
       // A revisit need not repeat the headers. The JDK's gzip recurses once for each empty member.
       return isRevisit
           ? REVISIT
           : failed(Objects.requireNonNullElse(e.getMessage(), "it is cut short or garbled"));
     }
+  }
+
+  /** Reads one byte more than a response may have, at most. */
+  private static byte[] blockOf(WarcRecord record) throws IOException {
+    long size = record.body().size();
+    if (size < 0 || size > LARGEST_TRUSTED_SIZE) {
+      return record.body().stream().readNBytes(LARGEST_RESPONSE + 1);
+    }
+    ByteBuffer block = ByteBuffer.allocate((int) size);
+    while (block.hasRemaining()) {
+      if (record.body().read(block) < 0) {
+        throw new EOFException();
+      }
+    }
+    return block.array();
   }
 
   /** A timeout (408), a rate limit (429) and a server's error (5xx) say nothing of the page. */
@@ -146,17 +173,35 @@ record Capture(Kind kind, String text) {
   }
 
   private static byte[] bodyOf(byte[] block, Head head, boolean isCapped) throws IOException {
+    ContentEncoding reader = new ContentEncoding(LARGEST_PAGE, isCapped);
+    byte[] body =
+        isRestOf(block, head)
+            ? Arrays.copyOfRange(block, head.end(), block.length)
+            : reader.read(framedBodyOf(block, head, isCapped));
+    List<String> codings = new ArrayList<>(head.headers().all("Content-Encoding"));
+    codings.addAll(head.headers().all("Transfer-Encoding"));
+    return reader.decode(body, codings);
+  }
+
+  /** Returns whether the body is plainly all that follows the header, as it nearly always is. */
+  private static boolean isRestOf(byte[] block, Head head) {
+    int size = block.length - head.end();
+    List<String> stated = head.headers().all("Content-Length");
+    return size > 0
+        && size <= LARGEST_PAGE
+        && head.headers().all("Transfer-Encoding").isEmpty()
+        && (stated.isEmpty() || stated.equals(List.of(Integer.toString(size))));
+  }
+
+  private static InputStream framedBodyOf(byte[] block, Head head, boolean isCapped)
+      throws IOException {
     ReadableByteChannel response = channelOf(block, head.start());
     // Given the record's length, the parser also reads a body that ends with its connection.
     // Without, it trusts Content-Length, and so notices a page that was cut short.
     if (isCapped || !statesAllOfBody(head, block.length - head.end())) {
       response = LengthedBody.create(response, ByteBuffer.allocate(0), block.length - head.start());
     }
-    ContentEncoding reader = new ContentEncoding(LARGEST_PAGE, isCapped);
-    byte[] body = reader.read(HttpResponse.parse(response).body().stream());
-    List<String> codings = new ArrayList<>(head.headers().all("Content-Encoding"));
-    codings.addAll(head.headers().all("Transfer-Encoding"));
-    return reader.decode(body, codings);
+    return HttpResponse.parse(response).body().stream();
   }
 
   /**
@@ -173,14 +218,14 @@ record Capture(Kind kind, String text) {
   }
 
   /** The limit is on the page as UTF-8, which can be three times the size that it was sent in. */
-  private static boolean fits(String html) {
-    long bytes = 0;
-    int controls = 0;
-    for (int i = 0; i < html.length(); i++) {
-      char c = html.charAt(i);
-      bytes += c < 0x80 ? 1 : c < 0x800 || Character.isSurrogate(c) ? 2 : 3;
-      controls += c < ' ' && c != '\n' && c != '\r' && c != '\t' && c != '\f' ? 1 : 0;
+  private static boolean fits(byte[] html) {
+    if (html.length <= MOST_CONTROL_CHARACTERS) {
+      return true;
     }
-    return bytes <= LARGEST_PAGE && controls <= MOST_CONTROL_CHARACTERS;
+    int controls = 0;
+    for (byte b : html) {
+      controls += b >= 0 && b < ' ' && b != '\n' && b != '\r' && b != '\t' && b != '\f' ? 1 : 0;
+    }
+    return html.length <= LARGEST_PAGE && controls <= MOST_CONTROL_CHARACTERS;
   }
 }

@@ -3,8 +3,8 @@ package dev.deltaforge.engine.ingest.convert;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.engine.ingest.json.Utf8;
 import java.nio.charset.Charset;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -28,14 +28,14 @@ final class Charsets {
   private Charsets() {}
 
   /** Takes the response's Content-Type headers, and the media type that they name. */
-  static String decode(byte[] page, List<String> contentTypes, String mediaType) {
+  static byte[] toUtf8(byte[] page, List<String> contentTypes, String mediaType) {
     String head = new String(page, 0, Math.min(page.length, HEAD_BYTES), ISO_8859_1);
     if (head.startsWith("\u00EF\u00BB\u00BF")) {
-      return WebEncoding.UTF_8.decode(page, 3);
+      return WebEncoding.UTF_8.toUtf8(page, 3);
     } else if (head.startsWith("\u00FE\u00FF")) {
-      return WebEncoding.UTF_16BE.decode(page, 2);
+      return WebEncoding.UTF_16BE.toUtf8(page, 2);
     } else if (head.startsWith("\u00FF\u00FE")) {
-      return WebEncoding.UTF_16LE.decode(page, 2);
+      return WebEncoding.UTF_16LE.toUtf8(page, 2);
     }
     return contentTypes.stream()
         .flatMap(value -> MetaScanner.inContentType(value).stream())
@@ -45,7 +45,7 @@ final class Charsets {
         .or(() -> MetaScanner.parse(page))
         .or(() -> MetaScanner.prescan(page, HEAD_BYTES))
         .or(() -> inXmlDeclaration(head))
-        .map(encoding -> encoding.decode(page, 0))
+        .map(encoding -> encoding.toUtf8(page, 0))
         .orElseGet(() -> guess(page, contentTypes + head));
   }
 
@@ -53,12 +53,13 @@ final class Charsets {
    * Browsers guess from the statistics of languages. We take UTF-8 if most of the page is that,
    * then a declaration that is not quite by the standard, and then the standard's usual default.
    */
-  private static String guess(byte[] page, String declarations) {
+  private static byte[] guess(byte[] page, String declarations) {
+    if (Utf8.isValid(page)) {
+      return page;
+    }
     String text = new String(page, UTF_8);
-    if (text.indexOf('\uFFFD') < 0
-        || text.chars().map(c -> c == '\uFFFD' ? -1 : c < 0x80 ? 0 : 1).sum() >= 0
-        || Arrays.equals(text.getBytes(UTF_8), page)) {
-      return text;
+    if (text.chars().map(c -> c == '\uFFFD' ? -1 : c < 0x80 ? 0 : 1).sum() >= 0) {
+      return text.getBytes(UTF_8);
     }
     return ANY_CHARSET
         .matcher(declarations)
@@ -68,7 +69,7 @@ final class Charsets {
         .findFirst()
         .orElse(WebEncoding.WINDOWS_1252)
         .whenNamedInPage()
-        .decode(page, 0);
+        .toUtf8(page, 0);
   }
 
   /** Servers that are written in Java send its names, such as {@code MS949}. */

@@ -5,9 +5,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import dev.deltaforge.engine.ingest.stream.BulkStream;
-import dev.deltaforge.store.error.DeltaForgeException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
 /** JSON Lines that are made as they are read, a record at a time. */
@@ -19,7 +17,7 @@ abstract class Conversion extends BulkStream {
   private JsonGenerator json;
   private ByteBuffer line = ByteBuffer.allocate(0);
 
-  /** Writes the next record as an object, or nothing to skip it. Returns false at the end. */
+  /** Writes the next record as an object. Returns false at the end. */
   abstract boolean convertNext(JsonGenerator out) throws IOException;
 
   @Override
@@ -40,13 +38,8 @@ abstract class Conversion extends BulkStream {
       if (!convertNext(json)) {
         return false;
       }
-    } catch (DeltaForgeException e) {
-      throw e;
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
     } catch (RuntimeException e) {
-      // The libraries meet a corrupt file with exceptions of every kind.
-      throw new IOException("it is corrupt (" + e + ")", e);
+      throw Corruption.of(e);
     }
     json.writeRaw('\n');
     json.flush();

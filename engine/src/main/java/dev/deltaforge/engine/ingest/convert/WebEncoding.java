@@ -2,6 +2,7 @@ package dev.deltaforge.engine.ingest.convert;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.deltaforge.engine.ingest.json.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,6 +11,7 @@ import java.nio.CharBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CoderResult;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -53,8 +55,14 @@ record WebEncoding(String name) {
     };
   }
 
-  /** Decodes the bytes from {@code start} on. Malformed ones become U+FFFD. */
-  String decode(byte[] bytes, int start) {
+  /** Returns the bytes from {@code start} on as valid UTF-8. Malformed ones become U+FFFD. */
+  byte[] toUtf8(byte[] bytes, int start) {
+    return equals(UTF_8) && start == 0 && Utf8.isValid(bytes)
+        ? bytes
+        : decode(bytes, start).getBytes(StandardCharsets.UTF_8);
+  }
+
+  private String decode(byte[] bytes, int start) {
     ByteBuffer in = ByteBuffer.wrap(bytes, start, bytes.length - start);
     return switch (name) {
       // Browsers show nothing of a page in these encodings, which were used to hide scripts.

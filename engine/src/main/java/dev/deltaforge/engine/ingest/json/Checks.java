@@ -44,7 +44,7 @@ public final class Checks<T extends Record> {
    * Returns the fault that a check finds with the line that {@code line} has just read. Throws if
    * the line does not have the input's fields.
    */
-  public Optional<String> problemWith(LineReader line) {
+  public Optional<String> problemWith(RecordReader line) {
     line.writeKey(row.truncate(0));
     boolean whole = input.recordCheck().isPresent() && !line.isDelete();
     if (whole) {

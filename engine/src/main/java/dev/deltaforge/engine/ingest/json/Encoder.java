@@ -21,7 +21,7 @@ interface Encoder {
 
   static Encoder of(Shape shape) {
     if (shape instanceof Shape.Struct struct) {
-      return new ObjectEncoder(struct);
+      return new ObjectEncoder(struct, null);
     }
     if (shape instanceof Shape.Choice choice) {
       return (in, out) -> out.writeLong(choose(in, choice.names()));
@@ -61,8 +61,8 @@ interface Encoder {
       for (boolean more = !in.take(']'); more; more = in.more(']')) {
         out.writeBoolean(true);
         element.encode(in, out);
-        if (out.length() > LineReader.LARGEST_RECORD) {
-          throw LineReader.tooLarge();
+        if (out.length() > RecordReader.LARGEST_RECORD) {
+          throw RecordReader.tooLarge();
         }
       }
       out.writeBoolean(false);

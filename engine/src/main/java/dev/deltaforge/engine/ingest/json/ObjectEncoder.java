@@ -3,6 +3,7 @@ package dev.deltaforge.engine.ingest.json;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Encodes a JSON object as a record. Fields come in any order, unknown ones are ignored, and of a
@@ -11,15 +12,19 @@ import java.util.Arrays;
 final class ObjectEncoder implements Encoder {
   private final Field[] fields;
   private final RowWriter name = new RowWriter();
+  private final byte[] marker;
+  private Flag flag;
 
-  ObjectEncoder(Shape.Struct shape) {
+  /** {@code markerName} names the field that {@link #flag} tells of, and may be null. */
+  ObjectEncoder(Shape.Struct shape, String markerName) {
     fields = shape.fields().stream().map(Field::new).toArray(Field[]::new);
+    marker = markerName == null ? null : encoded(markerName);
   }
 
   @Override
   public void encode(Scanner in, RowWriter out) {
     Encoder.require(in.peek() == '{', "an object");
-    read(in, null);
+    read(in);
     write(0, fields.length, out);
   }
 
@@ -30,26 +35,28 @@ final class ObjectEncoder implements Encoder {
     NOT_A_BOOLEAN
   }
 
-  /** Reads the object that comes next, and returns what its field {@code flag} says. */
-  Flag read(Scanner in, byte[] flag) {
-    for (Field field : fields) {
-      field.forget();
-    }
-    Flag flagged = Flag.FALSE;
+  /** Reads the object that comes next. */
+  void read(Scanner in) {
+    forget();
     in.take('{');
     for (boolean more = !in.take('}'); more; more = in.more('}')) {
       in.name(name.truncate(0));
-      if (flag != null && nameIs(flag)) {
-        flagged =
-            switch (in.peek()) {
-              case 't' -> Flag.TRUE;
-              case 'f', 'n' -> Flag.FALSE;
-              default -> Flag.NOT_A_BOOLEAN;
-            };
-      }
       readValue(in);
     }
-    return flagged;
+  }
+
+  /** Takes an object whose fields are apart already. */
+  void read(List<NamedValue> object) {
+    forget();
+    for (NamedValue field : object) {
+      name.truncate(0).writeString(field.name());
+      readValue(field.open());
+    }
+  }
+
+  /** Returns what the delete marker of the last object said. */
+  Flag flag() {
+    return flag;
   }
 
   /** Appends some of the fields that were read last. */
@@ -60,13 +67,28 @@ final class ObjectEncoder implements Encoder {
   }
 
   /** Returns a name in the form in which names are compared. */
-  static byte[] encoded(String name) {
+  private static byte[] encoded(String name) {
     RowWriter out = new RowWriter();
     out.writeString(name);
     return out.toArray();
   }
 
+  private void forget() {
+    flag = Flag.FALSE;
+    for (Field field : fields) {
+      field.forget();
+    }
+  }
+
   private void readValue(Scanner in) {
+    if (marker != null && nameIs(marker)) {
+      flag =
+          switch (in.peek()) {
+            case 't' -> Flag.TRUE;
+            case 'f', 'n' -> Flag.FALSE;
+            default -> Flag.NOT_A_BOOLEAN;
+          };
+    }
     for (Field field : fields) {
       if (nameIs(field.encodedName)) {
         field.read(in);
@@ -117,8 +139,8 @@ final class ObjectEncoder implements Encoder {
     void write(RowWriter out) {
       if (misfit != null) {
         throw misfit.within(name);
-      } else if (value.length() > LineReader.LARGEST_RECORD - out.length() && present) {
-        throw LineReader.tooLarge();
+      } else if (value.length() > RecordReader.LARGEST_RECORD - out.length() && present) {
+        throw RecordReader.tooLarge();
       } else if (present) {
         out.writeBytes(value.bytes(), 0, value.length());
       } else if (absent != null) {

@@ -8,7 +8,7 @@ import java.util.BitSet;
  * Reads the tokens of one line of JSON. No token may hold a line feed, so the one that ends the
  * line stops every loop, and none needs a check of its own for the end.
  */
-final class Scanner {
+class Scanner {
   static final byte[] TRUE = {'t', 'r', 'u', 'e'};
   static final byte[] FALSE = {'f', 'a', 'l', 's', 'e'};
   static final byte[] NULL = {'n', 'u', 'l', 'l'};

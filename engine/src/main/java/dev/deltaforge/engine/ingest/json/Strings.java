@@ -34,8 +34,8 @@ final class Strings {
       start = out == null ? start : copyUsual(bytes, start, out);
       int at = endOfLiteral(bytes, start);
       if (out != null) {
-        if (at - start > LineReader.LARGEST_RECORD - out.length()) {
-          throw LineReader.tooLarge();
+        if (at - start > RecordReader.LARGEST_RECORD - out.length()) {
+          throw RecordReader.tooLarge();
         }
         out.writeBytes(bytes, start, at);
       }
@@ -53,10 +53,31 @@ final class Strings {
     }
   }
 
+  /** Appends what {@link RowWriter#writeString} would for this text, which is valid UTF-8. */
+  static void copy(byte[] text, RowWriter out) {
+    int start = 0;
+    for (int at = 0; at < text.length; at++) {
+      while (at + Long.BYTES < text.length && !hasByteBelowTwo((long) LONGS.get(text, at))) {
+        at += Long.BYTES;
+      }
+      if (text[at] == 0 || text[at] == 1) {
+        out.writeBytes(text, start, at);
+        writeCodePoint(text[at], out);
+        start = at + 1;
+      }
+    }
+    out.writeBytes(text, start, text.length);
+    out.writeByte(0);
+  }
+
+  private static boolean hasByteBelowTwo(long word) {
+    return ((word - 2 * ONES) & ~word & ONES << 7) != 0;
+  }
+
   /** Copies ASCII and short escapes for as long as {@code out} need not grow, and says how far. */
   private static int copyUsual(byte[] bytes, int from, RowWriter out) {
     byte[] into = out.bytes();
-    int room = Math.min(into.length, LineReader.LARGEST_RECORD) - Long.BYTES;
+    int room = Math.min(into.length, RecordReader.LARGEST_RECORD) - Long.BYTES;
     int length = out.length();
     int at = from;
     while (length < room) {
@@ -101,27 +122,13 @@ final class Strings {
         return at;
       }
       while (bytes[at] < 0) {
-        at += sequenceLength(bytes, at);
+        int length = Utf8.sequenceLength(bytes, at);
+        if (length == 0) {
+          throw new BadLineException("is not valid UTF-8");
+        }
+        at += length;
       }
     }
-  }
-
-  /** Refuses overlong forms, surrogates and what lies beyond U+10FFFF, as RFC 3629 does. */
-  private static int sequenceLength(byte[] bytes, int at) {
-    int lead = bytes[at] & 0xFF;
-    int second = bytes[at + 1] & 0xFF;
-    int length = lead < 0xE0 ? 2 : lead < 0xF0 ? 3 : 4;
-    int lowest = lead == 0xE0 ? 0xA0 : lead == 0xF0 ? 0x90 : 0x80;
-    int highest = lead == 0xED ? 0x9F : lead == 0xF4 ? 0x8F : 0xBF;
-    if (lead < 0xC2
-        || lead > 0xF4
-        || second < lowest
-        || second > highest
-        || (length > 2 && (bytes[at + 2] & 0xC0) != 0x80)
-        || (length > 3 && (bytes[at + 3] & 0xC0) != 0x80)) {
-      throw new BadLineException("is not valid UTF-8");
-    }
-    return length;
   }
 
   private static int unescape(byte[] bytes, int at, RowWriter out) {

@@ -6,6 +6,7 @@ import static dev.deltaforge.engine.ingest.part.Parts.HEADER;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.engine.ingest.json.LineReader;
+import dev.deltaforge.engine.ingest.json.RecordReader;
 import dev.deltaforge.engine.ingest.stream.Chunk;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.sorted.Layout;
@@ -34,7 +35,7 @@ final class PartWriter {
   }
 
   /** Adds the line that {@code line} has just read from {@code chunk}. */
-  void add(LineReader line, Chunk chunk) {
+  void add(RecordReader line, Chunk chunk) {
     Parts.start(row, (int) content.lines());
     line.writeKey(row);
     content = content.then(line.isDelete() ? addDelete() : addUpsert(line, chunk));
@@ -48,7 +49,7 @@ final class PartWriter {
     return new Parsed(parts, content, 0, Gaps.NONE, "");
   }
 
-  private byte[] addUpsert(LineReader line, Chunk chunk) {
+  private byte[] addUpsert(RecordReader line, Chunk chunk) {
     int keyEnd = row.length();
     row.writeFixed(0, FINGERPRINT);
     line.writeRest(row);
@@ -61,16 +62,22 @@ final class PartWriter {
     index.add(row.bytes(), keyEnd + FINGERPRINT, 1);
     rawBytes += row.length() - HEADER;
     if (original != null) {
-      row.truncate(keyEnd + FINGERPRINT).writeLong(chunk.start() + line.start());
-      row.writeLong(line.length());
-      row.writeLong(Parts.checksum(chunk.bytes(), line.start(), line.length()));
-      row.writeByte(Parts.KEEPS_SCALES);
-      if (schemaVersion > 0) {
-        row.writeLong(schemaVersion);
-      }
+      row.truncate(keyEnd + FINGERPRINT);
+      // Only JSON Lines are kept as they came.
+      writePlace((LineReader) line, (Chunk.Lines) chunk);
     }
     bodies.add(row.bytes(), row.length(), 1);
     return fingerprint;
+  }
+
+  private void writePlace(LineReader line, Chunk.Lines chunk) {
+    row.writeLong(chunk.start() + line.start());
+    row.writeLong(line.length());
+    row.writeLong(Parts.checksum(chunk.bytes(), line.start(), line.length()));
+    row.writeByte(Parts.KEEPS_SCALES);
+    if (schemaVersion > 0) {
+      row.writeLong(schemaVersion);
+    }
   }
 
   private byte[] addDelete() {

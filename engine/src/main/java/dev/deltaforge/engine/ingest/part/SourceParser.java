@@ -3,7 +3,7 @@ package dev.deltaforge.engine.ingest.part;
 import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.engine.ingest.json.BadLineException;
 import dev.deltaforge.engine.ingest.json.Checks;
-import dev.deltaforge.engine.ingest.json.LineReader;
+import dev.deltaforge.engine.ingest.json.RecordReader;
 import dev.deltaforge.engine.ingest.source.Source;
 import dev.deltaforge.engine.ingest.source.SourceFormat;
 import dev.deltaforge.engine.ingest.stream.Chunk;
@@ -58,11 +58,9 @@ final class SourceParser {
 
   Parsed parse() {
     List<CompletableFuture<Piece>> pieces = new ArrayList<>();
-    try (Chunker chunker =
-        new Chunker(
-            () ->
-                format.lines(source, batch.recipe.schema(), batch.input.deleteMarker(), this::add),
-            batch.buffers)) {
+    try (Chunker<?> chunker =
+        format.chunks(
+            source, batch.recipe.schema(), batch.input.deleteMarker(), this::add, batch.buffers)) {
       while (chunker.hasNext() && batch.matters(number)) {
         int mib = batch.nextChunkMib();
         source.gather(format.bytesNeededFor((long) mib << 20));
@@ -83,7 +81,7 @@ final class SourceParser {
     gaps = gaps.plus(more);
   }
 
-  private CompletableFuture<Piece> startNext(Chunker chunker, int mib) {
+  private CompletableFuture<Piece> startNext(Chunker<?> chunker, int mib) {
     Chunk chunk = chunker.next(mib);
     batch.count(chunk.length());
     Supplier<Piece> work = () -> parse(chunk);
@@ -93,8 +91,7 @@ final class SourceParser {
 
   private Piece parse(Chunk chunk) {
     boolean good = false;
-    LineReader lines =
-        new LineReader(batch.input, batch.recipe.schema(), chunk.bytes(), chunk.length());
+    RecordReader lines = chunk.reader(batch.input, batch.recipe.schema());
     try (chunk) {
       List<Checks<?>> checks = batch.newChecks();
       PartWriter part = onlyPart.orElseGet(this::newPart);
@@ -119,7 +116,7 @@ final class SourceParser {
     }
   }
 
-  private static Optional<String> problemWith(LineReader line, List<Checks<?>> checks) {
+  private static Optional<String> problemWith(RecordReader line, List<Checks<?>> checks) {
     Optional<String> problem = Optional.empty();
     for (int i = 0; i < checks.size() && problem.isEmpty(); i++) {
       problem = checks.get(i).problemWith(line);

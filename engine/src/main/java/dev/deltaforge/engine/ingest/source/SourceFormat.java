@@ -2,7 +2,11 @@ package dev.deltaforge.engine.ingest.source;
 
 import dev.deltaforge.engine.ingest.convert.Gaps;
 import dev.deltaforge.engine.ingest.convert.ParquetLines;
-import dev.deltaforge.engine.ingest.convert.WarcLines;
+import dev.deltaforge.engine.ingest.convert.WarcPages;
+import dev.deltaforge.engine.ingest.stream.Buffers;
+import dev.deltaforge.engine.ingest.stream.Chunker;
+import dev.deltaforge.engine.ingest.stream.FieldChunker;
+import dev.deltaforge.engine.ingest.stream.LineChunker;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import dev.deltaforge.engine.schema.InputSchema;
 import java.io.IOException;
@@ -45,17 +49,24 @@ public enum SourceFormat {
 
   /** Returns a word that changes whenever the same file would give other lines. */
   public String revision() {
-    return this == WARC ? name() + WarcLines.REVISION : name();
+    return this == WARC ? name() + WarcPages.REVISION : name();
   }
 
-  /** Returns a source as JSON Lines. {@code gaps} hears what a web archive leaves open. */
-  public InputStream lines(
-      Source source, InputSchema schema, String deleteMarker, Consumer<Gaps> gaps)
-      throws IOException {
+  /** Returns a source's records. {@code gaps} hears what a web archive leaves open. */
+  public Chunker<?> chunks(
+      Source source,
+      InputSchema schema,
+      String deleteMarker,
+      Consumer<Gaps> gaps,
+      Buffers buffers) {
     return switch (this) {
-      case JSON_LINES -> jsonLines(source);
-      case WARC -> new WarcLines(source.unpack(), deleteMarker, gaps);
-      case PARQUET -> new ParquetLines(source.unpackToSeek(), columns(schema, deleteMarker));
+      case JSON_LINES -> new LineChunker(() -> jsonLines(source), buffers);
+      case WARC ->
+          new FieldChunker(() -> new WarcPages(source.unpack(), deleteMarker, gaps), buffers);
+      case PARQUET ->
+          new LineChunker(
+              () -> new ParquetLines(source.unpackToSeek(), columns(schema, deleteMarker)),
+              buffers);
     };
   }
 

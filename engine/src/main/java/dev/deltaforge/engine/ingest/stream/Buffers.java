@@ -16,7 +16,7 @@ public final class Buffers {
   private static final int HEADER = 64;
 
   /** What a borrower takes besides its array, to encode and compress it. */
-  private static final int OVERHEAD_MIB = 1;
+  static final int OVERHEAD_MIB = 1;
 
   private final int budgetMib;
   private final Quota freeMib;
@@ -32,8 +32,7 @@ public final class Buffers {
 
   /** Waits for an array of very nearly {@code mib} MiB. */
   Loan borrow(int mib) {
-    int cost = Math.min(mib + OVERHEAD_MIB, budgetMib);
-    freeMib.take(cost);
+    int cost = take(mib);
     int size = (mib << 20) - HEADER;
     // An array is made only when none is idle, so idle and lent ones together fit the budget.
     byte[] bytes;
@@ -43,7 +42,20 @@ public final class Buffers {
     return new Loan(bytes == null ? new byte[size] : bytes, cost);
   }
 
-  /** An array on loan. It may pass from one thread to another. */
+  /** Waits for as much of the budget as {@link #borrow} does, for arrays of the caller's own. */
+  Loan reserve(int mib) {
+    int cost = take(mib);
+    idle.poll();
+    return new Loan(null, cost);
+  }
+
+  private int take(int mib) {
+    int cost = Math.min(mib + OVERHEAD_MIB, budgetMib);
+    freeMib.take(cost);
+    return cost;
+  }
+
+  /** An array on loan, or only room for one. It may pass from one thread to another. */
   final class Loan implements AutoCloseable {
     byte[] bytes;
     private final int cost;
@@ -55,18 +67,23 @@ public final class Buffers {
     }
 
     void grow(int size) {
+      outgrow();
+      bytes = Arrays.copyOf(bytes, size);
+    }
+
+    /** Waits for the turn to hold more than was borrowed. */
+    void outgrow() {
       if (!grown) {
         giant.take(1);
         grown = true;
       }
-      bytes = Arrays.copyOf(bytes, size);
     }
 
     @Override
     public void close() {
       if (grown) {
         giant.giveBack(1);
-      } else {
+      } else if (bytes != null) {
         idle.add(bytes);
       }
       bytes = null;

@@ -1,27 +1,26 @@
 package dev.deltaforge.engine.ingest.stream;
 
-/** Whole lines, each with its line feed, in a borrowed array that closing gives back. */
-public final class Chunk implements AutoCloseable {
-  private final Buffers.Loan loan;
-  private final long start;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.ingest.json.FieldReader;
+import dev.deltaforge.engine.ingest.json.LineReader;
+import dev.deltaforge.engine.ingest.json.NamedValue;
+import dev.deltaforge.engine.ingest.json.RecordReader;
+import dev.deltaforge.engine.schema.InputSchema;
+import java.util.List;
+
+/** Whole records, in borrowed memory that closing gives back. */
+public abstract sealed class Chunk implements AutoCloseable {
+  final Buffers.Loan loan;
   private final int length;
 
-  Chunk(Buffers.Loan loan, long start, int length) {
+  private Chunk(Buffers.Loan loan, int length) {
     this.loan = loan;
-    this.start = start;
     this.length = length;
   }
 
-  /** Returns the array, which is padded after the lines as their reader requires. */
-  public byte[] bytes() {
-    return loan.bytes;
-  }
+  public abstract RecordReader reader(Input<?> input, InputSchema schema);
 
-  /** Returns how many bytes of its stream came before it. */
-  public long start() {
-    return start;
-  }
-
+  /** Returns how many bytes it holds. */
   public int length() {
     return length;
   }
@@ -29,5 +28,45 @@ public final class Chunk implements AutoCloseable {
   @Override
   public void close() {
     loan.close();
+  }
+
+  /** JSON Lines, each with its line feed. */
+  public static final class Lines extends Chunk {
+    private final long start;
+
+    Lines(Buffers.Loan loan, long start, int length) {
+      super(loan, length);
+      this.start = start;
+    }
+
+    @Override
+    public RecordReader reader(Input<?> input, InputSchema schema) {
+      return new LineReader(input, schema, bytes(), length());
+    }
+
+    /** Returns the array, which is padded after the lines as their reader requires. */
+    public byte[] bytes() {
+      return loan.bytes;
+    }
+
+    /** Returns how many bytes of its stream came before it. */
+    public long start() {
+      return start;
+    }
+  }
+
+  /** Records that are split into fields. */
+  static final class Fields extends Chunk {
+    private final List<List<NamedValue>> records;
+
+    Fields(Buffers.Loan loan, List<List<NamedValue>> records, int length) {
+      super(loan, length);
+      this.records = records;
+    }
+
+    @Override
+    public RecordReader reader(Input<?> input, InputSchema schema) {
+      return new FieldReader(input, schema, records);
+    }
   }
 }

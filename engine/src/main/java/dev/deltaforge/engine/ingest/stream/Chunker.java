@@ -1,35 +1,24 @@
 package dev.deltaforge.engine.ingest.stream;
 
-import dev.deltaforge.engine.ingest.json.LineReader;
+import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Arrays;
 
-/** Cuts a stream into chunks of whole lines. Between chunks it holds only a few kilobytes. */
-public final class Chunker implements AutoCloseable {
-
-  /** Room for 65 MiB of text in which every byte is escaped as six. */
-  private static final int LONGEST_LINE = 400 << 20;
-
-  private static final int BULK_READ = 256 << 10;
-  private static final int TAIL_READ = 16 << 10;
-
-  /** Opens the stream. */
+/** Cuts a source into chunks of whole records, which other threads can then encode. */
+public abstract sealed class Chunker<S extends Closeable> implements Closeable
+    permits LineChunker, FieldChunker {
+  /** Opens the source. */
   @FunctionalInterface
-  public interface Opener {
-    InputStream open() throws IOException;
+  public interface Opener<S> {
+    S open() throws IOException;
   }
 
-  private final Opener opener;
-  private final Buffers buffers;
-  private InputStream in;
-  private byte[] carried = {};
-  private long position;
-  private int length;
-  private boolean ended;
+  final Buffers buffers;
+  boolean ended;
+  private final Opener<S> opener;
+  private S source;
   private IOException failure;
 
-  public Chunker(Opener opener, Buffers buffers) {
+  Chunker(Opener<S> opener, Buffers buffers) {
     this.opener = opener;
     this.buffers = buffers;
   }
@@ -38,82 +27,32 @@ public final class Chunker implements AutoCloseable {
     return !ended;
   }
 
-  /** Throws if the stream ended too soon. The chunks hold all the whole lines up to there. */
+  /** Returns the next records, of which there may be none, in about {@code mib} MiB. */
+  public abstract Chunk next(int mib);
+
+  /** Throws if the source ended too soon. The chunks hold all the whole records up to there. */
   public void checkEnd() throws IOException {
     if (failure != null) {
       throw failure;
     }
   }
 
-  /** Returns the next lines, of which there may be none, in an array of about {@code mib} MiB. */
-  public Chunk next(int mib) {
-    Buffers.Loan loan = buffers.borrow(mib);
-    try {
-      System.arraycopy(carried, 0, loan.bytes, 0, carried.length);
-      length = carried.length;
-      Chunk chunk = new Chunk(loan, position, fill(loan));
-      position += chunk.length();
-      return chunk;
-    } catch (RuntimeException | Error e) {
-      loan.close();
-      throw e;
-    }
-  }
-
   @Override
   public void close() throws IOException {
-    if (in != null) {
-      in.close();
+    if (source != null) {
+      source.close();
     }
   }
 
-  /** Fills three quarters of the array, goes on to the end of a line, and returns where that is. */
-  private int fill(Buffers.Loan loan) {
-    try {
-      if (in == null) {
-        in = opener.open();
-      }
-      for (int bulk = loan.bytes.length / 4 * 3; length < bulk && !ended; ) {
-        read(loan, Math.min(BULK_READ, bulk - length));
-      }
-      while (!ended) {
-        int from = length;
-        read(loan, TAIL_READ);
-        int end = endOfLastLine(loan.bytes, from);
-        if (end > from) {
-          carried = Arrays.copyOfRange(loan.bytes, end, length);
-          return end;
-        }
-      }
-      if (length > 0 && loan.bytes[length - 1] != '\n') {
-        loan.bytes[length++] = '\n';
-      }
-      return length;
-    } catch (IOException e) {
-      failure = e;
-      ended = true;
-      return endOfLastLine(loan.bytes, 0);
+  S source() throws IOException {
+    if (source == null) {
+      source = opener.open();
     }
+    return source;
   }
 
-  private void read(Buffers.Loan loan, int most) throws IOException {
-    if (length + most + 1 + LineReader.PADDING > loan.bytes.length) {
-      if (loan.bytes.length == LONGEST_LINE) {
-        throw new IOException("it is longer than " + (LONGEST_LINE >> 20) + " MiB");
-      }
-      // Few and uneven steps, as the old array and the new must fit the heap together.
-      loan.grow(length < 1 << 24 ? 20 << 20 : length < 1 << 26 ? 100 << 20 : LONGEST_LINE);
-    }
-    int count = in.read(loan.bytes, length, most);
-    ended = count < 0;
-    length += Math.max(0, count);
-  }
-
-  private int endOfLastLine(byte[] bytes, int from) {
-    int end = length;
-    while (end > from && bytes[end - 1] != '\n') {
-      end--;
-    }
-    return end;
+  void endWith(IOException cause) {
+    failure = cause;
+    ended = true;
   }
 }

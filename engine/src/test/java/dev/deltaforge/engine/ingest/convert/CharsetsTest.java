@@ -61,7 +61,7 @@ class CharsetsTest {
 
     assertThat(table.stringPropertyNames())
         .isNotEmpty()
-        .allSatisfy(name -> assertThat(new WebEncoding(name).decode(noise, 0)).isNotEmpty());
+        .allSatisfy(name -> assertThat(new WebEncoding(name).toUtf8(noise, 0)).isNotEmpty());
   }
 
   @ParameterizedTest
@@ -167,6 +167,6 @@ class CharsetsTest {
   }
 
   private static String decode(byte[] page, String contentType) {
-    return Charsets.decode(page, List.of(contentType), contentType);
+    return new String(Charsets.toUtf8(page, List.of(contentType), contentType), UTF_8);
   }
 }

@@ -2,7 +2,8 @@ package dev.deltaforge.engine.ingest.convert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
+import dev.deltaforge.engine.ingest.json.NamedValue;
+import dev.deltaforge.engine.ingest.stream.FieldChunker;
 import dev.deltaforge.engine.ingest.stream.Packing;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,7 +18,7 @@ import org.netpreserve.jwarc.WarcRecord;
  * html}, and one of a page that is gone becomes a delete. All else is skipped. Damage to the
  * archive itself fails.
  */
-public final class WarcLines extends Conversion {
+public final class WarcPages implements FieldChunker.Records {
   /** Raise it when a file gives other lines than before, so that snapshots parse it anew. */
   public static final int REVISION = 3;
 
@@ -29,24 +30,27 @@ public final class WarcLines extends Conversion {
   private WarcReader archive;
 
   /** Takes over {@code in}. {@code gaps} hears of each skipped record whose page may exist. */
-  public WarcLines(InputStream in, String deleteMarker, Consumer<Gaps> gaps) {
+  public WarcPages(InputStream in, String deleteMarker, Consumer<Gaps> gaps) {
     this.in = in;
     this.deleteMarker = deleteMarker;
     this.gaps = gaps;
   }
 
   @Override
-  boolean convertNext(JsonGenerator out) throws IOException {
-    WarcRecord record = archive == null ? first() : archive.next().orElse(null);
-    if (record == null) {
-      return false;
+  public List<NamedValue> next() throws IOException {
+    try {
+      WarcRecord record = archive == null ? first() : archive.next().orElse(null);
+      if (record == null) {
+        return null;
+      }
+      List<String> urls = urlsIn(record, "WARC-Target-URI");
+      boolean isOnWeb = !urls.isEmpty() && urls.get(0).regionMatches(true, 0, "http", 0, 4);
+      List<NamedValue> fields = isOnWeb ? fieldsOf(record, urls) : List.of();
+      record.body().consume();
+      return fields;
+    } catch (RuntimeException e) {
+      throw Corruption.of(e);
     }
-    List<String> urls = urlsIn(record, "WARC-Target-URI");
-    if (!urls.isEmpty() && urls.get(0).regionMatches(true, 0, "http", 0, 4)) {
-      convert(record, urls, out);
-    }
-    record.body().consume();
-    return true;
   }
 
   @Override
@@ -67,15 +71,20 @@ public final class WarcLines extends Conversion {
     return archive.next().orElseThrow(() -> new IOException("it has no records"));
   }
 
-  private void convert(WarcRecord record, List<String> urls, JsonGenerator out) throws IOException {
+  private List<NamedValue> fieldsOf(WarcRecord record, List<String> urls) throws IOException {
     String url = urls.get(0);
+    NamedValue key = NamedValue.ofText("url", url.getBytes(UTF_8));
     Capture capture = Capture.of(record);
-    if (capture.kind() != Capture.Kind.NO_PAGE
-        && (urls.size() > 1 || url.getBytes(UTF_8).length > LONGEST_URL)) {
+    if (capture.kind() != Capture.Kind.NO_PAGE && (urls.size() > 1 || key.size() > LONGEST_URL)) {
       capture = Capture.failed("its URL is too long, or it has several");
     }
     switch (capture.kind()) {
-      case PAGE, GONE -> write(url, capture, out);
+      case PAGE -> {
+        return List.of(key, NamedValue.ofText("html", capture.html()));
+      }
+      case GONE -> {
+        return List.of(key, NamedValue.ofTrue(deleteMarker));
+      }
       case UNCHANGED -> {
         boolean ofOtherUrl = !urls.containsAll(urlsIn(record, "WARC-Refers-To-Target-URI"));
         gaps.accept(Gaps.ofUnchanged(describe(url, capture), ofOtherUrl ? 1 : 0));
@@ -83,19 +92,7 @@ public final class WarcLines extends Conversion {
       case FAILED -> gaps.accept(Gaps.ofFailed(describe(url, capture)));
       case NO_PAGE -> {}
     }
-  }
-
-  private void write(String url, Capture capture, JsonGenerator out) throws IOException {
-    out.writeStartObject();
-    out.writeStringField("url", url);
-    if (capture.kind() == Capture.Kind.PAGE) {
-      byte[] html = capture.text().getBytes(UTF_8);
-      out.writeFieldName("html");
-      out.writeUTF8String(html, 0, html.length);
-    } else {
-      out.writeBooleanField(deleteMarker, true);
-    }
-    out.writeEndObject();
+    return List.of();
   }
 
   /** Some writers of WARC 1.0 put a URL in angle brackets. */
@@ -108,6 +105,6 @@ public final class WarcLines extends Conversion {
   }
 
   private static String describe(String url, Capture capture) {
-    return "%.200s (%.100s)".formatted(url, capture.text());
+    return "%.200s (%.100s)".formatted(url, capture.reason());
   }
 }

@@ -1,0 +1,57 @@
+package dev.deltaforge.engine.ingest.stream;
+
+import dev.deltaforge.engine.ingest.json.NamedValue;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Gathers the records of a format whose reader finds their fields itself. */
+public final class FieldChunker extends Chunker<FieldChunker.Records> {
+  /** About what a field's objects take in memory, and a record's. */
+  private static final int OVERHEAD = 48;
+
+  /** The reader of a format. */
+  public interface Records extends Closeable {
+    /** Returns the next record's fields, none if it is skipped, or null at the end. */
+    List<NamedValue> next() throws IOException;
+  }
+
+  public FieldChunker(Opener<Records> opener, Buffers buffers) {
+    super(opener, buffers);
+  }
+
+  @Override
+  public Chunk next(int mib) {
+    Buffers.Loan loan = buffers.reserve(mib);
+    List<List<NamedValue>> records = new ArrayList<>();
+    int length = 0;
+    try {
+      while (length < (mib << 20) / 4 * 3 && !ended) {
+        length += readInto(records);
+      }
+      if (length > (mib + Buffers.OVERHEAD_MIB) << 20) {
+        loan.outgrow();
+      }
+      return new Chunk.Fields(loan, records, length);
+    } catch (RuntimeException | Error e) {
+      loan.close();
+      throw e;
+    }
+  }
+
+  /** Returns the size of the record that it added. */
+  private int readInto(List<List<NamedValue>> records) {
+    try {
+      List<NamedValue> record = source().next();
+      if (record != null) {
+        records.add(record);
+        return OVERHEAD + record.stream().mapToInt(field -> OVERHEAD + field.size()).sum();
+      }
+      ended = true;
+    } catch (IOException e) {
+      endWith(e);
+    }
+    return 0;
+  }
+}
