@@ -59,6 +59,20 @@ class RunsTest extends ServerCase {
     assertThat(elsewhere.awaitAfter(0).inputVersion()).isEqualTo(1);
   }
 
+  /** A leader that slept through each would take 20 minutes. The log moves to a new folder too. */
+  @Test
+  void idleLeaderHearsOfEveryBatchAcceptedElsewhere() {
+    Client elsewhere = Rig.client(rig.start());
+    rig.schedule = Schedule.NOW;
+    rig.start();
+
+    for (int batch = 1; batch <= 40; batch++) {
+      submit(elsewhere, "1", "word" + batch);
+
+      assertThat(elsewhere.awaitAfter(batch - 1).inputVersion()).isEqualTo(batch);
+    }
+  }
+
   @Test
   void failedRunIsShownAndTriedAgain() throws Exception {
     rig.schedule = Schedule.parse("50ms");

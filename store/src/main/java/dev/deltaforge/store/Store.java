@@ -2,6 +2,7 @@ package dev.deltaforge.store;
 
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.ledger.Charter;
 import dev.deltaforge.store.ledger.Ledger;
 import dev.deltaforge.store.ledger.Receipt;
@@ -84,6 +85,11 @@ public final class Store implements AutoCloseable {
   /** As {@link #deployment}, but cheap enough to poll, and so during a failover it may lag. */
   public Optional<byte[]> peekDeployment() {
     return ledger.deployment().peek().jobBytes();
+  }
+
+  /** Calls {@code listener} when {@link #peekDeployment} may have changed, while it is live. */
+  public Watch watchDeployment(Runnable listener) {
+    return Ledger.watchDeployment(storage(), listener);
   }
 
   /** Replaces the description of the current job. */
@@ -179,6 +185,11 @@ public final class Store implements AutoCloseable {
   /** As {@link #accepted}, but cheap enough to poll, and so during a failover it may lag. */
   public long peekAccepted() {
     return ledger.batches().peek().accepted();
+  }
+
+  /** Calls {@code listener} when {@link #peekAccepted} may have changed, while it is live. */
+  public Watch watchBatches(Runnable listener) {
+    return Ledger.watchBatches(storage(), listener);
   }
 
   /** Returns the confirmed input version that the batch with this id made, if there is one. */

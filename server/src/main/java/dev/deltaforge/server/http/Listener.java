@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.UriCompliance;
 import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.LowResourceMonitor;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -88,6 +89,8 @@ public final class Listener implements AutoCloseable {
     config.jetty.addConnector(this::connector);
     config.jetty.modifyServer(
         server -> {
+          // Javalin adds this, which wakes every second and has nothing to check.
+          server.getBeans(LowResourceMonitor.class).forEach(server::removeBean);
           server.setErrorHandler(Problems::answer);
           server.setHandler(new GracefulHandler());
           server.setStopTimeout(GRACE.toMillis());

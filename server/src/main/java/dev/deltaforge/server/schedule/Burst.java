@@ -68,6 +68,11 @@ final class Burst {
         || hasPassed(LONGEST_WAIT, first, now);
   }
 
+  /** Returns whether only news can change what {@link #isOver} says, and time cannot. */
+  boolean isIdle() {
+    return waiting == 0 && underWay == stalled;
+  }
+
   Duration nextLook(Duration usual) {
     Duration soon = pause().dividedBy(4);
     return waiting > 0 && !soon.isZero() && soon.compareTo(usual) < 0 ? soon : usual;

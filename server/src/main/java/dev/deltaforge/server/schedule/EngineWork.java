@@ -23,6 +23,7 @@ import dev.deltaforge.store.Retention;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
+import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.model.Version;
 import java.time.Duration;
 import java.time.Instant;
@@ -86,15 +87,27 @@ public final class EngineWork implements Work {
   }
 
   @Override
+  public Watch watchBatches(Runnable listener) {
+    return store.watchBatches(listener);
+  }
+
+  @Override
+  public boolean seemsToBuild() {
+    return deployments.seemsToBuild();
+  }
+
+  @Override
+  public Watch watchDeployment(Runnable listener) {
+    return store.watchDeployment(listener);
+  }
+
+  @Override
   public JsonNode carryOut(Order order, Progress progress) {
     return WIRE.tree(resultOf(order, progress));
   }
 
   @Override
   public boolean rebuild(Progress progress) {
-    if (!deployments.seemsToBuild()) {
-      return false;
-    }
     Instant started = Instant.now();
     Optional<RunReport> report = connected().rebuilds().buildInBackground(progress);
     report.ifPresent(it -> announce(it, started));

@@ -10,6 +10,7 @@ import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.FailedRecord;
 import dev.deltaforge.store.error.RecordAtFault;
+import dev.deltaforge.store.io.Watch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -100,12 +101,13 @@ public final class Scheduler implements Leader {
 
   /** However this ends, the server resigns, since nobody else starts a run while it leads. */
   private void lead() {
-    try {
+    try (Watch batches =
+        schedule.equals(Schedule.NOW) ? work.watchBatches(news::ring) : Watch.NONE) {
       connect();
-      while (!threads.isShutdown()) {
-        long heard = news.rings();
+      for (long heard = news.rings(); !threads.isShutdown(); heard = news.rings()) {
         if (!runNext()) {
-          news.await(heard, timetable.nextLook(Instant.now(), council.pollInterval()));
+          news.await(
+              heard, timetable.nextLook(Instant.now(), council.pollInterval(), batches.isLive()));
         }
       }
     } catch (InterruptedException e) {

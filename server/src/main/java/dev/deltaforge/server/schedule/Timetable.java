@@ -18,8 +18,8 @@ final class Timetable {
   /** The schedule "now" has no period, and a failure may be mended without a batch: by a deploy. */
   private static final Duration LONGEST_HOLD = Duration.ofMinutes(10);
 
-  /** The clock may be set forward meanwhile, or the server's term may end. */
-  private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
+  /** The clock may be set forward meanwhile. It also bounds the harm of news that got lost. */
+  static final Duration LONGEST_SLEEP = Duration.ofSeconds(30);
 
   private final Schedule schedule;
   private final IntSupplier uploads;
@@ -75,10 +75,10 @@ final class Timetable {
 
   /**
    * Returns how long to wait before asking again. That is {@code usual} if a batch can make a run
-   * due, since another process may accept one without telling this one.
+   * due, unless the caller {@code hearsOfBatches} that other processes accept, and none is waiting.
    */
-  Duration nextLook(Instant now, Duration usual) {
-    if (schedule.equals(Schedule.NOW) || retry != null) {
+  Duration nextLook(Instant now, Duration usual, boolean hearsOfBatches) {
+    if (retry != null || (schedule.equals(Schedule.NOW) && !(hearsOfBatches && burst.isIdle()))) {
       return burst.nextLook(usual);
     }
     return nextTick.isBefore(now.plus(LONGEST_SLEEP))

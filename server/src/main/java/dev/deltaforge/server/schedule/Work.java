@@ -3,6 +3,7 @@ package dev.deltaforge.server.schedule;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.server.election.Order;
+import dev.deltaforge.store.io.Watch;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -16,12 +17,21 @@ public interface Work extends AutoCloseable {
   /** Returns how many batches seem to be waiting. Cheap enough to ask many times a second. */
   long seemsPending();
 
+  /** Calls {@code listener} when any process may have accepted a batch, while it is live. */
+  Watch watchBatches(Runnable listener);
+
+  /** Returns whether a deployment seems to wait for its build. Cheap. */
+  boolean seemsToBuild();
+
+  /** Calls {@code listener} when any process may have deployed a job, while it is live. */
+  Watch watchDeployment(Runnable listener);
+
   /** Carries out an order, and tells {@code progress} how a run or a verification gets on. */
   JsonNode carryOut(Order order, Progress progress);
 
   /**
    * Builds a newly deployed job beside the runs, if there is one, and returns whether that
-   * published a version. Cheap if there is none.
+   * published a version.
    */
   boolean rebuild(Progress progress);
 

@@ -9,17 +9,26 @@ import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.Progress;
 import dev.deltaforge.server.election.Order;
 import dev.deltaforge.server.election.SoleCouncil;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.DiskFullException;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Watch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The time limit only turns a hang into a failure. */
 @Timeout(60)
@@ -51,6 +60,27 @@ class SchedulerTest {
     }
   }
 
+  /** A leader that slept through each would take half an hour. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void idleLeaderHearsOfEveryDeploymentByAnotherProcess(@TempDir Path folder) throws Exception {
+    try (Store other = Store.create(new LocalStorage(folder), 1);
+        Store own = Store.open(new LocalStorage(folder))) {
+      cluster.store = own;
+      try (Scheduler unused = lead()) {
+        for (byte job = 0; job < 70; job++) {
+          other.deploy(new byte[] {job});
+
+          byte seen;
+          do {
+            seen = cluster.seen.take();
+          } while (seen < job);
+          assertThat(seen).isEqualTo(job);
+        }
+      }
+    }
+  }
+
   private Scheduler lead() {
     return new Scheduler(cluster, Schedule.OFF, new SoleCouncil(), new Bell());
   }
@@ -66,6 +96,8 @@ class SchedulerTest {
   /** Fails at all that needs a runner, for as long as it has trouble. */
   private static final class Cluster implements Work {
     final CompletableFuture<Void> cleaned = new CompletableFuture<>();
+    final BlockingQueue<Byte> seen = new LinkedBlockingQueue<>();
+    volatile Store store;
     volatile Exception trouble;
 
     @Override
@@ -77,6 +109,22 @@ class SchedulerTest {
     @Override
     public long seemsPending() {
       return 0;
+    }
+
+    @Override
+    public Watch watchBatches(Runnable listener) {
+      return Watch.NONE;
+    }
+
+    @Override
+    public boolean seemsToBuild() {
+      Optional.ofNullable(store).flatMap(Store::peekDeployment).ifPresent(job -> seen.add(job[0]));
+      return false;
+    }
+
+    @Override
+    public Watch watchDeployment(Runnable listener) {
+      return store == null ? Watch.NONE : store.watchDeployment(listener);
     }
 
     @Override

@@ -23,12 +23,30 @@ class TimetableTest {
     Duration poll = Duration.ofMillis(20);
     var periodic = new Timetable(Schedule.parse("1m"), EPOCH);
 
-    assertThat(new Timetable(Schedule.NOW, EPOCH).nextLook(EPOCH, poll)).isEqualTo(poll);
-    assertThat(new Timetable(Schedule.OFF, EPOCH).nextLook(EPOCH, poll)).hasSeconds(1);
-    assertThat(periodic.nextLook(EPOCH, poll)).hasSeconds(1);
-    assertThat(periodic.nextLook(EPOCH.plusMillis(59_700), poll)).hasMillis(300);
+    assertThat(new Timetable(Schedule.NOW, EPOCH).nextLook(EPOCH, poll, false)).isEqualTo(poll);
+    assertThat(new Timetable(Schedule.OFF, EPOCH).nextLook(EPOCH, poll, false)).hasSeconds(30);
+    assertThat(periodic.nextLook(EPOCH, poll, false)).hasSeconds(30);
+    assertThat(periodic.nextLook(EPOCH.plusMillis(59_700), poll, false)).hasMillis(300);
     periodic.failed(EPOCH, 1);
-    assertThat(periodic.nextLook(EPOCH, poll)).isEqualTo(poll);
+    assertThat(periodic.nextLook(EPOCH, poll, false)).isEqualTo(poll);
+  }
+
+  @Test
+  void leaderThatHearsOfBatchesPollsOnlyWhileOneWaitsOrIsOnItsWay() {
+    Duration poll = Duration.ofMillis(20);
+    var timetable = new Timetable(Schedule.NOW, EPOCH, () -> 1);
+    assertThat(timetable.nextLook(EPOCH, poll, true)).hasSeconds(30);
+
+    assertThat(timetable.isDue(EPOCH, () -> 0)).isFalse();
+    assertThat(timetable.nextLook(EPOCH, poll, true)).isEqualTo(poll);
+
+    Instant stalled = EPOCH.plusSeconds(10);
+    assertThat(timetable.isDue(stalled, () -> 0)).isFalse();
+    assertThat(timetable.nextLook(stalled, poll, true)).hasSeconds(30);
+
+    timetable.succeeded(Duration.ofSeconds(1), 1);
+    assertThat(timetable.isDue(stalled, () -> 1)).isFalse();
+    assertThat(timetable.nextLook(stalled, poll, true)).isEqualTo(poll);
   }
 
   @Test

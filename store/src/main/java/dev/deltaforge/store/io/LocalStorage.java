@@ -128,6 +128,11 @@ public final class LocalStorage implements Storage {
   }
 
   @Override
+  public Watch watch(String folder, Runnable listener) {
+    return LocalWatch.start(resolve(folder), listener);
+  }
+
+  @Override
   public OptionalLong stamp(String path) {
     Path file = resolve(path);
     try {

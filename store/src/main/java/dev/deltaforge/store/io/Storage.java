@@ -151,6 +151,14 @@ public interface Storage extends FileSystem, AutoCloseable {
     return Collections.nCopies(spots.size(), Set.of());
   }
 
+  /**
+   * Calls {@code listener} soon after any name appears in a folder, or in a folder directly in it,
+   * for as long as the result is live. It may also call for no reason. This never fails.
+   */
+  default Watch watch(String folder, Runnable listener) {
+    return Watch.NONE;
+  }
+
   /** Returns the names in a folder, in no order. A missing folder has none. */
   List<String> list(String folder);
 

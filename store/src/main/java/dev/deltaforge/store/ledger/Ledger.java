@@ -6,6 +6,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Mirror;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
@@ -54,6 +55,16 @@ public record Ledger(
     public Optional<byte[]> schemaBytes() {
       return Optional.ofNullable(schemas).map(Base64.getDecoder()::decode);
     }
+  }
+
+  /** Has {@code listener} hear when any process adds to the log of batches. */
+  public static Watch watchBatches(Storage storage, Runnable listener) {
+    return storage.watch(Folders.LOGS + BATCHES, listener);
+  }
+
+  /** Has {@code listener} hear when any process changes the deployment. */
+  public static Watch watchDeployment(Storage storage, Runnable listener) {
+    return storage.watch(Folders.LOGS + DEPLOYMENT, listener);
   }
 
   /** Writes the logs aside, and puts them in place in one step: a store exists whole or not. */
