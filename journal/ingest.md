@@ -36,7 +36,7 @@ was our first choice (4abf101), but it took 28% longer and brought four jars. So
 end whenever the first frame had ended within its last read, which would have lost lines silently. Giving it the last byte
 in a read of its own cures that.
 
-**WARC and Parquet become JSON Lines** on the way in. That costs a second parse, and buys one set of rules and messages.
+**WARC and Parquet become JSON Lines** on the way in. That costs a second parse, and buys one set of rules and messages. (WARC [no longer does](warc-into-rows.md).)
 parquet-java's file reader cannot be loaded without Hadoop (1.17.1 fails in `ParquetReadOptions`), so we find the pages
 ourselves and it decodes them.
 

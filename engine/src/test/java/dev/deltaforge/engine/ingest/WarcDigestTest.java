@@ -216,7 +216,7 @@ class WarcDigestTest {
             + pick(random, PIECES).replaceAll("[\r\n]", "")
             + random.nextInt(1000)
             + (random.nextInt(10) == 0 ? "\r\nWARC-Truncated: length" : ""),
-        "%sHTTP/1.1 %d X\r\nContent-Type: text/html%s\r\n%s\r\n%s"
+        "%sHTTP/1.1 %s X\r\nContent-Type: text/html%s\r\n%s\r\n%s"
             .formatted(
                 random.nextInt(20) == 0 ? "HTTP/1.1 100 Go\r\n\r\n" : "",
                 random.nextInt(4) == 0 ? pick(random, List.of(404, 410, 304, 301, 503)) : 200,
