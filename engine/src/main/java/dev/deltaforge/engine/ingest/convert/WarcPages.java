@@ -19,7 +19,7 @@ import org.netpreserve.jwarc.WarcRecord;
  * archive itself fails.
  */
 public final class WarcPages implements FieldChunker.Records {
-  /** Raise it when a file gives other lines than before, so that snapshots parse it anew. */
+  /** Raise it when a file gives other records than before, so that snapshots parse it anew. */
   public static final int REVISION = 3;
 
   private static final int LONGEST_URL = 1 << 20;

@@ -45,7 +45,8 @@ public final class Buffers {
   /** Waits for as much of the budget as {@link #borrow} does, for arrays of the caller's own. */
   Loan reserve(int mib) {
     int cost = take(mib);
-    idle.poll();
+    // The idle arrays may lie in the very room that was taken.
+    idle.clear();
     return new Loan(null, cost);
   }
 
