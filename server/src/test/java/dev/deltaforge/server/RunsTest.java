@@ -93,6 +93,7 @@ class RunsTest extends ServerCase {
 
   @Test
   void whoeverWaitsForARunIsToldThatTheServerStops() throws Exception {
+    var earlier = Thread.getAllStackTraces().keySet();
     Server server = rig.start();
     submit(Rig.client(server), "1", "a");
 
@@ -100,6 +101,12 @@ class RunsTest extends ServerCase {
 
     assertThat(answer.status()).isEqualTo(503);
     assertThat(answer.body()).contains("stopping");
+    // The run outlasts its server, and would write into the folder while that is being deleted.
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().equals("leader") && !earlier.contains(thread)) {
+        thread.join();
+      }
+    }
   }
 
   @Test
