@@ -88,7 +88,7 @@ final class Boilerplate {
       if (c == '$' || c == '#' || c == '~') {
         out.html(pattern.substring(from, at));
         out.html(
-            c == '$' ? names[dice.skewed(NAMES)] : c == '#' ? "" + dice.skewed(400) : id(dice));
+            c == '$' ? names[dice.skewed(NAMES)] : c == '#' ? "" + dice.skewed(400) : id(dice, 24));
         from = at + 1;
       }
     }
@@ -105,8 +105,8 @@ final class Boilerplate {
     }
   }
 
-  private static String id(Dice dice) {
-    char[] id = new char[24];
+  static String id(Dice dice, int letters) {
+    char[] id = new char[letters];
     for (int i = 0; i < id.length; i++) {
       id[i] = ID_LETTERS.charAt(dice.below(ID_LETTERS.length()));
     }

@@ -39,7 +39,7 @@ public record Load(Kind kind, double percent) {
     STORM,
     /** As a recrawl, and each page that has no other change has an invisible one. */
     COSMETIC,
-    /** As a tick, and each page that has no other change has a new invisible token. */
+    /** As a tick, and each page that has no other change has new invisible tokens. */
     NOISY;
 
     Load usual() {

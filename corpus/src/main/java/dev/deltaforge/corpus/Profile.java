@@ -13,7 +13,7 @@ public final class Profile {
   public static final Profile SYNTHETIC = new Profile("synthetic", SmallPageWriter::new);
 
   /** Pages as the open web has them: 100 KB in the median, mostly scripts, styles and markup. */
-  public static final Profile WEB = new Profile("web", WebPageWriter::new);
+  public static final Profile WEB = noisy("web", WebPageWriter::new);
 
   private final String name;
   private final BiFunction<Sites, Text, PageWriter> writers;
@@ -37,7 +37,11 @@ public final class Profile {
   /** Returns a profile of edited copies of the HTML files under a folder, which it reads now. */
   public static Profile copiesOf(Path folder) throws IOException {
     SavedPages saved = SavedPages.read(folder);
-    return new Profile("saved-" + saved.checksum(), saved::writer);
+    return noisy("saved-" + saved.checksum(), saved::writer);
+  }
+
+  private static Profile noisy(String name, BiFunction<Sites, Text, PageWriter> writers) {
+    return new Profile(name, (sites, out) -> new Noise(writers.apply(sites, out), out));
   }
 
   PageWriter writer(Sites sites, Text out) {

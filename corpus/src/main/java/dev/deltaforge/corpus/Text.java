@@ -46,6 +46,31 @@ final class Text {
     bytes[position] -= (byte) ('a' - 'A');
   }
 
+  /** Returns where the attributes of the next start tag that has any begin, or -1. */
+  int nextAttribute(int from) {
+    for (int at = from; at < length; at++) {
+      if (bytes[at] == '<') {
+        int end = at + 1;
+        while (end < length && Character.isLetter(bytes[end])) {
+          end++;
+        }
+        if (end > at + 1 && end < length && bytes[end] == ' ') {
+          return end + 1;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** Inserts JSON as it is. */
+  void insert(int position, String json) {
+    byte[] utf8 = json.getBytes(UTF_8);
+    reserve(utf8.length);
+    System.arraycopy(bytes, position, bytes, position + utf8.length, length - position);
+    System.arraycopy(utf8, 0, bytes, position, utf8.length);
+    length += utf8.length;
+  }
+
   /** Moves everything to {@code out}, and returns how many bytes that was. */
   int drainTo(OutputStream out) throws IOException {
     int drained = length;

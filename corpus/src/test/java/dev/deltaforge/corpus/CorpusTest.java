@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
 import org.assertj.core.data.Offset;
@@ -29,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class CorpusTest {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Pattern TOKEN =
+      Pattern.compile("csrf-token\" content=\"[0-9a-f]+|data-nonce-\\d+=[\\w-]+ ");
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 10, 11, 79, 5003})
@@ -57,27 +61,35 @@ class CorpusTest {
     Corpus corpus = new Corpus(60, 2, List.of(), Profile.copiesOf(folder));
 
     assertThat(replay(corpus, "noisyx3,storm:100x3,recrawl"))
-        .allSatisfy((url, html) -> assertThat(html).startsWith(body.formatted(url.split("/")[2])))
+        .allSatisfy(
+            (url, html) ->
+                assertThat(TOKEN.matcher(html).replaceAll(""))
+                    .startsWith(body.formatted(url.split("/")[2])))
+        .anySatisfy((url, html) -> assertThat(html).containsPattern(TOKEN))
         .anySatisfy((url, html) -> assertThat(html).endsWith("</p>"))
         .anySatisfy((url, html) -> assertThat(html).endsWith("</a> "));
   }
 
   @Test
-  void noisyTickChangesNothingButTheTokenOfEachPageThatItFetches() throws IOException {
+  void noisyTickChangesNothingButTheTokensOfEachPageThatItFetches() throws IOException {
     Corpus corpus = new Corpus(200, 9, Load.parse("tick"), Profile.WEB);
     Map<String, String> plain = new HashMap<>();
     Map<String, String> noisy = new HashMap<>();
     apply(text(corpus.then(new Load(Load.Kind.TICK, 0)).lastBatch()), plain);
     apply(text(corpus.then(new Load(Load.Kind.NOISY, 0)).lastBatch()), noisy);
 
-    String token = "csrf-token\" content=\"[0-9a-f]+";
     assertThat(noisy).isNotEmpty().containsOnlyKeys(plain.keySet());
     noisy.forEach(
         (url, html) -> {
-          assertThat(html).isNotEqualTo(plain.get(url));
-          assertThat(html.replaceFirst(token, ""))
-              .isEqualTo(plain.get(url).replaceFirst(token, ""));
+          List<MatchResult> tokens = TOKEN.matcher(html).results().toList();
+          assertThat(tokens)
+              .hasSizeGreaterThan(2)
+              .noneMatch(token -> plain.get(url).contains(token.group()));
+          assertThat(tokens.get(tokens.size() - 1).start()).isGreaterThan(html.length() / 3);
+          assertThat(TOKEN.split(html)).isEqualTo(TOKEN.split(plain.get(url)));
         });
+    assertThat(noisy)
+        .anySatisfy((url, html) -> assertThat(html.length()).isLessThan(plain.get(url).length()));
   }
 
   /** Published figures can be compared only while the same seed gives the lines that 0.1 wrote. */
