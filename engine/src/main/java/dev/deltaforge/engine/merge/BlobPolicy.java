@@ -60,8 +60,8 @@ final class BlobPolicy {
     fanIn = overdue ? 2 * blobs.fanIn() : blobs.fanIn();
     mergeBytes = thresholds.compaction().mergeBytes();
     files = new ArrayList<>(state.blobFiles(set));
-    long newest = state.segments(set).stream().mapToLong(s -> Folders.numberIn(s.file())).max().orElse(0);
-    files.removeIf(file -> Folders.numberIn(file.file()) > newest - PATIENCE);
+    long newest = state.segments(set).stream().mapToLong(s -> Folders.numberIn(Folders.parentOf(s.file()))).max().orElse(0);
+    files.removeIf(file -> Folders.numberIn(Folders.parentOf(file.file())) > newest - PATIENCE);
     files.sort(Comparator.comparingInt(BlobFile::firstPartition));
     rowBytes = new double[files.stream().mapToInt(BlobFile::lastPartition).max().orElse(0) + 1];
     for (Segment segment : state.segments(set)) {
