@@ -3,7 +3,6 @@ package dev.deltaforge.engine.merge;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobFile;
 import dev.deltaforge.store.model.State;
-import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,9 +34,6 @@ final class BlobPolicy {
   /** A few bodies are moved out of a file that has so many times their size in other dead bytes. */
   private static final int STRANDED = 4;
 
-  /** A file is left to die by itself for so many versions, during which it is kept anyway. */
-  private static final int PATIENCE = 64;
-
   private final DeadBytes deadBytes;
   private final double leastLiveShare;
   private final int fanIn;
@@ -60,8 +56,6 @@ final class BlobPolicy {
     fanIn = overdue ? 2 * blobs.fanIn() : blobs.fanIn();
     mergeBytes = thresholds.compaction().mergeBytes();
     files = new ArrayList<>(state.blobFiles(set));
-    long newest = state.segments(set).stream().mapToLong(s -> Folders.numberIn(Folders.parentOf(s.file()))).max().orElse(0);
-    files.removeIf(file -> Folders.numberIn(Folders.parentOf(file.file())) > newest - PATIENCE);
     files.sort(Comparator.comparingInt(BlobFile::firstPartition));
     rowBytes = new double[files.stream().mapToInt(BlobFile::lastPartition).max().orElse(0) + 1];
     for (Segment segment : state.segments(set)) {

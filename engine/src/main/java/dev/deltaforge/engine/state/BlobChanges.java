@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The blob files that some tasks wrote, and the pointers into older ones that they retracted. */
+/** The blob files that some tasks wrote, and how they changed the pointers into older ones. */
 public final class BlobChanges implements Serializable {
   private static final long serialVersionUID = 1;
 
@@ -45,6 +45,12 @@ public final class BlobChanges implements Serializable {
       long id = BlobPointer.in(row, length).fileId();
       released.merge(id, BlobUsage.of(row, length), BlobUsage::plus);
     }
+  }
+
+  /** Notes the addition of a row that points into an older file, as one with a patch does. */
+  void retain(byte[] row, int length) {
+    long id = BlobPointer.in(row, length).fileId();
+    released.merge(id, BlobUsage.NONE.minus(BlobUsage.of(row, length)), BlobUsage::plus);
   }
 
   /**

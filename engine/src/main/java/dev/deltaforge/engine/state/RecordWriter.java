@@ -48,6 +48,12 @@ public final class RecordWriter {
     replaceInline(stored, newRow);
   }
 
+  /** Retracts a stored row, and adds one that is a difference from the body that it points to. */
+  public void replaceWithPatch(RowWriter stored, RowWriter patched) {
+    replaceInline(stored, patched);
+    changes.retain(patched.bytes(), patched.length());
+  }
+
   /** Moves the body of a row with a pointer to a new blob file, without unpacking it. */
   public void move(Cursor stored, BlobReader from) {
     oldRow.truncate(0).writeBytes(stored.row(), 0, stored.length());
@@ -62,7 +68,8 @@ public final class RecordWriter {
   public void copy(Cursor stored, BlobReader from) {
     if (BlobPointer.isIn(stored.row(), stored.length())) {
       from.read(stored.row(), stored.length(), oldRow);
-      blobsFor(stored.row()).add(oldRow, BlobPointer.headEnd(stored.length()), newRow);
+      int headEnd = BlobPointer.in(stored.row(), stored.length()).headEnd(stored.length());
+      blobsFor(stored.row()).add(oldRow, headEnd, newRow);
       rows.add(newRow.bytes(), newRow.length(), stored.weight());
     } else {
       rows.add(stored);

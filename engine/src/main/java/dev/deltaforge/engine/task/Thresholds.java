@@ -161,13 +161,42 @@ public record Thresholds(
    * @param overdueLiveShare and below this share even though a batch has to wait
    */
   public record Blobs(
-      int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare)
+      int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare, Differences differences)
       implements Serializable {
-    public static final Blobs DEFAULT = new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33);
+    public static final Blobs DEFAULT = new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33, Differences.DEFAULT);
+
+    public Blobs(
+        int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare) {
+      this(leastBytes, sampleBytes, fanIn, idleLiveShare, overdueLiveShare, Differences.DEFAULT);
+    }
 
     /** The maps read a batch's records where they lie if these are this large on average. */
     public long inPlaceBytes() {
       return 16L * leastBytes;
+    }
+  }
+
+  /**
+   * When a body is kept as a difference from an earlier one of its key, its base.
+   *
+   * @param leastBaseBytes a smaller base is not worth a read
+   * @param mostShare the largest difference, as a share of what the base takes on disk. It lies in
+   *     the record's row, so unlike a body it is written again by every merge
+   */
+  public record Differences(int leastBaseBytes, double mostShare) implements Serializable {
+    public static final Differences DEFAULT = new Differences(4 << 10, Double.parseDouble(System.getProperty("x.share", "0.125")));
+
+    /** A task holds a base beside the new body, and a merge holds a row of each segment. */
+    private static final int MOST_BASE_BYTES = 16 << 20;
+
+    private static final int MOST_BYTES = 64 << 10;
+
+    /** Returns how large a difference may be, or 0 if the new body is to be kept whole. */
+    public int mostBytes(int baseBytes, int baseBytesOnDisk, int bodyBytes) {
+      // A body that has lost half of its bytes must not keep them on disk.
+      boolean suits =
+          leastBaseBytes <= baseBytes && baseBytes <= Math.min(MOST_BASE_BYTES, 2L * bodyBytes);
+      return suits ? (int) Math.min(MOST_BYTES, mostShare * baseBytesOnDisk) : 0;
     }
   }
 }

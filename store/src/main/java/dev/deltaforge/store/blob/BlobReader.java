@@ -13,6 +13,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns the stored rows of one set back into records, and returns no body that fails its checksum.
@@ -25,7 +27,13 @@ public final class BlobReader {
   private final Map<BlobDictionary, DictionaryCodec> codecs = new HashMap<>();
   private final Function<byte[], String> recordOf;
   private byte[] raw = {};
+  private final BodyDiff diff = new BodyDiff();
   private int partition;
+
+  /** What {@link #raw} was unpacked for, or null. A run often needs a base twice in a row. */
+  private BlobPointer unpacked;
+
+  private int unpackedChecksum;
 
   /** Makes one for a set whose keys the caller cannot read. */
   public BlobReader(SegmentReader reader, List<BlobFile> files) {
@@ -46,26 +54,45 @@ public final class BlobReader {
       return record;
     }
     BlobPointer pointer = BlobPointer.in(row, length);
-    ByteBuffer stored = stored(row, length);
-    int size = pointer.storedSize() - BlobPointer.CHECKSUM;
-    if (raw.length < pointer.rawSize()) {
-      raw = new byte[pointer.rawSize() + pointer.rawSize() / 8];
-    }
-    byte[] packed = stored.array();
-    int at = stored.position();
-    if (size == pointer.rawSize()) {
-      Compression.NONE.decompress(packed, at, size, raw, size);
-    } else if (DictionaryCodec.isNeededBy(packed, at)) {
-      codecs.get(fileOf(pointer).dictionary()).decompress(packed, at, size, raw, pointer.rawSize());
+    unpack(row, length, pointer);
+    int headEnd = pointer.headEnd(length);
+    record.truncate(0).writeBytes(row, 0, headEnd);
+    if (pointer.patch() == null) {
+      record.writeBytes(raw, 0, pointer.rawSize());
     } else {
-      Compression.ZSTD.decompress(packed, at, size, raw, pointer.rawSize());
+      BodyDiff.apply(raw, row, headEnd, pointer.differenceEnd(length), record);
     }
-    record.truncate(0).writeBytes(row, 0, BlobPointer.headEnd(length));
-    record.writeBytes(raw, 0, pointer.rawSize());
     if (Digest.hashOf(record.bytes(), record.length()) != pointer.recordHash()) {
       throw naming(row, damaged(pointer, "is not the one that was written for its record"));
     }
     return record;
+  }
+
+  /**
+   * Makes {@code row} a stored row for the record, as a difference from the body that {@code old}
+   * points to. Returns false if that would take over {@code mostBytes}, or if that body is damaged,
+   * so that a record can always be replaced.
+   */
+  public boolean tryPatch(
+      RowWriter old, RowWriter record, int headEnd, int mostBytes, RowWriter row) {
+    BlobPointer base = BlobPointer.in(old.bytes(), old.length());
+    try {
+      unpack(old.bytes(), old.length(), base);
+    } catch (DamagedFileException e) {
+      LoggerFactory.getLogger(BlobReader.class)
+          .warn("Keeping the new body of a record whole: {}", e.getMessage());
+      return false;
+    }
+    row.truncate(0).writeBytes(record.bytes(), 0, headEnd);
+    if (!diff.tryWrite(raw, base.rawSize(), record, headEnd, mostBytes, row)) {
+      return false;
+    }
+    var patch =
+        new BlobPointer.Patch(row.length() - headEnd, record.length() - headEnd, unpackedChecksum);
+    long hash = Digest.hashOf(record.bytes(), record.length());
+    new BlobPointer(hash, base.offset(), base.storedSize(), base.rawSize(), base.fileId(), patch)
+        .appendTo(row);
+    return true;
   }
 
   /** Returns the file that a pointer leads to. */
@@ -91,21 +118,57 @@ public final class BlobReader {
     }
   }
 
+  private void unpack(byte[] row, int length, BlobPointer pointer) {
+    if (pointer.equals(unpacked)) {
+      return;
+    }
+    unpacked = null;
+    ByteBuffer stored = stored(row, length);
+    int size = pointer.storedSize() - BlobPointer.CHECKSUM;
+    if (raw.length < pointer.rawSize()) {
+      raw = new byte[pointer.rawSize() + pointer.rawSize() / 8];
+    }
+    byte[] packed = stored.array();
+    int at = stored.position();
+    if (size == pointer.rawSize()) {
+      Compression.NONE.decompress(packed, at, size, raw, size);
+    } else if (DictionaryCodec.isNeededBy(packed, at)) {
+      codecs.get(fileOf(pointer).dictionary()).decompress(packed, at, size, raw, pointer.rawSize());
+    } else {
+      Compression.ZSTD.decompress(packed, at, size, raw, pointer.rawSize());
+    }
+    unpackedChecksum = baseChecksum(stored);
+    unpacked = pointer;
+  }
+
   private ByteBuffer checked(byte[] row, int length) {
     BlobPointer pointer = BlobPointer.in(row, length);
     ReadAhead window = windowOn(pointer, Partitions.of(row));
-    int size = pointer.storedSize() - BlobPointer.CHECKSUM;
     for (boolean retried = false; ; retried = true) {
       ByteBuffer body = window.read(pointer.offset(), pointer.storedSize());
-      int at = body.position();
-      if (body.getInt(at + size)
-          == BlobPointer.checksum(row, BlobPointer.headEnd(length), body.array(), at, size)) {
+      if (isSound(body, pointer, row, length)) {
         return body;
       }
       if (retried || !window.distrust()) {
         throw damaged(pointer, "fails its checksum");
       }
     }
+  }
+
+  private static boolean isSound(ByteBuffer body, BlobPointer pointer, byte[] row, int length) {
+    if (pointer.patch() != null) {
+      return baseChecksum(body) == pointer.patch().baseChecksum();
+    }
+    int at = body.position();
+    int size = pointer.storedSize() - BlobPointer.CHECKSUM;
+    return body.getInt(at + size)
+        == BlobPointer.checksum(row, pointer.headEnd(length), body.array(), at, size);
+  }
+
+  private static int baseChecksum(ByteBuffer stored) {
+    CRC32C crc = new CRC32C();
+    crc.update(stored.duplicate());
+    return (int) crc.getValue();
   }
 
   private ReadAhead windowOn(BlobPointer pointer, int wanted) {

@@ -47,7 +47,7 @@ public final class BlobWriter {
         .putInt(size, BlobPointer.checksum(record.bytes(), headEnd, stored, 0, size));
     long hash = Digest.hashOf(record.bytes(), record.length());
     row.truncate(0).writeBytes(record.bytes(), 0, headEnd);
-    append(ByteBuffer.wrap(stored, 0, size + BlobPointer.CHECKSUM), hash, rawSize, row);
+    append(ByteBuffer.wrap(stored, 0, size + BlobPointer.CHECKSUM), hash, rawSize, null, row);
   }
 
   /** Copies the body of {@code old} without unpacking it, and makes {@code row} point to that. */
@@ -57,8 +57,8 @@ public final class BlobWriter {
     if (theirs != null) {
       use(theirs);
     }
-    row.truncate(0).writeBytes(old, 0, BlobPointer.headEnd(length));
-    append(from.stored(old, length), pointer.recordHash(), pointer.rawSize(), row);
+    row.truncate(0).writeBytes(old, 0, pointer.differenceEnd(length));
+    append(from.stored(old, length), pointer.recordHash(), pointer.rawSize(), pointer.patch(), row);
   }
 
   /** Returns what it has written so far. It may be named once the file is finished. */
@@ -75,10 +75,10 @@ public final class BlobWriter {
     used = dictionary;
   }
 
-  private void append(ByteBuffer body, long recordHash, int rawSize, RowWriter row) {
+  private void append(ByteBuffer body, long recordHash, int rawSize, BlobPointer.Patch patch, RowWriter row) {
     int size = body.remaining();
     long offset = file.appendBuffered(body.array(), body.position(), size);
-    new BlobPointer(recordHash, offset, size, rawSize, id).appendTo(row);
+    new BlobPointer(recordHash, offset, size, rawSize, id, patch).appendTo(row);
     usage = usage.plus(BlobUsage.of(row.bytes(), row.length()));
     firstPartition = Math.min(firstPartition, Partitions.of(row.bytes()));
     lastPartition = Math.max(lastPartition, Partitions.of(row.bytes()));

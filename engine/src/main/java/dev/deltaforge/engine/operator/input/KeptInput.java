@@ -6,6 +6,7 @@ import dev.deltaforge.engine.ingest.part.Parts;
 import dev.deltaforge.engine.operator.Group;
 import dev.deltaforge.engine.operator.Step;
 import dev.deltaforge.engine.state.RecordWriter;
+import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.blob.BlobPointer;
 import dev.deltaforge.store.blob.BlobReader;
 import dev.deltaforge.store.sorted.Cursor;
@@ -14,21 +15,22 @@ import dev.deltaforge.store.sorted.SetCursor;
 
 /**
  * One lane of an input's live or quarantined records, which are read and changed in the order of
- * their keys. A record is replaced without reading its body, which is fetched only on demand.
+ * their keys. A large record that resembles the one it replaces is kept as a difference.
  */
 final class KeptInput {
   private final SetCursor rows;
   private final BlobReader bodies;
   private final RecordWriter changes;
-  private final int leastBlobBytes;
+  private final Thresholds.Blobs thresholds;
   private final RowWriter replaced = new RowWriter();
+  private final RowWriter patched = new RowWriter();
   private Digest change = Digest.EMPTY;
 
   KeptInput(Step step, String set, InputLayout input) {
     rows = step.saved(set);
     bodies = step.bodies(set, input);
     changes = step.recordChanges(set);
-    leastBlobBytes = step.thresholds().blobs().leastBytes();
+    thresholds = step.thresholds().blobs();
   }
 
   /** Returns a cursor on the stored row of the group's key, or null. */
@@ -38,10 +40,14 @@ final class KeptInput {
 
   /** Retracts a stored row, which may be null, and keeps a record, which may be empty. */
   void replace(Cursor stored, RowWriter record, int keyEnd) {
-    if (isLarge(record, keyEnd)) {
-      replaceWithBlob(stored, record, keyEnd + Parts.FINGERPRINT);
+    count(stored, record);
+    int headEnd = keyEnd + Parts.FINGERPRINT;
+    if (!isLarge(record, keyEnd)) {
+      changes.replaceInline(replaced, record);
+    } else if (tryPatch(record, headEnd)) {
+      changes.replaceWithPatch(replaced, patched);
     } else {
-      replaceInline(stored, record);
+      changes.replaceWithBlob(replaced, record, headEnd);
     }
   }
 
@@ -84,6 +90,18 @@ final class KeptInput {
     return change;
   }
 
+  private boolean tryPatch(RowWriter record, int headEnd) {
+    if (!BlobPointer.isIn(replaced.bytes(), replaced.length())) {
+      return false;
+    }
+    BlobPointer base = BlobPointer.in(replaced.bytes(), replaced.length());
+    int mostBytes =
+        thresholds
+            .differences()
+            .mostBytes(base.rawSize(), base.storedSize(), record.length() - headEnd);
+    return mostBytes > 0 && bodies.tryPatch(replaced, record, headEnd, mostBytes, patched);
+  }
+
   private void count(Cursor stored, RowWriter record) {
     replaced.truncate(0);
     if (stored != null) {
@@ -96,6 +114,6 @@ final class KeptInput {
   }
 
   private boolean isLarge(RowWriter record, int keyEnd) {
-    return record.length() - keyEnd - Parts.FINGERPRINT >= leastBlobBytes;
+    return record.length() - keyEnd - Parts.FINGERPRINT >= thresholds.leastBytes();
   }
 }
