@@ -6,7 +6,11 @@
  * Unlike a segment, a blob file is named by a count of the rows that point into it, and a row's
  * pointer outlives the draft that wrote it.
  *
- * Checked: every record of a kept version points to a file that exists.
+ * A changed record may be kept as a difference. Its new row then points to the body that the old
+ * row pointed to, its base, and takes over that row's place in the count.
+ *
+ * Checked: every record of a kept version points to a file that exists, be it for its own body or
+ * for its base.
  */
 #define VERSIONS 3
 #define KEYS 2
@@ -28,13 +32,19 @@ byte files;                           /* the files that exist */
 #define has(version, key) (files & bit(pointer(version, key)))
 #define isSafe(version) (version > head || version < oldestKept || (has(version, 0) && has(version, 1)))
 
+#ifdef UNCOUNTED_BASES
+#define counted(key) (!patched[key])
+#else
+#define counted(key) 1
+#endif
+
 proctype checker() {
   assert(isSafe(1) && isSafe(2) && isSafe(3))
 }
 
 proctype coordinator(byte me) {
   byte base, key, file, to[KEYS], count[FILES];
-  bool sound;
+  bool sound, patched[KEYS];
   do
   :: d_step { head < VERSIONS -> base = head };
      atomic {
@@ -45,8 +55,15 @@ proctype coordinator(byte me) {
          :: true /* The record stays where it is. */
          :: /* A new body, a compaction's copy of the old one, or a rollback's copy of an older. */
             count[to[key]]--; to[key] = fileOf(base + 1, me); count[to[key]]++
-         :: /* A faulty task counts a body as dead, but its retraction is lost. */
-            count[to[key]]--
+         :: /* A difference: the old row is released, and the new one holds on to its base. */
+            count[to[key]]--; patched[key] = true;
+#ifdef BASE_IN_OLDER_VERSION
+            to[key] = (base > oldestKept -> pointer(base - 1, key) : to[key]);
+#endif
+            count[to[key]] = count[to[key]] + counted(key)
+         :: /* A faulty task counts a body as dead, but its retraction is lost. Or it writes a
+               difference, and does not count that. */
+            count[to[key]]--; if :: patched[key] = true :: true fi
 #ifdef ADOPT_ON_ROLLBACK
          :: base > oldestKept -> count[to[key]]--; to[key] = pointer(base - 1, key); count[to[key]]++
 #endif
@@ -55,14 +72,14 @@ proctype coordinator(byte me) {
        sound = true;
 #ifndef NO_AUDIT
        for (file : 0 .. FILES - 1) {
-         sound = sound && count[file] == (to[0] == file) + (to[1] == file)
+         sound = sound && count[file] == (to[0] == file && counted(0)) + (to[1] == file && counted(1))
        }
 #endif
        if
        :: sound
        :: else -> to[0] = 0; to[1] = 0; for (file : 0 .. FILES - 1) { count[file] = 0 }
        fi;
-       key = 0; file = 0
+       key = 0; file = 0; patched[0] = false; patched[1] = false
      };
 #ifndef COMMIT_BEFORE_SYNC
      files = files | bit(fileOf(base + 1, me));

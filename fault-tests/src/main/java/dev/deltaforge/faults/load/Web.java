@@ -17,6 +17,7 @@ final class Web {
   private static final int WORDS = 120;
   private static final int CONTENTS = 4;
   private static final int TOKEN_BYTES = 1500;
+  private static final int SHARED_BYTES = 6000;
 
   /** The last two sort one way in UTF-8, and the other way in Java. */
   private static final List<String> STEMS = List.of("w", "W", "É", "ｗ", "𝒘");
@@ -89,12 +90,19 @@ final class Web {
     for (int left = random.nextInt(7); left > 0; left--) {
       html.append("<a href='%s'>%s</a> ".formatted(url(anyPage(random)), word(random)));
     }
-    if (pages == Pages.MIXED && (page + content) % 2 == 0) {
-      byte[] token = new byte[TOKEN_BYTES];
-      random.nextBytes(token);
-      html.append("<!--").append(HexFormat.of().formatHex(token)).append("-->");
+    if (pages == Pages.MIXED && page % 3 == 0) {
+      // All contents but the last share this, so they are kept as differences from one another.
+      html.append(comment(new Random(2L * page + content / (CONTENTS - 1)), SHARED_BYTES));
+    } else if (pages == Pages.MIXED && (page + content) % 2 == 0) {
+      html.append(comment(random, TOKEN_BYTES));
     }
     return Json.write(Map.of("url", url(page), "html", html.toString())) + "\n";
+  }
+
+  private static String comment(Random random, int randomBytes) {
+    byte[] token = new byte[randomBytes];
+    random.nextBytes(token);
+    return "<!--" + HexFormat.of().formatHex(token) + "-->";
   }
 
   private static String word(Random random) {

@@ -98,6 +98,55 @@ class BlobFileTest {
     assertThatThrownBy(() -> assertReadsBack(1)).hasMessageContaining("fails its checksum");
   }
 
+  @Test
+  void everyFlippedBitOfABaseIsFoundAndABadReplicaOfItIsDropped() throws IOException {
+    write(1, n -> 100);
+    patchFirstRow();
+    badReplica = true;
+    assertReadsBack(1);
+    byte[] sound = Files.readAllBytes(folder.resolve("blobs"));
+    for (long at = written.end() - written.bytes(); at < written.end(); at++) {
+      byte[] flipped = sound.clone();
+      flipped[(int) at] ^= (byte) (1 << random.nextInt(8));
+      Files.write(folder.resolve("blobs"), flipped);
+
+      assertThatThrownBy(() -> assertReadsBack(1)).hasMessageContaining("fails its checksum");
+    }
+  }
+
+  @Test
+  void aWrongDifferenceGivesNoRecord() {
+    write(1, n -> 100);
+    patchFirstRow();
+    byte[] row = rows.get(0);
+    BlobPointer pointer = BlobPointer.in(row, row.length);
+    RowWriter wrong = new RowWriter();
+    wrong.writeBytes(row, 0, pointer.differenceEnd(row.length));
+    wrong.bytes()[wrong.length() - 1]++;
+    pointer.appendTo(wrong);
+    rows.set(0, wrong.toArray());
+
+    assertThatThrownBy(() -> assertReadsBack(1)).hasMessageContaining("is not the one");
+  }
+
+  /** Gives the first record another head and a longer body. */
+  private void patchFirstRow() {
+    RowWriter old = new RowWriter();
+    old.writeBytes(rows.get(0), 0, rows.get(0).length);
+    RowWriter record = new RowWriter();
+    record.writeBytes(records.get(0), 0, records.get(0).length);
+    record.bytes()[HEAD - 1]++;
+    record.writeString("more");
+    RowWriter row = new RowWriter();
+    try (SegmentReader reader = new SegmentReader(files())) {
+      BlobReader bodies = new BlobReader(reader, List.of(written));
+      assertThat(bodies.tryPatch(old, record, HEAD, 20, row)).isTrue();
+    }
+    assertThat(BlobPointer.recordLength(row.bytes(), row.length())).isEqualTo(record.length());
+    records.set(0, record.toArray());
+    rows.set(0, row.toArray());
+  }
+
   /** Release 0.1 kept every record inline, whatever bytes it ended in. */
   @Test
   void anInlineRecordThatEndsInTheBytesOfARealPointerIsReadAsItIs() {

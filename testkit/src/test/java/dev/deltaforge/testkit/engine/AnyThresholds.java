@@ -19,10 +19,13 @@ final class AnyThresholds implements Supplier<Thresholds> {
   /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
   private final Random forExchange;
 
+  private final Random forDifferences;
+
   AnyThresholds(long seed) {
     this.random = new Random(seed);
     this.forBlobs = new Random(~seed);
     this.forExchange = new Random(31 * ~seed);
+    this.forDifferences = new Random(37 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -68,7 +71,9 @@ final class AnyThresholds implements Supplier<Thresholds> {
         16 << forBlobs.nextInt(8),
         2 + forBlobs.nextInt(4),
         forBlobs.nextDouble(),
-        forBlobs.nextDouble());
+        forBlobs.nextDouble(),
+        // The bodies have a few bytes, so most differences are larger than their bases.
+        new Thresholds.Differences(upTo(forDifferences, 16) - 1, upTo(forDifferences, 64) / 4.0));
   }
 
   private Thresholds.Bags anyBags() {

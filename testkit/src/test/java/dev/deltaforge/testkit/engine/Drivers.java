@@ -4,6 +4,10 @@ import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.blob.BlobPointer;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.sorted.SegmentReader;
+import dev.deltaforge.store.sorted.SetCursor;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.sorted.LookupCache;
 import dev.deltaforge.testkit.JobDriver;
@@ -57,5 +61,25 @@ final class Drivers {
     LookupCache cache = new LookupCache(CACHE_BUDGETS[Math.floorMod(seed, CACHE_BUDGETS.length)]);
     Runner threads = new ThreadRunner(store.storage(), 3, memory, cache);
     return new JobDriver(job, store, wrap.apply(new AnyLanes(threads, seed)));
+  }
+
+  /** Returns how many records a version keeps as differences. */
+  static long differencesIn(Store store, long version) {
+    State state = store.state(version);
+    long count = 0;
+    try (SegmentReader reader = new SegmentReader(store.storage())) {
+      for (String set : state.blobs().keySet()) {
+        SetCursor rows = reader.set(state.segments(set));
+        for (int partition = 0; partition < store.partitions(); partition++) {
+          for (rows.selectPartition(partition); rows.next(); ) {
+            if (BlobPointer.isIn(rows.row(), rows.length())
+                && BlobPointer.in(rows.row(), rows.length()).patch() != null) {
+              count++;
+            }
+          }
+        }
+      }
+    }
+    return count;
   }
 }

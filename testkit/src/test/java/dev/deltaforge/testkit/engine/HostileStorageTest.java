@@ -25,6 +25,8 @@ class HostileStorageTest {
   private boolean rollsBack;
   private boolean usesBlobs;
   private boolean blobFilesSeen;
+  private boolean usesDifferences;
+  private boolean differencesSeen;
 
   static LongStream seeds() {
     return Drivers.seeds(16);
@@ -58,6 +60,16 @@ class HostileStorageTest {
     assertThat(blobFilesSeen).isTrue();
   }
 
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void soDoesOneThatKeepsBodiesAsDifferences(long seed) {
+    usesBlobs = true;
+    usesDifferences = true;
+    rollsBack = seed % 4 < 2;
+    strike(seed, seed % 2 == 0);
+    assertThat(differencesSeen).isTrue();
+  }
+
   private void strike(long seed, boolean quiet) {
     Random random = new Random(~seed);
     disk = new Disk(seed);
@@ -85,6 +97,7 @@ class HostileStorageTest {
         driver.checkAgainstRerun();
         if (usesBlobs) {
           blobFilesSeen |= !store.state(report.version()).blobs().isEmpty();
+          differencesSeen |= Drivers.differencesIn(store, report.version()) > 0;
           assertThat(driver.engine().verify(driver.job(), report.version()).ok()).isTrue();
         }
       }
@@ -119,7 +132,8 @@ class HostileStorageTest {
 
   private Runner runner(Random random) {
     Runner runner = new AnyLanes(new ThreadRunner(storage, 1), random.nextLong());
-    Thresholds eager = WithThresholds.of(new Thresholds.Blobs(0, 256, 2, 0.9, 0.7));
+    var differences = new Thresholds.Differences(0, usesDifferences ? 4 : 0);
+    Thresholds eager = WithThresholds.of(new Thresholds.Blobs(0, 256, 2, 0.9, 0.7, differences));
     return usesBlobs ? new WithThresholds(runner, () -> eager) : runner;
   }
 }

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomSwitchoversTest {
   private static final AtomicInteger CAUGHT_UP = new AtomicInteger();
   private static final AtomicInteger TOOK_PENDING = new AtomicInteger();
+  private static final AtomicLong DIFFERENCES = new AtomicLong();
 
   private final Map<Long, QuarantineModel> modelsByVersion = new HashMap<>();
   private final Map<String, JobDriver> checkers = new HashMap<>();
@@ -60,6 +62,7 @@ class RandomSwitchoversTest {
     if (seeds().count() >= 24) {
       assertThat(CAUGHT_UP).hasPositiveValue();
       assertThat(TOOK_PENDING).hasPositiveValue();
+      assertThat(DIFFERENCES).hasPositiveValue();
     }
   }
 
@@ -112,6 +115,7 @@ class RandomSwitchoversTest {
     assertThat(version.job()).isEqualTo(next.identity());
     assertThat(version.inputVersion()).isEqualTo(report.inputVersion()).isEqualTo(store.accepted());
     CAUGHT_UP.addAndGet(report.stages().get(0).name().equals("catch up") ? 1 : 0);
+    DIFFERENCES.addAndGet(Drivers.differencesIn(store, version.number()));
     TOOK_PENDING.addAndGet(version.batchIds().size());
     check();
   }
