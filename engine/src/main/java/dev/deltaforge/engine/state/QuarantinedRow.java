@@ -70,7 +70,9 @@ public final class QuarantinedRow {
 
   private static int trailerEnd(Cursor row) {
     int length = row.length();
-    return BlobPointer.isIn(row.row(), length) ? BlobPointer.in(row.row(), length).headEnd(length) : length;
+    return BlobPointer.isIn(row.row(), length)
+        ? BlobPointer.in(row.row(), length).headEnd(length)
+        : length;
   }
 
   private static int trailerStart(byte[] row, int trailerEnd) {

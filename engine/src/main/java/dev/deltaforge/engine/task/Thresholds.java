@@ -161,9 +161,15 @@ public record Thresholds(
    * @param overdueLiveShare and below this share even though a batch has to wait
    */
   public record Blobs(
-      int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare, Differences differences)
+      int leastBytes,
+      int sampleBytes,
+      int fanIn,
+      double idleLiveShare,
+      double overdueLiveShare,
+      Differences differences)
       implements Serializable {
-    public static final Blobs DEFAULT = new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33, Differences.DEFAULT);
+    public static final Blobs DEFAULT =
+        new Blobs(1 << 10, 1 << 20, 32, 0.5, 0.33, Differences.DEFAULT);
 
     public Blobs(
         int leastBytes, int sampleBytes, int fanIn, double idleLiveShare, double overdueLiveShare) {
@@ -184,7 +190,7 @@ public record Thresholds(
    *     the record's row, so unlike a body it is written again by every merge
    */
   public record Differences(int leastBaseBytes, double mostShare) implements Serializable {
-    public static final Differences DEFAULT = new Differences(4 << 10, Double.parseDouble(System.getProperty("x.share", "0.125")));
+    public static final Differences DEFAULT = new Differences(4 << 10, 0.125);
 
     /** A task holds a base beside the new body, and a merge holds a row of each segment. */
     private static final int MOST_BASE_BYTES = 16 << 20;

@@ -6,9 +6,9 @@ public enum Pages {
   SMALL,
 
   /**
-   * A third are small, and a third have 3 KB. Those go to blob files, and the first crawl has enough
-   * of them to train a dictionary. The rest have 12 KB that most changes leave alone, so those
-   * changes are kept as differences.
+   * A third are small, and a third have 3 KB. Those go to blob files, and the first crawl has
+   * enough of them to train a dictionary. The rest have 12 KB that most changes leave alone, so
+   * those changes are kept as differences.
    */
   MIXED
 }

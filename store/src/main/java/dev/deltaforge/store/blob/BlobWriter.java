@@ -75,7 +75,8 @@ public final class BlobWriter {
     used = dictionary;
   }
 
-  private void append(ByteBuffer body, long recordHash, int rawSize, BlobPointer.Patch patch, RowWriter row) {
+  private void append(
+      ByteBuffer body, long recordHash, int rawSize, BlobPointer.Patch patch, RowWriter row) {
     int size = body.remaining();
     long offset = file.appendBuffered(body.array(), body.position(), size);
     new BlobPointer(recordHash, offset, size, rawSize, id, patch).appendTo(row);

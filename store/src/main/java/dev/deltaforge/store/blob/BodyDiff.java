@@ -33,7 +33,9 @@ final class BodyDiff {
 
   private int hashBits;
 
-  /** Appends to {@code out} the body that the difference from {@code start} to {@code end} gives. */
+  /**
+   * Appends to {@code out} the body that the difference from {@code start} to {@code end} gives.
+   */
   static void apply(byte[] base, byte[] difference, int start, int end, RowWriter out) {
     RowReader in = new RowReader().reset(difference, start);
     while (in.position() < end) {
@@ -106,7 +108,8 @@ final class BodyDiff {
 
   private int hash(byte[] bytes, int at) {
     long first = (long) LONGS.get(bytes, at) * MULTIPLIER;
-    long both = (Long.rotateLeft(first, 29) ^ (long) LONGS.get(bytes, at + Long.BYTES)) * MULTIPLIER;
+    long both =
+        (Long.rotateLeft(first, 29) ^ (long) LONGS.get(bytes, at + Long.BYTES)) * MULTIPLIER;
     return (int) (both >>> (Long.SIZE - hashBits));
   }
 }

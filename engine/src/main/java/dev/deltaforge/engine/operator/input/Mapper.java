@@ -30,8 +30,8 @@ import java.util.Optional;
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
  * with -1. What a record mapped to is not saved, only a {@link Trace}, which the old record must
- * give again. If the new record gives it, nothing is sent and the old is not even mapped. A full run
- * maps every record that is left, and takes nothing back.
+ * give again. If the new record gives it, nothing is sent and the old is not even mapped. A full
+ * run maps every record that is left, and takes nothing back.
  *
  * @param codec none for a borrowed input, whose records are stored and never decoded
  */
