@@ -13,6 +13,7 @@ import dev.deltaforge.store.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ref.SoftReference;
 import java.lang.reflect.InvocationTargetException;
 import java.net.MalformedURLException;
 import java.net.URL;
@@ -45,21 +46,24 @@ final class JobLoader extends ClassLoader implements JobClasses {
   private final List<JarFile> jars = new ArrayList<>();
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private volatile boolean tainted;
+  private volatile long deployedAtMillis;
   private volatile Binding binding = Binding.NONE;
   private volatile Map<CostlyMap<?, ?>, String> boundVersions = Map.of();
 
   /**
    * Whatever uses its classes keeps the job from being unloaded, and so from being loaded twice.
+   * The reference is soft, since that may be only a {@link ThreadLocal} on a thread that never
+   * ends.
    */
   @SuppressWarnings("UnusedVariable")
-  private volatile JobCode job;
+  private volatile SoftReference<JobCode> job;
 
   JobLoader() {
     super("job", getPlatformClassLoader());
   }
 
   void hold(JobCode loaded) {
-    job = loaded;
+    job = new SoftReference<>(loaded);
   }
 
   /** Returns a loader of the same jars that has loaded nothing yet. */
@@ -159,6 +163,14 @@ final class JobLoader extends ClassLoader implements JobClasses {
   void bind(Graph graph, Binding to) {
     binding = to;
     boundVersions = CostlyVersions.boundBy(to, graph);
+  }
+
+  void deployedAt(long millis) {
+    deployedAtMillis = millis;
+  }
+
+  long deployedAtMillis() {
+    return deployedAtMillis;
   }
 
   Binding binding() {
