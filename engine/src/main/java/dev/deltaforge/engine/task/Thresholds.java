@@ -193,7 +193,7 @@ public record Thresholds(
     public static final Differences DEFAULT = new Differences(4 << 10, 0.125);
 
     /** A task holds a base beside the new body, and a merge holds a row of each segment. */
-    private static final int MOST_BASE_BYTES = 16 << 20;
+    private static final int MOST_BASE_BYTES = 4 << 20;
 
     private static final int MOST_BYTES = 64 << 10;
 
