@@ -87,6 +87,12 @@ Shares of `e80d6dd2`, from one round of 12 batches each:
 The ticks took under 3 core-seconds in all, so we also ran 480 of them on 2,000 web pages. They cost 1.00 of the CPU time, and on the last two days 0.92 of the disk.
 A visible edit needs the old body anyway, to retract its rows, and the base is unpacked once for both uses. Most small pages are below the 4 KiB from which a base is read.
 
+## On HDFS
+
+An invisible change now costs a read of its base, and saves writing a body to three replicas. We ran one noisy day of 2,400 web pages on a cluster of three workers, all on one busy machine, first with differences and then with `e80d6dd2`.
+In the day's second half all processes together took 62 core-seconds with either, and the 24 runs took 17 s against 16. In the first half, with colder JVMs, it was 78 core-seconds against 72.
+The cluster's folder had a mean of 469 MB against 1,048 in the second half. That state was small and there was no real network, so **we have not measured bases on remote or spinning disks,** where each changed record costs one more seek.
+
 ## Choices made for safety
 
 - **A damaged base does not stop a run.** An invisible change used to replace a damaged body without reading it, and it still replaces it.
