@@ -202,9 +202,12 @@ public final class CodeHasher {
         reach.doubt("its functions hold other values each time that the job is loaded");
       }
       for (Member field : sorted(reach.staticsRead())) {
-        if (!hashedStatics.contains(field)) {
+        // What looks like a cache may be a block list, but in a library it is the library's own
+        // state.
+        boolean mayBeCache = writes.isChangedBySteps(field);
+        if (!hashedStatics.contains(field) || (mayBeCache && !jars.isOwn(field.owner()))) {
           continue;
-        } else if (writes.isChangedBySteps(field) || agreesWithRunningJob(field, defineCalls)) {
+        } else if (mayBeCache || agreesWithRunningJob(field, defineCalls)) {
           readings.add(
               new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name()));
         } else {
