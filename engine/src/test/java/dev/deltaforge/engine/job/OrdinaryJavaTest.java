@@ -125,6 +125,11 @@ class OrdinaryJavaTest {
             SLF4J,
             "static class Logs { " + LOG + " }",
             "if (Logs.LOG.isDebugEnabled() && row.a() > 1) { Logs.LOG.debug(\"{} {} {}\", row.id(), row.a(), \"a\" + row); } return «1|2»;"),
+        Case.calling(
+            "guards at the end of a loop and of a branch",
+            SLF4J,
+            LOG,
+            "long a = «1|2»; while (a < 3) { a += 2; if (LOG.isTraceEnabled()) LOG.trace(\"{}\", a); } if (a > 0) { if (LOG.isDebugEnabled()) LOG.debug(\"a\"); } else { a = 0; } return a;"),
         Case.holding(
             "a captured logger's name",
             SLF4J,
@@ -259,6 +264,11 @@ class OrdinaryJavaTest {
             "Map<String, Long> map = new HashMap<>() {}; map.put(\"Aa\", 0L); map.put(\"BB\", «1L|2L»); Supplier<Long> get = List.of(map).stream().<Supplier<Long>>map(m -> () -> m.get(\"BB\")).findAny().get(); Predicate<Long> is = Predicate.not(n -> n.equals(get.get()));",
             "is.test(1L) ? 1 : 2"),
         Case.holding(
+            "a weak map's value",
+            List.of(),
+            "Map<String, Long> weak = new WeakHashMap<>(Map.of(\"a\", «1L|2L»)); Predicate<Long> is = Predicate.not(weak::containsValue);",
+            "is.test(1L) ? 1 : 2"),
+        Case.holding(
             "Predicate.not",
             List.of(),
             "Predicate<String> wanted = Predicate.not(Set.of(\"«a|c»\")::contains);",
@@ -309,6 +319,7 @@ class OrdinaryJavaTest {
         Stream.of(
                 "return LOG.isDebugEnabled() ? 1 : 2;",
                 "if (LOG.isDebugEnabled()) { LOG.debug(\"a\"); return 1; } return 2;",
+                "long a = 1; if (LOG.isDebugEnabled()) { LOG.debug(\"a\"); } else { a = 2; } return a;",
                 "long a = 1; if (LOG.isDebugEnabled()) { LOG.debug(\"a\"); a = 2; } return a;",
                 "long[] n = {1}; if (LOG.isDebugEnabled()) { LOG.debug(\"{}\", count(n)); } return n[0];",
                 "Object[] all = {\"\"}; if (LOG.isDebugEnabled()) { all[0] = \"a\"; } LOG.trace(\"\", all); return all[0].hashCode();",

@@ -63,6 +63,7 @@ final class Jars {
     isOwn =
         name ->
             (owner.isEmpty() ? !name.contains("/") : name.startsWith(owner))
+                && !Libraries.isClosed(name)
                 && (RELOCATED.matcher(job).find() || !RELOCATED.matcher(name).find());
   }
 

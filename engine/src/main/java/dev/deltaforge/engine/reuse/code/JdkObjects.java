@@ -1,11 +1,11 @@
 package dev.deltaforge.engine.reuse.code;
 
+import dev.deltaforge.engine.job.ObjectFields;
 import dev.deltaforge.engine.job.SerialForm;
 import dev.deltaforge.engine.job.ValueHasher;
 import java.io.Serializable;
 import java.lang.annotation.Annotation;
 import java.lang.invoke.SerializedLambda;
-import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.reflect.Proxy;
 import java.lang.reflect.TypeVariable;
@@ -14,7 +14,6 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -76,10 +75,6 @@ final class JdkObjects {
 
   private JdkObjects() {}
 
-  static boolean isJdk(Class<?> type) {
-    return type.getModule().isNamed();
-  }
-
   static boolean isBoxed(Object value) {
     return BOXES.contains(value.getClass());
   }
@@ -122,8 +117,6 @@ final class JdkObjects {
     } else if (PLAIN_COLLECTION.matcher(name).matches()
         && (value instanceof Collection || value instanceof Map)) {
       return Optional.of(elementsOf(value));
-    } else if (value instanceof Reference<?> reference) {
-      return Optional.of(Collections.singletonList(reference.get()));
     } else if (value instanceof ReferenceQueue) {
       return Optional.of(List.of());
     } else if (value instanceof java.lang.reflect.Member member) {
@@ -140,7 +133,7 @@ final class JdkObjects {
   static boolean isParsedAnnotation(Object value) {
     return value instanceof Annotation
         && Proxy.isProxyClass(value.getClass())
-        && isJdk(Proxy.getInvocationHandler(value).getClass());
+        && ObjectFields.isJdk(Proxy.getInvocationHandler(value).getClass());
   }
 
   private static List<Class<?>> combinators() {

@@ -89,24 +89,25 @@ final class LoggedValues {
 
   /** With an empty stack at its end, and no store in it, the block leaves no trace but the log. */
   private boolean skipsOnlyLogging(JumpInsnNode jump) {
-    int end = indexOf(jump.label);
-    if (end < indexOf(jump) || frames.get(end).getStackSize() > 0) {
+    if (frames.get(indexOf(jump.label)).getStackSize() > 0) {
       return false;
     }
     for (AbstractInsnNode at = jump.getNext(); at != jump.label; at = at.getNext()) {
-      boolean isHarmless =
-          at instanceof JumpInsnNode inner
-              ? indexOf(at) < indexOf(inner.label) && indexOf(inner.label) <= end
-              : logs(at)
-                  || isPure(at)
-                  || isGetter(at)
-                  || (fillsNewArray(at)
-                      && receivers.get(at).stream().allMatch(it -> indexOf(it) > indexOf(jump)));
-      if (!isHarmless) {
+      if (at instanceof JumpInsnNode inner && inner.label == jump.label) {
+        if (inner.getOpcode() == Opcodes.GOTO) {
+          break;
+        }
+      } else if (!logs(at) && !isPure(at) && !isGetter(at) && !fillsArrayMadeAfter(jump, at)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean fillsArrayMadeAfter(JumpInsnNode jump, AbstractInsnNode store) {
+    return fillsNewArray(store)
+        && receivers.get(store).stream()
+            .allMatch(array -> indexOf(jump) < indexOf(array) && indexOf(array) < indexOf(store));
   }
 
   private boolean fillsNewArray(AbstractInsnNode instruction) {

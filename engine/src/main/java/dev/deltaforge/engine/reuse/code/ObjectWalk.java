@@ -4,13 +4,16 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.job.Lambdas;
+import dev.deltaforge.engine.job.ObjectFields;
 import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
+import java.lang.ref.Reference;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -108,7 +111,7 @@ final class ObjectWalk {
     } else if (JdkObjects.isParsedAnnotation(value)) {
       out.putString(value.toString());
       refer(((Annotation) value).annotationType());
-    } else if (JdkObjects.isJdk(type)) {
+    } else if (ObjectFields.isJdk(type)) {
       readJdk(value);
     } else {
       out.putString(type.isHidden() ? lambda(type) : type.getName());
@@ -131,6 +134,7 @@ final class ObjectWalk {
 
   private void readArray(Object array) {
     out.putString(array.getClass().getName()).putInt(Array.getLength(array));
+    refer(array.getClass().getComponentType());
     if (array instanceof byte[] bytes) {
       out.putBytes(bytes);
     } else {
@@ -155,11 +159,15 @@ final class ObjectWalk {
     for (Class<?> type = value.getClass(); type != null; type = type.getSuperclass()) {
       if (type == Enum.class) {
         out.putString(((Enum<?>) value).name()).putInt(((Enum<?>) value).ordinal());
+      } else if (type == WeakReference.class || type == SoftReference.class) {
+        // Its other fields are the garbage collector's.
+        refer(((Reference<?>) value).get());
+        return;
       } else if (type == ThreadLocal.class) {
         // Its one field is a serial number. This thread is the one that ran define.
         ThreadLocal<?> local = (ThreadLocal<?>) value;
         refer(JdkInternals.hasValue(local) ? new Object[] {local.get()} : null);
-      } else if (!JdkObjects.isJdk(type) || JdkObjects.hasPlainFields(type)) {
+      } else if (!ObjectFields.isJdk(type) || JdkObjects.hasPlainFields(type)) {
         readFieldsOf(type, value);
       } else {
         doubt(type);
@@ -169,14 +177,12 @@ final class ObjectWalk {
   }
 
   private void readFieldsOf(Class<?> type, Object value) {
-    boolean isOurs = type.getClassLoader() != loader && !JdkObjects.isJdk(type);
-    Field[] fields = type.getDeclaredFields();
-    Arrays.sort(fields, Comparator.comparing(Field::getName));
-    for (Field field : fields) {
+    boolean isOurs = type.getClassLoader() != loader && !ObjectFields.isJdk(type);
+    for (Field field : ObjectFields.declaredBy(type)) {
       // A record's codec has method handles, which follow from the record's class.
       boolean skipped =
           (isOurs && field.getType() == MethodHandle.class) || Libraries.isDerived(field);
-      if (!Modifier.isStatic(field.getModifiers()) && !skipped) {
+      if (!skipped) {
         out.putString(field.getName()).putString(field.getType().getName());
         refer(JdkInternals.valueOf(field, value));
       }

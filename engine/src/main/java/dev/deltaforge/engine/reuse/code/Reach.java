@@ -225,6 +225,8 @@ final class Reach {
       }
     } else if (instruction instanceof TypeInsnNode type && opcode == Opcodes.NEW) {
       instantiate(type.desc);
+    } else if (instruction instanceof TypeInsnNode type && opcode == Opcodes.ANEWARRAY) {
+      bound.add(type.desc.replaceAll("^\\[+L|;$", ""));
     } else if (instruction instanceof LdcInsnNode load) {
       constant(load.cst);
     } else if (instruction instanceof InvokeDynamicInsnNode site) {
