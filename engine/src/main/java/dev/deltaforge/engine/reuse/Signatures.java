@@ -125,7 +125,9 @@ final class Signatures {
   }
 
   private List<List<Object>> parts() {
-    return plan.steps().stream().map(this::partsOf).toList();
+    try (var unused = ContextLoader.set(graph.loader())) {
+      return plan.steps().stream().map(this::partsOf).toList();
+    }
   }
 
   private List<Object> partsOf(PlannedStep step) {
