@@ -130,6 +130,11 @@ class OrdinaryJavaTest {
             SLF4J,
             LOG,
             "long a = «1|2»; while (a < 3) { a += 2; if (LOG.isTraceEnabled()) LOG.trace(\"{}\", a); } if (a > 0) { if (LOG.isDebugEnabled()) LOG.debug(\"a\"); } else { a = 0; } return a;"),
+        Case.calling(
+            "the JDK's own logger",
+            List.of(),
+            "static final System.Logger LOG = System.getLogger(\"mine\");",
+            "LOG.log(System.Logger.Level.DEBUG, \"row\"); return «1|2»;"),
         Case.holding(
             "a captured logger's name",
             SLF4J,
@@ -334,6 +339,18 @@ class OrdinaryJavaTest {
             levels,
             Stream.of(
                 Case.calling(
+                        "the level of a logger's subclass",
+                        List.of(),
+                        "static class Own extends java.util.logging.Logger { Own() { super(\"own\", null); } } static Own own() { return OWN; } static final Own OWN = new Own();",
+                        "return own().getLevel().intValue();")
+                    .after("OWN.setLevel(java.util.logging.Level.«INFO|FINE»);"),
+                Case.calling(
+                        "a level that define sets",
+                        List.of(),
+                        "static final java.util.logging.Logger LOG = java.util.logging.Logger.getAnonymousLogger();",
+                        "return LOG.isLoggable(java.util.logging.Level.FINE) ? 1 : 2;")
+                    .after("LOG.setLevel(java.util.logging.Level.«INFO|FINE»);"),
+                Case.calling(
                     "a class that the data names",
                     JACKSON,
                     MAPPER
@@ -445,6 +462,17 @@ class OrdinaryJavaTest {
                 assertThat(step.reason())
                     .contains("Mine.java:13, through com.google.common.io.Files, can call File")
                     .endsWith("read it in define(), and capture the value"));
+  }
+
+  @Test
+  void aCapturedClockIsADoubt() throws IOException {
+    Case job =
+        Case.holding(
+            "clock", List.of(), "Clock clock = Clock.systemUTC();", "clock.millis() > 0 ? 1 : 2");
+    build(deploy(job, 1, 1));
+
+    assertThat(RebuildPlan.preview(store, deploy(job, 1, 2)).steps())
+        .anyMatch(step -> step.reason().contains("Clock.millis, which reads the clock"));
   }
 
   @Test

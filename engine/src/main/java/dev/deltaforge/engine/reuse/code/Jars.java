@@ -51,6 +51,13 @@ final class Jars {
    * @param closed the names of the others, whose code is not followed
    */
   record Hierarchy(Set<ClassFile> own, Set<String> callbacks, Set<String> closed) {
+    /** A subclass of a logger has its levels too. */
+    Optional<String> loggerThatMayDeclare(String selector) {
+      return callbacks.contains(selector)
+          ? closed.stream().filter(Libraries::isLogging).sorted().findFirst()
+          : Optional.empty();
+    }
+
     boolean isBinder() {
       return closed.stream().anyMatch(Libraries::isBinder);
     }

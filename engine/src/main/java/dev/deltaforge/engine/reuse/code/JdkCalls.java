@@ -49,6 +49,7 @@ final class JdkCalls {
               + "|java/net/(Socket|DatagramSocket|http/.*)\\..*|java/nio/channels/.*SocketChannel\\..*"
               + "|java/sql/DriverManager\\..*|java/time/[\\w/]+\\.now"
               + "|java/lang/(ProcessBuilder\\..*|Runtime\\.exec|(System|Runtime)\\.load.*|StackWalker\\..*)"
+              + "|java/time/(Clock|InstantSource)\\.(instant|millis)"
               + "|java/lang/StackTraceElement\\.getLineNumber");
 
   private static final Pattern REFLECTIVE =

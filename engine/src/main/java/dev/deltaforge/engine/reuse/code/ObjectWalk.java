@@ -100,7 +100,8 @@ final class ObjectWalk {
       reach.mention((literal.isArray() ? named.getElementType() : named).getInternalName());
     } else if (type.isArray()) {
       readArray(value);
-    } else if (Libraries.isLogging(Type.getInternalName(type))) {
+    } else if (Libraries.isLogging(Type.getInternalName(type))
+        || (value instanceof System.Logger && ObjectFields.isJdk(type))) {
       readLogging(value);
     } else if (Libraries.isBinderCache(value)) {
       out.putInt(((Map<?, ?>) value).size());

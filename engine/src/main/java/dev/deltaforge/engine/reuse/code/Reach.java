@@ -285,6 +285,11 @@ final class Reach {
         || (owner.isPresent() && jars.hierarchyOf(method.owner()).isBinder())) {
       callBinder(method);
     }
+    if (owner.isPresent()) {
+      jars.hierarchyOf(method.owner())
+          .loggerThatMayDeclare(selector)
+          .ifPresent(it -> callOutside(new Member(it, method.name(), method.descriptor()), key));
+    }
     if (owner.isEmpty()) {
       callOutside(method, key);
     } else if (owner.get().isLambda(selector) || method.name().equals("<init>")) {
