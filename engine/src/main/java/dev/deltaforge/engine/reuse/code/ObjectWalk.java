@@ -129,7 +129,10 @@ final class ObjectWalk {
       Method name = value.getClass().getMethod("getName");
       out.putString("logger").putString(String.valueOf(JdkInternals.call(name, value)));
     } catch (ReflectiveOperationException e) {
-      doubt(value.getClass());
+      // The logs of Commons Logging do not tell their names.
+      if (!value.getClass().getName().startsWith("org.apache.commons.logging.impl.")) {
+        doubt(value.getClass());
+      }
     }
   }
 
