@@ -9,11 +9,13 @@ import java.util.Optional;
  * Reads what the JDK has no public method for, such as the set behind an unmodifiable view. It
  * never writes.
  *
- * <p>{@code --add-opens} would open the JDK to the jobs too, and would have to be given to every
- * JVM that embeds the engine. So this borrows the JDK's own lookup through {@code sun.misc.Unsafe}.
- * On a JVM that does not allow it, objects stay closed, which costs a rebuild and never a row.
+ * <p>It borrows the JDK's own lookup: by plain reflection if the JVM has {@code
+ * --add-opens=java.base/java.lang.invoke=ALL-UNNAMED}, and otherwise through {@code
+ * sun.misc.Unsafe} where that prints no warning. Failing both, objects stay closed, which costs a
+ * rebuild and never a row.
  */
 final class JdkInternals {
+  private static final int FIRST_JAVA_TO_WARN_OF_UNSAFE = 24;
   private static final Optional<Lookup> TRUSTED = trustedLookup();
 
   private JdkInternals() {}
@@ -48,7 +50,10 @@ final class JdkInternals {
   /** Returns whether this thread has a value, without making one as {@code get} would. */
   static boolean hasValue(ThreadLocal<?> local) {
     try {
-      return (Boolean) call(ThreadLocal.class.getDeclaredMethod("isPresent"), local);
+      Method getMap = ThreadLocal.class.getDeclaredMethod("getMap", Thread.class);
+      Method getEntry = getMap.getReturnType().getDeclaredMethod("getEntry", ThreadLocal.class);
+      Object map = call(getMap, local, Thread.currentThread());
+      return map != null && call(getEntry, map, local) != null;
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Cannot look into a ThreadLocal.", e);
     }
@@ -66,11 +71,16 @@ final class JdkInternals {
 
   private static Optional<Lookup> trustedLookup() {
     try {
+      Field lookup = Lookup.class.getDeclaredField("IMPL_LOOKUP");
+      if (lookup.trySetAccessible()) {
+        return Optional.ofNullable((Lookup) lookup.get(null));
+      } else if (Runtime.version().feature() >= FIRST_JAVA_TO_WARN_OF_UNSAFE) {
+        return Optional.empty();
+      }
       Class<?> type = Class.forName("sun.misc.Unsafe");
       Field instance = type.getDeclaredField("theUnsafe");
       instance.setAccessible(true);
       Object unsafe = instance.get(null);
-      Field lookup = Lookup.class.getDeclaredField("IMPL_LOOKUP");
       Object base = type.getMethod("staticFieldBase", Field.class).invoke(unsafe, lookup);
       Object offset = type.getMethod("staticFieldOffset", Field.class).invoke(unsafe, lookup);
       Method read = type.getMethod("getObject", Object.class, long.class);
