@@ -56,8 +56,8 @@ class OrdinaryJavaTest {
         %s
         static long parse(Row row) { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }
         public void define(Pipeline job) { try {
-          %s
-          Rows<Row> parsed = job.input(Input.of("rows", Row.class, "id")).groupBy(String.class, Row::id).reduce("parsed", Reducers.sum(row -> %s)).map(Row.class, Row::new);
+          Rows<Row> rows = job.input(Input.of("rows", Row.class, "id")); %s
+          Rows<Row> parsed = rows.groupBy(String.class, Row::id).reduce("parsed", Reducers.sum(row -> %s)).map(Row.class, Row::new);
           job.output("best", parsed.groupBy(String.class, row -> "").reduce("least", Reducers.top(‹2|3›, Long.class, Row::a)).map(Best.class, (id, least) -> new Best(id, least‹|, least.size()›)), "id");
         } catch (Exception e) { throw new IllegalStateException(e); } }
       }""";
@@ -149,7 +149,18 @@ class OrdinaryJavaTest {
             "a static start time",
             List.of(),
             "static final Instant STARTED = Instant.now();",
-            "if (row.a() < 0) { System.err.println(\"since \" + STARTED); } return «1|2»;"));
+            "if (row.a() < 0) { System.err.println(\"since \" + STARTED); } return «1|2»;"),
+        Case.calling(
+            "a format that only validates, in a method that logs",
+            SLF4J,
+            LOG
+                + "static final java.time.format.DateTimeFormatter DAY = java.time.format.DateTimeFormatter.ofPattern(\"«yyyy-MM-dd|dd.MM.yyyy»\");",
+            "try { LocalDate.parse(\"2020-01-02\", DAY); return 1; } catch (DateTimeException e) { LOG.debug(\"bad\"); return 2; }"),
+        Case.calling(
+            "a number that only an overflow check uses",
+            SLF4J,
+            LOG + "static final long SCALE = Long.parseLong(\"«1|4000000000»\");",
+            "try { Math.toIntExact(row.a() * SCALE); return 1; } catch (ArithmeticException e) { LOG.debug(\"big\"); return 2; }"));
   }
 
   static List<Case> binding() {
@@ -223,6 +234,60 @@ class OrdinaryJavaTest {
             MAPPER + "static class Doc { public long getN() { return «1|10»; } }",
             "return JSON.writeValueAsString(new Doc()).length();"),
         Case.calling(
+                "a library's builder, which reads what define set",
+                JACKSON,
+                MAPPER,
+                "return JSON.readValue(\"{\\\"a\\\":1}\", lib.Doc.class).n;")
+            .after("lib.Doc.Units.scale = «1|2»;")
+            .with(
+                "Doc.java",
+                "package lib; import com.fasterxml.jackson.databind.annotation.*; @JsonDeserialize(builder = Doc.Builder.class) public class Doc { public long n; public static class Units { public static long scale; } @JsonPOJOBuilder(withPrefix = \"\") public static class Builder { Doc doc = new Doc(); public Builder a(long a) { doc.n = a * Units.scale; return this; } public Doc build() { return doc; } } }"),
+        Case.calling(
+                "a library's method that a mix-in makes a getter",
+                JACKSON,
+                MAPPER + "interface Mix { @JsonProperty long total(); }",
+                "return JSON.writeValueAsString(new lib.Doc()).length();")
+            .after("JSON.addMixIn(lib.Doc.class, Mix.class); lib.Doc.scale = «1|10»;")
+            .with(
+                "Doc.java",
+                "package lib; public class Doc { public static long scale; public long total() { return scale; } }"),
+        Case.calling(
+                "a library's getter in lower case",
+                JACKSON,
+                MAPPER,
+                "return JSON.writeValueAsString(new lib.Doc()).length();")
+            .after("lib.Doc.scale = «1|10»;")
+            .with(
+                "Doc.java",
+                "package lib; public class Doc { public static long scale; public long getxAxis() { return scale; } }"),
+        Case.calling(
+                "a subtype that define registers",
+                JACKSON,
+                MAPPER
+                    + "@JsonTypeInfo(use = JsonTypeInfo.Id.NAME) static class Doc { long n; } @JsonTypeName(\"s\") static class Sub extends Doc { Sub() { n = «1|2»; } }",
+                "return JSON.readValue(\"{\\\"@type\\\":\\\"s\\\"}\", Doc.class).n;")
+            .after("JSON.registerSubtypes(Sub.class);"),
+        Case.calling(
+            "an annotation inside the job's own annotation",
+            JACKSON,
+            MAPPER
+                + "@java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @JacksonAnnotationsInside @JsonProperty(\"«a|b»\") @interface Named {}"
+                + LENIENT
+                + "static class Doc { @Named long n; }",
+            read),
+        Case.calling(
+            "the name that Gson gives to a constant of a field's enum",
+            List.of(Gson.class),
+            "enum Kind { @com.google.gson.annotations.SerializedName(\"«1|2»\") ONE } static class Doc { Kind a; }",
+            "return new Gson().fromJson(" + TEXT + ", Doc.class).a == null ? 1 : 2;"),
+        Case.calling(
+                "the date format that all mappers share",
+                JACKSON,
+                "",
+                "return new ObjectMapper().readValue(\"\\\"2020-01-02\\\"\", Date.class).getTime() + new ObjectMapper().getDateFormat().getTimeZone().getRawOffset() * 2L;")
+            .after(
+                "new ObjectMapper().getDateFormat().setTimeZone(TimeZone.getTimeZone(\"GMT+«1|2»\"));"),
+        Case.calling(
             "a Gson annotation",
             List.of(Gson.class),
             "static final Gson JSON = new Gson(); static class Doc { @com.google.gson.annotations.SerializedName(\"«a|b»\") long n; }",
@@ -253,6 +318,12 @@ class OrdinaryJavaTest {
         Case.calling(
                 "the same, by a computed name", List.of(), words, "return words(\"stop.txt\");")
             .with("stop.txt", "the «|a»"),
+        Case.calling(
+                "the code of an enum in an annotation that define has read",
+                List.of(),
+                "enum Op { ONE; long of() { return «1|2»; } } @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @interface Rule { Op value(); } @Rule(Op.ONE) static class Doc {} static Rule rule;",
+                "return rule.value().of();")
+            .after("rule = Doc.class.getAnnotation(Rule.class);"),
         Case.holding(
             "an unmodifiable set",
             List.of(),
@@ -370,6 +441,14 @@ class OrdinaryJavaTest {
                     MAPPER + "static class Doc { long n; public Class<? extends Doc> type; }" + sub,
                     "return JSON.readValue(\"{}\", JSON.readValue(\"{\\\"type\\\":\\\"Mine$Sub\\\"}\", Doc.class).type).n;"),
                 Case.calling(
+                        "a library's field of type Class",
+                        JACKSON,
+                        MAPPER + "public static class Sub extends lib.Doc { Sub() { n = «1|2»; } }",
+                        "return JSON.readValue(\"{}\", JSON.readValue(\"{\\\"type\\\":\\\"Mine$Sub\\\"}\", lib.Doc.class).type).n;")
+                    .with(
+                        "Doc.java",
+                        "package lib; public class Doc { public long n; public Class<? extends Doc> type; }"),
+                Case.calling(
                         "a module that the step finds as a service",
                         JACKSON,
                         "public static class Provider extends com.fasterxml.jackson.databind.module.SimpleModule { public Provider() { super(\"own\"); «|addSerializer(Long.class, com.fasterxml.jackson.databind.ser.std.ToStringSerializer.instance);» } }",
@@ -464,6 +543,33 @@ class OrdinaryJavaTest {
                     .endsWith("read it in define(), and capture the value"));
   }
 
+  @ParameterizedTest
+  @MethodSource
+  void aLibrarysObjectThatAnotherStepChangesIsADoubt(Case job) throws IOException {
+    build(deploy(job, 1, 1));
+
+    assertThat(RebuildPlan.preview(store, deploy(job, 2, 1)).steps())
+        .filteredOn(step -> step.name().equals("parsed"))
+        .singleElement()
+        .satisfies(step -> assertThat(step.reason()).contains("another step's code can change"));
+  }
+
+  static List<Case> aLibrarysObjectThatAnotherStepChangesIsADoubt() {
+    String other =
+        "job.output(\"other\", rows.groupBy(String.class, Row::id).reduce(\"other\", Reducers.sum(row -> { %s return 1; })).map(Row.class, Row::new), \"id\");";
+    return List.of(
+        Case.calling("mapper", JACKSON, MAPPER, "return JSON.writeValueAsString(row).length();")
+            .after(
+                other.formatted(
+                    "JSON.configure(SerializationFeature.INDENT_OUTPUT, «false|true»);")),
+        Case.calling(
+                "cache",
+                GUAVA,
+                "static final Cache<Long, Long> CACHE = CacheBuilder.newBuilder().build();",
+                "return CACHE.getIfPresent(row.a()) == null ? 1 : 2;")
+            .after(other.formatted("CACHE.put(«5L|6L», 1L);")));
+  }
+
   @Test
   void aCapturedClockIsADoubt() throws IOException {
     Case job =
@@ -516,6 +622,20 @@ class OrdinaryJavaTest {
                 "static Predicate<String> wanted;",
                 "return wanted.test(row.id()) ? 1 : 2;")
             .after("wanted = Predicate.not(word::equals);"));
+  }
+
+  @Test
+  void norIsOneThatJacksonReadsByItsPath() throws IOException {
+    Path file = Files.writeString(folder.resolve("stop.json"), "\"a\"");
+    String setUp =
+        "String word = new ObjectMapper().readTree(java.nio.file.Path.of(\"%s\").toFile()).asText(); Predicate<String> wanted = Predicate.not(word::equals); «|job.toString();»";
+    Case job =
+        Case.holding("path", JACKSON, setUp.formatted(file), "wanted.test(row.id()) ? 1 : 2");
+    JobCode running = deploy(job, 1, 1);
+    Files.writeString(file, "\"c\"");
+    build(running);
+
+    checkNewAnswer(deploy(job, 2, 1));
   }
 
   /** A MaxMind database of one node, in which every address has this two-letter country. */

@@ -5,7 +5,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.objectweb.asm.tree.MethodNode;
 
 /**
  * The classes on which Jackson or Gson can reflect in one step.
@@ -13,12 +12,13 @@ import org.objectweb.asm.tree.MethodNode;
  * <p>In {@code mapper.readValue(text, Order.class)}, those are {@code Order}, the types of its
  * fields, the deserializers that its annotations name, and so on. We do not track which classes
  * reach the mapper, so every class literal and object of the step is a starting point. A class of
- * the job's own counts whole. A library's bytes are all hashed anyway, and only the methods that a
- * binder calls by convention are followed, so that a parser's unused {@code connect} is no doubt.
+ * the job's own counts whole, as does one with a binder's annotations. Other libraries' bytes are
+ * all hashed anyway, and only the methods that a binder calls by convention are followed, so that a
+ * parser's unused {@code connect} is no doubt.
  */
 final class BoundClasses {
   private static final Pattern BY_CONVENTION =
-      Pattern.compile("(get|is|set|with)[A-Z]\\w*|<init>|build|valueOf|fromString");
+      Pattern.compile("(get|is|set|with)\\w+|<init>|build|valueOf|fromString");
 
   private final Jars jars;
   private final Reach reach;
@@ -59,26 +59,27 @@ final class BoundClasses {
 
   private void bind(ClassFile file) {
     boolean isOwn = jars.isOwn(file.name());
-    ClassFile.Outline outline = file.outline(method -> isOwn || isCalledByBinders(method));
+    boolean isAnnotated = Libraries.BINDER_ANNOTATIONS.stream().anyMatch(file::hasText);
+    boolean isWhole = isOwn || isAnnotated;
+    ClassFile.Outline outline =
+        file.outline(method -> isWhole || BY_CONVENTION.matcher(method.name).matches());
     reach.instantiate(file.name());
     reach.note("bound " + file.name(), outline.hash());
     outline.selectors().forEach(selector -> reach.reach(file, selector));
     outline.classes().forEach(this::add);
+    if (isAnnotated) {
+      // As a mix-in, it lends its annotations to the like methods of another class.
+      outline.selectors().forEach(reach::callOnAnyObject);
+    }
     if (isOwn) {
       // Gson can be told to write these too.
       file.staticFields().forEach(field -> reach.useStatic(field.owner(), field.name(), true));
     }
-    // Libraries have fields of type Class for their own ends.
-    namesClasses |= isOwn && outline.classes().contains("java/lang/Class");
+    // Libraries have final fields and arguments of type Class for their own ends.
+    namesClasses |=
+        isWhole ? outline.classes().contains("java/lang/Class") : file.hasSettableClassField();
     if (file.hasText("/JsonTypeInfo$Id;") && (file.hasText("CLASS") || file.hasText("CUSTOM"))) {
       reach.reflect("@JsonTypeInfo on " + file.name().replace('/', '.'));
     }
-  }
-
-  private static boolean isCalledByBinders(MethodNode method) {
-    return BY_CONVENTION.matcher(method.name).matches()
-        || (method.visibleAnnotations != null
-            && method.visibleAnnotations.stream()
-                .anyMatch(annotation -> Libraries.isBinder(annotation.desc.substring(1))));
   }
 }

@@ -31,6 +31,7 @@ import org.objectweb.asm.commons.ClassRemapper;
 import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -45,7 +46,10 @@ final class ClassFile {
   private static final Pattern PIPELINE_TYPE =
       Pattern.compile("dev/deltaforge/api/(Pipeline|Rows|Groups|Keyed|Tried)(;|$)");
   private static final Pattern CLASS_IN_SIGNATURE = Pattern.compile("L([^;<]+)[;<]");
+  private static final Pattern CLOCK =
+      Pattern.compile("java/time/\\w+\\.now|java/lang/System\\.(currentTimeMillis|nanoTime)");
   private static final int CONSTANT_METHODREF = 10;
+  private static final int CONSTANT_INTERFACE_METHODREF = 11;
 
   private final byte[] bytes;
   private final ClassReader reader;
@@ -106,7 +110,8 @@ final class ClassFile {
     char[] buffer = new char[reader.getMaxStringLength()];
     for (int item = 1; item < reader.getItemCount(); item++) {
       int offset = reader.getItem(item);
-      if (offset > 0 && reader.readByte(offset - 1) == CONSTANT_METHODREF) {
+      int tag = offset > 0 ? reader.readByte(offset - 1) : 0;
+      if (tag == CONSTANT_METHODREF || tag == CONSTANT_INTERFACE_METHODREF) {
         String owner = reader.readClass(offset, buffer);
         int nameAndType = reader.getItem(reader.readUnsignedShort(offset + 2));
         if (owner.startsWith(packagePrefix)) {
@@ -221,6 +226,26 @@ final class ClassFile {
     }
     var code = body(selector).code.instructions;
     return code.size() == 3 && code.get(1).getOpcode() == Opcodes.GETFIELD;
+  }
+
+  /** Returns whether its initializer sets this static field as in {@code A = Instant.now()}. */
+  boolean setsFromClock(String field) {
+    return declared.containsKey("<clinit>()V")
+        && Arrays.stream(body("<clinit>()V").code.instructions.toArray())
+            .anyMatch(
+                it ->
+                    it instanceof FieldInsnNode put
+                        && (put.owner + "." + put.name).equals(name() + "." + field)
+                        && put.getOpcode() == Opcodes.PUTSTATIC
+                        && put.getPrevious() instanceof MethodInsnNode call
+                        && CLOCK.matcher(call.owner + "." + call.name).matches());
+  }
+
+  /** Returns whether an object of it has a field of type {@code Class} that is not final. */
+  boolean hasSettableClassField() {
+    return outline.fields.stream()
+        .filter(field -> (field.access & (Opcodes.ACC_STATIC | Opcodes.ACC_FINAL)) == 0)
+        .anyMatch(field -> field.desc.equals("Ljava/lang/Class;"));
   }
 
   /** Returns the place of one of a {@link #body}'s instructions, such as {@code Geo.java:12}. */

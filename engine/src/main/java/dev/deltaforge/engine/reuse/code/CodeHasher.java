@@ -35,6 +35,7 @@ public final class CodeHasher {
   private final ClassLoader loader;
   private final Set<String> loadedByDefine;
   private final Set<String> initializedByDefine = new HashSet<>();
+  private final boolean defineUsedJackson;
   private final Jars jars;
   private final Initializers initializers;
 
@@ -66,6 +67,8 @@ public final class CodeHasher {
         // Its initializer is followed, like that of a class which define did not use.
       }
     }
+    defineUsedJackson =
+        job.loadedClasses().stream().anyMatch(name -> name.startsWith(Libraries.DATABIND));
     jars = new Jars(job.jars(), job.className());
     initializers = new Initializers(jars);
   }
@@ -170,6 +173,12 @@ public final class CodeHasher {
       roots.forEach(objects::add);
       values = objects.hash();
       addStatics();
+      if (reach.binds() && defineUsedJackson) {
+        // A new mapper shows what all of them share, such as the default date format.
+        objects.add(
+            loader.loadClass(Libraries.DATABIND + "ObjectMapper").getConstructor().newInstance());
+        addStatics();
+      }
     }
 
     /** Adds the classes that only other steps use, but whose initializers affect this one. */

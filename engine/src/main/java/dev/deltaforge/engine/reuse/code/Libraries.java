@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.reuse.code;
 
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Pattern;
@@ -33,6 +34,21 @@ final class Libraries {
       Pattern.compile(
           "com/fasterxml/jackson/(core|annotation|databind|datatype/(jsr310|jdk8))/"
               + "|com/google/gson/");
+
+  static final String DATABIND = "com.fasterxml.jackson.databind.";
+
+  static final List<String> BINDER_ANNOTATIONS =
+      List.of(
+          "Lcom/fasterxml/jackson/annotation/",
+          "Lcom/fasterxml/jackson/databind/annotation/",
+          "Lcom/google/gson/annotations/");
+
+  /** Calls that change a mapper, a cache or a collection of Guava's. */
+  private static final Pattern CHANGES_ITS_OBJECT =
+      Pattern.compile(
+          "com/fasterxml/jackson/.*Mapper\\.(configure|enable|disable|set|add|register|findAnd|(de)?activate)\\w*"
+              + "|com/(google/common/(cache|collect)|github/benmanes/caffeine/cache)/\\w+"
+              + "\\.(put|add|set|remove|clear|replace|invalidate)\\w*");
 
   /** The classes and methods with which Jackson loads a class that the data or a service names. */
   private static final Pattern BINDS_BY_NAME =
@@ -89,6 +105,11 @@ final class Libraries {
   /** Takes the name of a binder's class, or of a method as in {@code a/B.call}. */
   static boolean bindsByName(String name) {
     return BINDS_BY_NAME.matcher(name).find();
+  }
+
+  /** Takes the name of a method, as in {@code a/B.call}. */
+  static boolean changesItsObject(String call) {
+    return CHANGES_ITS_OBJECT.matcher(call).matches();
   }
 
   static boolean setsBinderDefault(String call) {

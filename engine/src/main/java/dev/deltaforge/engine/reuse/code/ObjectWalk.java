@@ -110,8 +110,7 @@ final class ObjectWalk {
               .sorted(Comparator.comparing(entry -> entry.getKey().toString()))
               .forEach(entry -> refer(new Object[] {entry.getKey(), entry.getValue()}));
     } else if (JdkObjects.isParsedAnnotation(value)) {
-      out.putString(value.toString());
-      refer(((Annotation) value).annotationType());
+      readAnnotation((Annotation) value);
     } else if (ObjectFields.isJdk(type)) {
       readJdk(value);
     } else {
@@ -132,6 +131,24 @@ final class ObjectWalk {
       // The logs of Commons Logging do not tell their names.
       if (!value.getClass().getName().startsWith("org.apache.commons.logging.impl.")) {
         doubt(value.getClass());
+      }
+    }
+  }
+
+  /** Its members can lead to code, as an enum's constant does. */
+  private void readAnnotation(Annotation annotation) {
+    refer(annotation.annotationType());
+    Method[] members = annotation.annotationType().getDeclaredMethods();
+    Arrays.sort(members, Comparator.comparing(Method::getName));
+    for (Method member : members) {
+      if (!member.isSynthetic()) {
+        try {
+          member.setAccessible(true);
+          out.putString(member.getName());
+          refer(member.invoke(annotation));
+        } catch (ReflectiveOperationException e) {
+          doubt(annotation.annotationType());
+        }
       }
     }
   }

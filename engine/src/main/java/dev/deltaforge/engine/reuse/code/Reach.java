@@ -217,8 +217,7 @@ final class Reach {
       boolean isVirtual = opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE;
       call(Member.of(call), isVirtual, JdkCalls.keyOf(call));
     } else if (instruction instanceof FieldInsnNode field && opcode <= Opcodes.PUTSTATIC) {
-      boolean mayBeStartTime = field.desc.equals("J") || field.desc.startsWith("Ljava/time/");
-      if (opcode == Opcodes.GETSTATIC && mayBeStartTime && isOnlyLogged()) {
+      if (opcode == Opcodes.GETSTATIC && isStartTime(field) && isOnlyLogged()) {
         initialize(field.owner);
       } else {
         useStatic(field.owner, field.name, opcode == Opcodes.GETSTATIC);
@@ -232,6 +231,12 @@ final class Reach {
     } else if (instruction instanceof InvokeDynamicInsnNode site) {
       link(site.bsm, Type.getReturnType(site.desc), site.bsmArgs);
     }
+  }
+
+  /** Any other field counts, since even a call whose result is dropped can throw because of it. */
+  private boolean isStartTime(FieldInsnNode field) {
+    return (field.desc.equals("J") || field.desc.startsWith("Ljava/time/"))
+        && jars.find(field.owner).filter(file -> file.setsFromClock(field.name)).isPresent();
   }
 
   /** A lambda is an instance of its interfaces, which may have default methods. */
@@ -300,7 +305,13 @@ final class Reach {
       initialize(method.owner());
       jars.hierarchyOf(method.owner()).own().forEach(file -> reach(file, selector));
     }
-    if (isVirtual && called.add(selector)) {
+    if (isVirtual) {
+      callOnAnyObject(selector);
+    }
+  }
+
+  void callOnAnyObject(String selector) {
+    if (called.add(selector)) {
       uncalled.getOrDefault(selector, List.of()).forEach(file -> reach(file, selector));
     }
   }
