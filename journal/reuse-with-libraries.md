@@ -19,7 +19,7 @@ a method reference loads a class and leaves its initializer to the first call.
 | A rule for each class, through its public methods | Nothing public shows the set behind an unmodifiable view, or the operands of `a.and(b)`. |
 | Rewrite the job's calls to return our own wrappers | It changes the plan's hash of stored jobs. |
 | `--add-opens` | It opens the JDK to the jobs too, and each JVM that embeds the engine would need it. |
-| **Read the fields, with the JDK's own lookup** | Chosen, for a list of packages whose objects live wholly on the heap. It gets the lookup through `sun.misc.Unsafe`, and only reads. A JVM that refuses gives the old doubts back. |
+| **Read the fields, with the JDK's own lookup** | Chosen, for a list of packages whose objects live wholly on the heap. It gets the lookup through `sun.misc.Unsafe`, and only reads. Java 24 and later warn of that, so there it needs `java.lang.invoke` to be opened. A JVM that refuses gives the old doubts back. |
 
 That replaced the special cases for optionals, atomics, entries, enum sets, reversed comparators and formatters. Two shortcuts turned out to be wrong once fields were followed, and each is now a test:
 a map's entry is more than its key and value, since it leads to the next in its bucket, and a `WeakHashMap`'s entry is more than its referent.
@@ -50,6 +50,18 @@ We expected two new `ObjectMapper`s to hash alike. They do not: they hold random
 It does not skip them, because a deserializer that was cached before a mix-in was added goes on ignoring the mix-in.
 
 Guava's cache is followed like any other code. Only the reflection with which a few of its classes find a fast compare-and-set is on the list.
+
+## What an independent review found
+
+It kept stale state in seven ways, and each is now a test.
+
+- `try { LocalDate.parse(text, DAY); … } catch (…) { LOG.debug(…); … }` drops the result, so the static `DAY` looked as if it were only logged. A call can also act by throwing. Now only a field that is set straight from the clock can be left out.
+- Jackson calls more of a library's class than its getters and setters: a builder's methods, and those that a mix-in annotates. If such a method read a static field that `define` set, the field did not count.
+- The data could name a class through a library's field of type `Class`.
+- All mappers share a default date format, which `define` can change. If `define` has used Jackson, a new mapper is hashed too.
+- An annotation was hashed by its text, so the code of an enum in it was not followed.
+- A static mapper or Guava cache that another step changes was no doubt.
+- `Path.of(…).toFile()` calls only an interface, and so was not seen as a way for `define` to read a file.
 
 ## What was left as it is
 
