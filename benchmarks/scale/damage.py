@@ -63,6 +63,7 @@ def main():
     parser.add_argument("--peers", type=float, default=0.3, help="the share of its peers that each of them misses")
     parser.add_argument("--period", type=float, default=60, help="seconds between moves of the damage")
     parser.add_argument("--seed", default="1")
+    parser.add_argument("--start", type=float, default=0, help="Unix time from which periods count, to repeat a trial's damage")
     parser.add_argument("--first-port", type=int, default=9000, help="as in cluster.toml")
     args = parser.parse_args()
     if args.me not in args.hosts:
@@ -76,13 +77,13 @@ def main():
            f"route add default dev {SINK} table {TABLE}")
         before = {}
         while True:
-            period = int(time.time() // args.period)
+            period = int((time.time() - args.start) // args.period)
             missing = draw(args, period)
             if missing != before:
                 damage(args, missing)
                 print(json.dumps({"at": time.time(), "missing": len(missing), "dropped": dropped_packets()}), flush=True)
             before = missing
-            time.sleep(max(0, (period + 1) * args.period - time.time()))
+            time.sleep(max(0, args.start + (period + 1) * args.period - time.time()))
     finally:
         mend()
 
