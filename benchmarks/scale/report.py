@@ -72,6 +72,13 @@ def print_reads(loads, seconds):
                       max(silences))
 
 
+def print_stages(run):
+    figures = ("wall_s", "cpu_s", "tasks", "median_task_s", "slowest_task_s")
+    print_heads(f"stage of version {run['version']}", *figures)
+    for stage in run["stages"]:
+        print_row(stage["name"][:40], *(round(stage[figure], 2) for figure in figures))
+
+
 def print_row(*cells):
     print("|", " | ".join(map(str, cells)), "|")
 
@@ -89,13 +96,15 @@ def main():
     parser.add_argument("--after", type=float, default=8, help="seconds of merging to count after each load")
     parser.add_argument("--span", nargs=2, type=float, action="append", default=[], metavar=("START", "END"),
                         help="also give the cost between two Unix times, such as those of the rerun")
+    parser.add_argument("--stages", nargs="+", default=[], metavar="LOAD", help="also list the stages of such loads as 000-build")
     args = parser.parse_args()
     loads = defaultdict(list)
     for file in args.folder.glob("*/sequence*.jsonl*"):
         for record in lines(file):
             loads[record["load"]].append(record)
     meters = [samples for samples in map(lines, args.folder.glob("*/meter.jsonl*")) if samples]
-    verifications = loads["verify"]
+    verifications = loads["verify"] + loads["full"]
+    runs = [record["published"]["run"] for name in args.stages for record in loads[name] if "published" in record]
     struck = [record for records in loads.values() for record in records if "struck" in record]
     loads = {name: records for name, records in sorted(loads.items()) if any("seen" in record for record in records)}
     print_heads("load", "batches", "retries", "runs, s", "changed", "ack p99, s", "fresh p50, s", "fresh p99, s",
@@ -104,10 +113,12 @@ def main():
         print_row(name, *describe(records, meters, args.after))
     for record in verifications:
         start, end = record["begun"], record["verified"]
-        print_row("verify", "equal" if record["result"]["ok"] else "DIFFERENT", record["retries"], f"{end - start:.1f}",
+        print_row(record["load"], "equal" if record["result"]["ok"] else "DIFFERENT", record["retries"], f"{end - start:.1f}",
                   *[""] * 4, *cost(meters, start, end))
     for start, end in args.span:
         print_row(f"{end - start:.0f} s", *[""] * 7, *cost(meters, start, end))
+    for run in runs:
+        print_stages(run)
     print_reads(loads, [second for file in args.folder.glob("*/read*.jsonl*") for second in lines(file)])
     print()
     for record in struck:

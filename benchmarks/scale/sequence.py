@@ -11,6 +11,8 @@ The steps, in order:
   generate  on the workers: write all loads, so that nothing is measured beside the generator
   play      on all: play the loads, and then have the last version verified
   strike    on all, meanwhile: kill this machine's daemons in the middle of a run, if --lose-workers or --lose-leader chooses it
+  verify    on the control machine: only have the last version verified
+  full      on the control machine: ask for a full run, and compare its tables with those of the version before
   keys      anywhere: print the domains of some pages, for read.py, once the build is published
   final     on all: put the crawl, as the loads leave it, in --folder for the rerun
 """
@@ -23,6 +25,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -163,7 +166,7 @@ def conduct(args, loads):
                 recorded, published = max(recorded, version["version"]), version["input_version"]
 
 
-def verify(args):
+def verify(args, _):
     """Has the last version computed again from its input, and compared."""
     for _ in range(args.verify):
         time.sleep(args.pause)
@@ -173,10 +176,24 @@ def verify(args):
         emit(load="verify", begun=begun, verified=time.time(), retries=servers.retries, result=result)
 
 
+def full(*_):
+    servers = Servers(SERVERS, 0, VERIFY_TIMEOUT_S)
+    before = servers.ask("GET", f"/v1/versions/{servers.ask('GET', '/v1/status')['version']}")
+    begun = time.time()
+    run = servers.ask("POST", "/v1/runs?mode=full", patience_s=VERIFY_TIMEOUT_S)
+    ended, after = time.time(), servers.ask("GET", f"/v1/versions/{run['version']}")
+    emit(load="full", begun=begun, verified=ended, retries=servers.retries,
+         result={"ok": run["mode"] == "full" and after["tables"] == before["tables"]}, published={**after, "batches": 0})
+
+
 def play(args, loads):
     if args.shard is None:
-        conduct(args, loads)
-        verify(args)
+        # One machine that never uploads its shard would hold up all later loads for good.
+        conductor = threading.Thread(target=conduct, args=(args, loads), daemon=True)
+        conductor.start()
+        await_published(connect(), loads[0].last_input)
+        conductor.join(args.verify_within)
+        verify(args, loads)
     else:
         crawl(args, loads)
 
@@ -232,7 +249,7 @@ def final(args, _):
 
 
 def main():
-    steps = {step.__name__: step for step in (generate, play, strike, keys, final)}
+    steps = {step.__name__: step for step in (generate, play, strike, verify, full, keys, final)}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("step", choices=steps)
     parser.add_argument("--pages", type=int, required=True)
@@ -248,6 +265,8 @@ def main():
     parser.add_argument("--lose-workers", type=int, metavar="LOAD", help="two workers die for good in this load's run")
     parser.add_argument("--lose-leader", type=int, metavar="LOAD", help="the leading server dies in this load's run")
     parser.add_argument("--verify", type=int, default=1, metavar="TIMES", help="how often to verify at the end")
+    parser.add_argument("--verify-within", type=float, metavar="SECONDS",
+                        help="verify this long after the build at the latest, even if loads are left")
     parser.add_argument("--host", default=socket.gethostname(), help="this machine's name in the cluster's description")
     parser.add_argument("--rerun", action="store_true", help="also generate the final crawl, for the step `final`")
     parser.add_argument("--folder", default="hdfs://deltaforge/final", help="for the final crawl")
