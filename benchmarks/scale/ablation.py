@@ -4,7 +4,7 @@
 Start it as root with the same steps on every machine, once `machine` has played its loads. One control machine conducts,
 and its server is the only one from then on. As in sequence.py, the machines keep in step by the store's input version:
 a tiny batch begins each step, and another ends each fault. A step is one of:
-  off=NAME    restart the server, and so all executors, without that mechanism. NAME may be `nothing` or `plugin`
+  off=NAME    restart the server, and so all executors, without that mechanism. NAME may be `nothing`, `plugin` or `A+B`
   WORK        `tick`, `verify` or `full`
   WORK:frozen   meanwhile one worker's daemons are stopped: a home's for a whole tick, or another's from FREEZE_AT_S on
   WORK:damaged  meanwhile damage.py runs, and every minute another worker's daemons are killed and started again
@@ -70,13 +70,14 @@ def stop_server():
         time.sleep(0.2)
 
 
-def restart_without(args, name):
+def restart_without(args, names):
     text = (args.conf / "cluster.toml").read_text()
-    if name.startswith("hedged"):
-        text += f'jvm.server = "-D{name}=false"\njvm.executor = "-D{name}=false"\n'
-    elif name != "nothing":
-        setting = "spark.deltaforge.shufflePlugin" + ("" if name == "plugin" else "." + name)
-        text += f'settings."{setting}" = "false"\n'
+    for name in names.split("+"):
+        if name.startswith("hedged"):
+            text += f'jvm.server = "-D{name}=false"\njvm.executor = "-D{name}=false"\n'
+        elif name != "nothing":
+            setting = "spark.deltaforge.shufflePlugin" + ("" if name == "plugin" else "." + name)
+            text += f'settings."{setting}" = "false"\n'
     (args.conf / "ablated.toml").write_text(text)
     stop_server()
     launch(args, args.conf / "ablated.toml")
