@@ -1,6 +1,5 @@
 package dev.deltaforge.shuffle;
 
-import dev.deltaforge.shuffle.switches.Mechanism;
 import dev.deltaforge.spark.spi.ShufflePlugin;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
@@ -13,34 +12,23 @@ public final class Installer implements ShufflePlugin {
   @Override
   public void install(SparkConf conf) {
     requireFit(org.apache.spark.package$.MODULE$.SPARK_VERSION());
-    Mechanism.check(conf);
     // After the runner's plug-in, whose state this one asks for as it starts.
     conf.set("spark.plugins", conf.get("spark.plugins") + "," + ShuffleSparkPlugin.class.getName());
-    if (Mechanism.MANAGER.isOn(conf)) {
-      conf.set("spark.shuffle.manager", ReplicatedShuffleManager.class.getName());
-      conf.set("spark.shuffle.sort.io.plugin.class", ReplicatedShuffleIo.class.getName());
-    }
+    conf.set("spark.shuffle.manager", ReplicatedShuffleManager.class.getName());
+    conf.set("spark.shuffle.sort.io.plugin.class", ReplicatedShuffleIo.class.getName());
     conf.setIfMissing(Replication.AFTER, "20s");
     conf.setIfMissing(Replication.ABOVE, "32m");
 
     // Slowness must not look like death. The failure detector gives up silent executors, and they
     // give up silent links, sooner than this if little is at stake.
-    if (Mechanism.FAILURE_DETECTOR.isOn(conf)) {
-      conf.setIfMissing("spark.executor.heartbeatInterval", "30s");
-      conf.setIfMissing("spark.storage.blockManagerHeartbeatTimeoutMs", "120s");
-    }
-    if (Mechanism.LINK_TIMEOUTS.isOn(conf)) {
-      conf.setIfMissing("spark.shuffle.io.connectionTimeout", "120s");
-    }
+    conf.setIfMissing("spark.executor.heartbeatInterval", "30s");
+    conf.setIfMissing("spark.storage.blockManagerHeartbeatTimeoutMs", "120s");
+    conf.setIfMissing("spark.shuffle.io.connectionTimeout", "120s");
 
     // A failed fetch is retried by another way, and not over the same link.
-    if (Mechanism.RELAYS.isOn(conf)) {
-      conf.setIfMissing("spark.shuffle.io.maxRetries", "0");
-      conf.setIfMissing("spark.shuffle.io.connectionCreationTimeout", "8s");
-    }
-    if (Mechanism.EXCLUSION.isOn(conf)) {
-      conf.setIfMissing("spark.excludeOnFailure.taskAndStage.enabled", "false");
-    }
+    conf.setIfMissing("spark.shuffle.io.maxRetries", "0");
+    conf.setIfMissing("spark.shuffle.io.connectionCreationTimeout", "8s");
+    conf.setIfMissing("spark.excludeOnFailure.taskAndStage.enabled", "false");
   }
 
   static void requireFit(String sparkVersion) {

@@ -1,12 +1,10 @@
 package dev.deltaforge.shuffle;
 
-import dev.deltaforge.shuffle.switches.Mechanism;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.shuffle.sort.io.LocalDiskShuffleDriverComponents;
@@ -46,9 +44,6 @@ final class KeptShuffles extends LocalDiskShuffleDriverComponents {
   @Override
   public void removeShuffle(int shuffle, boolean blocking) {
     kept.remove(shuffle);
-    if (!Mechanism.SWEEPER.isOn(SparkEnv.get().conf())) {
-      super.removeShuffle(shuffle, blocking);
-    }
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.deltaforge.shuffle;
 
 import dev.deltaforge.shuffle.fetch.BlockRequest;
 import dev.deltaforge.shuffle.fetch.Fetching;
-import dev.deltaforge.shuffle.switches.Mechanism;
 import java.util.List;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
@@ -29,7 +28,7 @@ public final class ReplicatedShuffleManager extends SortShuffleManager {
   public ReplicatedShuffleManager(SparkConf conf) {
     super(conf);
     this.conf = conf;
-    long bytes = Mechanism.IN_MEMORY.isOn(conf) ? Runtime.getRuntime().maxMemory() / 32 : 0;
+    long bytes = Runtime.getRuntime().maxMemory() / 32;
     memory = new InMemoryShuffle(conf, super.shuffleBlockResolver().taskIdMapsForShuffle(), bytes);
   }
 

@@ -1,9 +1,7 @@
 package dev.deltaforge.shuffle;
 
-import dev.deltaforge.shuffle.switches.Mechanism;
 import dev.deltaforge.spark.spi.RunnerState;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import org.apache.spark.SparkConf;
 import org.apache.spark.TaskContext;
 
@@ -28,9 +26,6 @@ record Replication(Duration after, long aboveBytes) {
 
   /** Returns the rule for a task, from what its job says of its run. */
   static Replication of(SparkConf conf, TaskContext task) {
-    if (!Mechanism.REPLICAS.isOn(conf)) {
-      return new Replication(ChronoUnit.FOREVER.getDuration(), Long.MAX_VALUE);
-    }
     long runMillis = Long.parseLong(task.getLocalProperty(RunnerState.WORKFLOW_MILLIS));
     boolean isLarge = Boolean.parseBoolean(task.getLocalProperty(RunnerState.WORKFLOW_IS_LARGE));
     return new Replication(

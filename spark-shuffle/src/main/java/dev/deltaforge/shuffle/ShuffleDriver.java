@@ -5,7 +5,6 @@ import dev.deltaforge.shuffle.health.ExecutorHealth;
 import dev.deltaforge.shuffle.health.FailureDetector;
 import dev.deltaforge.shuffle.health.RedundantAttempts;
 import dev.deltaforge.shuffle.health.Supervisor;
-import dev.deltaforge.shuffle.switches.Mechanism;
 import dev.deltaforge.spark.spi.RunnerState;
 import dev.deltaforge.spark.worker.DriverSide;
 import java.time.Duration;
@@ -30,13 +29,8 @@ final class ShuffleDriver implements DriverPlugin {
     this.spark = spark;
     runner = DriverSide.current().roster();
     health = new ExecutorHealth(InstantSource.system(), runner);
-    if (!Mechanism.EXCLUSION.isOn(context.conf())) {
-      health.excludeNobody();
-    }
     spark.addSparkListener(health);
-    if (Mechanism.REDUNDANT_ATTEMPTS.isOn(context.conf())) {
-      spark.addSparkListener(new RedundantAttempts(spark, runner));
-    }
+    spark.addSparkListener(new RedundantAttempts(spark, runner));
     return Map.of();
   }
 

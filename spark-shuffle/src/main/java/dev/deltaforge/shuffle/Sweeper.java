@@ -1,6 +1,5 @@
 package dev.deltaforge.shuffle;
 
-import dev.deltaforge.shuffle.switches.Mechanism;
 import dev.deltaforge.spark.host.Leftovers;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +22,7 @@ final class Sweeper implements AutoCloseable {
 
   /** Returns the shuffles that this executor has files of, or knows the senders of. */
   List<Integer> shuffles() {
-    if (!spark.isShuffleManagerInitialized() || !Mechanism.SWEEPER.isOn(spark.conf())) {
+    if (!spark.isShuffleManagerInitialized()) {
       return List.of();
     }
     IndexShuffleBlockResolver files =
@@ -58,7 +57,7 @@ final class Sweeper implements AutoCloseable {
   }
 
   private void deleteLeftovers() {
-    if (spark.executorId().equals("driver") || !Mechanism.SWEEPER.isOn(spark.conf())) {
+    if (spark.executorId().equals("driver")) {
       return;
     }
     if (leftovers == null) {

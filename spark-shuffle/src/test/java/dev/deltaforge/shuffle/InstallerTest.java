@@ -26,27 +26,6 @@ class InstallerTest {
     assertThat(conf.get("spark.shuffle.io.maxRetries")).isEqualTo("2");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "manager, spark.shuffle.manager",
-    "relays, spark.shuffle.io.maxRetries",
-    "linkTimeouts, spark.shuffle.io.connectionTimeout",
-    "failureDetector, spark.storage.blockManagerHeartbeatTimeoutMs",
-    "exclusion, spark.excludeOnFailure.taskAndStage.enabled"
-  })
-  void aPartThatIsOffLeavesSparksOwnInPlace(String part, String setting) {
-    assertThat(install("spark.deltaforge.shufflePlugin." + part, "true").contains(setting))
-        .isTrue();
-    assertThat(install("spark.deltaforge.shufflePlugin." + part, "false").contains(setting))
-        .isFalse();
-  }
-
-  @Test
-  void refusesAMisspeltSwitch() {
-    assertThatThrownBy(() -> install("spark.deltaforge.shufflePlugin.relay", "false"))
-        .hasMessageContaining("shufflePlugin.relays");
-  }
-
   private static SparkConf install(String name, String value) {
     SparkConf conf = new SparkConf(false).set("spark.plugins", "first").set(name, value);
     new Installer().install(conf);

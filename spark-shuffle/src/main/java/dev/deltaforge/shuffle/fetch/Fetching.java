@@ -1,6 +1,5 @@
 package dev.deltaforge.shuffle.fetch;
 
-import dev.deltaforge.shuffle.switches.Mechanism;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -31,12 +30,8 @@ public final class Fetching implements AutoCloseable {
   public static Fetching open() {
     Fetching opened = new Fetching();
     // In local mode nothing is fetched, and the driver's block manager has not started yet.
-    if (!opened.blocks.executorId().equals("driver")
-        && Mechanism.LINK_TIMEOUTS.isOn(SparkEnv.get().conf())) {
+    if (!opened.blocks.executorId().equals("driver")) {
       opened.links.install();
-    }
-    if (!Mechanism.RELAYS.isOn(SparkEnv.get().conf())) {
-      opened.transfers.relayNoFetch();
     }
     current = opened;
     return opened;

@@ -29,10 +29,6 @@ public final class ReplicaLocations {
   }
 
   public static List<Peer> decode(BlockManagerId location) {
-    if (!location.executorId().startsWith(PREFIX)) {
-      // Spark's own shuffle wrote it.
-      return List.of(Peer.of(location));
-    }
     return Stream.of(location.topologyInfo().get().split(",", -1))
         .filter(address -> !address.isEmpty())
         .map(address -> address.split(" ", -1))

@@ -62,7 +62,6 @@ final class Transfers {
   private final Peers peers;
   private final Executor threads;
   private final Semaphore earlyHedges = new Semaphore(EARLY_HEDGES);
-  private volatile boolean relaysFetches = true;
 
   /** In local mode an executor has no address yet when this is made. */
   Transfers(Supplier<Peer> self, Transport transport, Peers peers, Executor threads) {
@@ -70,10 +69,6 @@ final class Transfers {
     this.transport = transport;
     this.peers = peers;
     this.threads = threads;
-  }
-
-  void relayNoFetch() {
-    relaysFetches = false;
   }
 
   Download fetch(BlockRequest wanted) throws Lost, InterruptedException {
@@ -146,7 +141,7 @@ final class Transfers {
   private List<Attempt> ways(BlockRequest wanted, List<Peer> holders) {
     List<Attempt> ways = new ArrayList<>(direct(wanted, holders));
     for (Peer relay : peers.relays()) {
-      if (relaysFetches && !holders.isEmpty() && !holders.contains(relay)) {
+      if (!holders.isEmpty() && !holders.contains(relay)) {
         RelayRequest request =
             new RelayRequest(holders.get(ways.size() % holders.size()), wanted.block(), List.of());
         ways.add(new RelayedAttempt(transport, relay, request, fileFor(wanted)));

@@ -20,16 +20,11 @@ public final class ExecutorHealth extends SparkListener {
   private final ExcludedExecutors excluded;
   private final IdleExecutors idle;
   private final Set<String> executors = new HashSet<>();
-  private boolean excludes = true;
 
   public ExecutorHealth(InstantSource clock, RunnerState runner) {
     this.runner = runner;
     excluded = new ExcludedExecutors(clock, runner);
     idle = new IdleExecutors(clock);
-  }
-
-  public synchronized void excludeNobody() {
-    excludes = false;
   }
 
   public FailureDetector detector() {
@@ -90,7 +85,7 @@ public final class ExecutorHealth extends SparkListener {
 
   @Override
   public synchronized void onTaskEnd(SparkListenerTaskEnd event) {
-    if (excludes && executors.contains(event.taskInfo().executorId())) {
+    if (executors.contains(event.taskInfo().executorId())) {
       excluded.judge(event.taskInfo(), event.reason(), executors);
     }
   }

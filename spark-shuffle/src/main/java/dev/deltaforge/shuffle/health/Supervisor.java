@@ -1,7 +1,6 @@
 package dev.deltaforge.shuffle.health;
 
 import dev.deltaforge.shuffle.fetch.ReplicaLocations;
-import dev.deltaforge.shuffle.switches.Mechanism;
 import dev.deltaforge.spark.spi.RunnerState;
 import java.time.Duration;
 import java.util.List;
@@ -32,7 +31,6 @@ public final class Supervisor implements AutoCloseable {
 
   private final FailureDetector detector;
   private final RunnerState runner;
-  private final boolean givesUp;
   private Set<String> excluded = Set.of();
   private final ScheduledExecutorService rounds =
       ThreadUtils.newDaemonSingleThreadScheduledExecutor("supervisor");
@@ -40,7 +38,6 @@ public final class Supervisor implements AutoCloseable {
   public Supervisor(SparkContext spark, FailureDetector detector, RunnerState runner) {
     this.detector = detector;
     this.runner = runner;
-    givesUp = Mechanism.FAILURE_DETECTOR.isOn(spark.conf());
     if (spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend backend) {
       spark.addSparkListener(
           new SparkListener() {
@@ -74,8 +71,7 @@ public final class Supervisor implements AutoCloseable {
   private void makeRound(CoarseGrainedSchedulerBackend backend) {
 
     detector.listened(ROUND);
-    for (String executor :
-        givesUp ? detector.overdue(runner.oldestWorkflow()) : List.<String>of()) {
+    for (String executor : detector.overdue(runner.oldestWorkflow())) {
       LOG.warn("Executor {} has been silent for too long. Others will do its work.", executor);
       detector.forget(executor);
       replace(executor, backend);
