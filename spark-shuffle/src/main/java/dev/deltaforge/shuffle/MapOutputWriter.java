@@ -7,7 +7,6 @@ import dev.deltaforge.shuffle.fetch.Replicas;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.error.ErrorCode;
 import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.File;
 import java.io.FileOutputStream;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.MapStatus$;
+import org.apache.spark.shuffle.IndexShuffleBlockResolver;
 import org.apache.spark.shuffle.ShuffleWriter;
 import scala.Option;
 import scala.Product2;
@@ -28,7 +28,7 @@ import scala.collection.Iterator;
 final class MapOutputWriter<K, V> extends ShuffleWriter<K, V> {
   private static final int BUFFER_BYTES = 64 << 10;
 
-  private final InMemoryShuffle files;
+  private final IndexShuffleBlockResolver files;
   private final int shuffle;
   private final long attempt;
   private final long[] sizes;
@@ -37,7 +37,11 @@ final class MapOutputWriter<K, V> extends ShuffleWriter<K, V> {
   private MapStatus status;
 
   MapOutputWriter(
-      InMemoryShuffle files, int shuffle, long attempt, int partitions, Replication replication) {
+      IndexShuffleBlockResolver files,
+      int shuffle,
+      long attempt,
+      int partitions,
+      Replication replication) {
     this.files = files;
     this.shuffle = shuffle;
     this.attempt = attempt;
@@ -47,14 +51,7 @@ final class MapOutputWriter<K, V> extends ShuffleWriter<K, V> {
 
   @Override
   public void write(Iterator<Product2<K, V>> records) throws IOException {
-    ByteArrayOutputStream first = new ByteArrayOutputStream();
-    DataOutputStream start = new DataOutputStream(first);
-    while (records.hasNext() && first.size() < InMemoryShuffle.SMALL_BYTES) {
-      append(records.next(), start);
-    }
-    if (records.hasNext() || !files.hold(shuffle, attempt, first.toByteArray(), sizes)) {
-      writeFile(first, records);
-    }
+    writeFile(records);
     Replicas.noteForCleanUp(files, shuffle, attempt);
     status = MapStatus$.MODULE$.apply(ReplicaLocations.encode(holders()), sizes, attempt, 0);
   }
@@ -93,15 +90,14 @@ final class MapOutputWriter<K, V> extends ShuffleWriter<K, V> {
     sizes[partition] += Integer.BYTES + bytes.length;
   }
 
-  private void writeFile(ByteArrayOutputStream first, Iterator<Product2<K, V>> rest) {
+  private void writeFile(Iterator<Product2<K, V>> records) {
     File draft = files.createTempFile(files.getDataFile(shuffle, attempt));
     try {
       try (DataOutputStream out =
           new DataOutputStream(
               new BufferedOutputStream(new FileOutputStream(draft), BUFFER_BYTES))) {
-        first.writeTo(out);
-        while (rest.hasNext()) {
-          append(rest.next(), out);
+        while (records.hasNext()) {
+          append(records.next(), out);
         }
       }
       files.writeMetadataFileAndCommit(shuffle, attempt, sizes, new long[0], draft);

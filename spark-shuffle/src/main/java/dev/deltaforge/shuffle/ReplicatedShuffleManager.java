@@ -22,14 +22,13 @@ import scala.jdk.javaapi.CollectionConverters;
  * partition and some bytes, in the order of their partitions.
  */
 public final class ReplicatedShuffleManager extends SortShuffleManager {
-  private final InMemoryShuffle memory;
+  private final RelayingBlockResolver files;
   private final SparkConf conf;
 
   public ReplicatedShuffleManager(SparkConf conf) {
     super(conf);
     this.conf = conf;
-    long bytes = Runtime.getRuntime().maxMemory() / 32;
-    memory = new InMemoryShuffle(conf, super.shuffleBlockResolver().taskIdMapsForShuffle(), bytes);
+    files = new RelayingBlockResolver(conf, super.shuffleBlockResolver().taskIdMapsForShuffle());
   }
 
   @Override
@@ -46,7 +45,7 @@ public final class ReplicatedShuffleManager extends SortShuffleManager {
     int partitions =
         ((BaseShuffleHandle<?, ?, ?>) handle).dependency().partitioner().numPartitions();
     return new MapOutputWriter<>(
-        memory, handle.shuffleId(), attempt, partitions, Replication.of(conf, task));
+        files, handle.shuffleId(), attempt, partitions, Replication.of(conf, task));
   }
 
   @Override
@@ -72,6 +71,6 @@ public final class ReplicatedShuffleManager extends SortShuffleManager {
 
   @Override
   public IndexShuffleBlockResolver shuffleBlockResolver() {
-    return memory;
+    return files;
   }
 }

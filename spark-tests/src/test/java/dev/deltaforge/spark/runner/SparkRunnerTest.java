@@ -82,9 +82,6 @@ class SparkRunnerTest {
       couriers.run(255, List.of(3));
 
       assertThat(last).allMatch(receipt -> receipt.fetchedBytes() > 0 == shuffled);
-      if (hasPlugin) {
-        assertThat(shuffleFiles("shuffle_")).isZero();
-      }
       assertThat(couriers.counts())
           .isEqualTo(new TaskCounts(26 + relayTasks, 0, 0, (11 * 2 + 3) * 11 * 2));
     }
