@@ -3,7 +3,6 @@ package dev.deltaforge.shuffle;
 import dev.deltaforge.shuffle.fetch.Peer;
 import dev.deltaforge.shuffle.health.ExecutorHealth;
 import dev.deltaforge.shuffle.health.FailureDetector;
-import dev.deltaforge.shuffle.health.RedundantAttempts;
 import dev.deltaforge.shuffle.health.Supervisor;
 import dev.deltaforge.spark.spi.RunnerState;
 import dev.deltaforge.spark.worker.DriverSide;
@@ -30,7 +29,6 @@ final class ShuffleDriver implements DriverPlugin {
     runner = DriverSide.current().roster();
     health = new ExecutorHealth(InstantSource.system(), runner);
     spark.addSparkListener(health);
-    spark.addSparkListener(new RedundantAttempts(spark, runner));
     return Map.of();
   }
 
