@@ -79,10 +79,6 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
     return resolve(path).toUri().getPath();
   }
 
-  boolean isOn(String setting) {
-    return client.getConf().getBoolean("deltaforge.hdfs." + setting, true);
-  }
-
   Duration duration(String setting) {
     return Duration.ofMillis(
         client.getConf().getTimeDuration("deltaforge.hdfs." + setting, 0, TimeUnit.MILLISECONDS));

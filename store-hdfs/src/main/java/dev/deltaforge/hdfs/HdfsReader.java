@@ -58,10 +58,6 @@ final class HdfsReader implements OpenFile {
   public void read(long position, byte[] into, int offset, int length) {
     try {
       try {
-        if (!hedged.isOn()) {
-          in.readThroughStream(position, into, offset, length);
-          return;
-        }
         if (stalled) {
           stalled = false;
           reopen();

@@ -37,13 +37,11 @@ final class HdfsStorage implements Storage {
   private final Callers callers = new Callers(threads);
   private final HedgedReads reads;
   private final HedgedWrites hedged;
-  private final boolean hedgesWrites;
 
   HdfsStorage(String location, Configuration settings) {
     hdfs = Hdfs.connect(location, settings);
     reads = new HedgedReads(hdfs, threads);
     hedged = new HedgedWrites(hdfs, threads, reads);
-    hedgesWrites = hdfs.isOn("hedged-writes");
   }
 
   @Override
@@ -53,9 +51,7 @@ final class HdfsStorage implements Storage {
 
   @Override
   public NewFile create(String path) {
-    return hedgesWrites
-        ? new HdfsWriter(hdfs, hedged, threads, path)
-        : new StreamWriter(hdfs, threads, path);
+    return new HdfsWriter(hdfs, hedged, threads, path);
   }
 
   @Override
@@ -82,11 +78,10 @@ final class HdfsStorage implements Storage {
         path,
         false,
         () -> {
-          String name = HedgedWrites.stagingName(path);
           String staged =
-              hedgesWrites
-                  ? hedged.write(name, content, content.length, Then.FINISH).path()
-                  : StreamWriter.writeAll(hdfs, name, content).path();
+              hedged
+                  .write(HedgedWrites.stagingName(path), content, content.length, Then.FINISH)
+                  .path();
           boolean put = rename(staged, path);
           if (!put) {
             hdfs.client().delete(hdfs.resolve(staged), false);

@@ -65,7 +65,6 @@ final class HedgedReads {
   private final ReplicaReader replicas;
   private final Executor threads;
   private final Duration patience;
-  private final boolean isOn;
 
   /** When each suspect was last overtaken, by its address. */
   private final Map<String, Long> overtakenNanos = new ConcurrentHashMap<>();
@@ -74,12 +73,6 @@ final class HedgedReads {
     this.replicas = new ReplicaReader(hdfs);
     this.threads = threads;
     patience = hdfs.duration("hedge-read-after");
-    isOn = hdfs.isOn("hedged-reads");
-  }
-
-  /** If not, Hadoop's stream reads, and this only tells damage from an outage when that fails. */
-  boolean isOn() {
-    return isOn;
   }
 
   /** Returns how long a read waits before it asks one more replica. */

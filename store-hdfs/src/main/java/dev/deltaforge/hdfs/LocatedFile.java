@@ -51,10 +51,6 @@ final class LocatedFile {
     }
   }
 
-  void readThroughStream(long position, byte[] into, int offset, int length) throws IOException {
-    in.readFully(position, into, offset, length);
-  }
-
   void close() throws IOException {
     in.close();
   }

@@ -69,11 +69,6 @@ final class MiniHdfs implements AutoCloseable {
     return counter("NameNodeActivity", "GetBlockLocations");
   }
 
-  /** Returns how often the first NameNode was asked to create a file. */
-  long createCalls() {
-    return counter("NameNodeActivity", "CreateFileOps");
-  }
-
   private static long counter(String source, String name) {
     MetricsCollectorImpl collector = new MetricsCollectorImpl();
     DefaultMetricsSystem.instance().getSource(source).getMetrics(collector, true);
