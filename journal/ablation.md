@@ -61,6 +61,8 @@ No stage of B or C had to remake lost output while replicas were on, so several 
 | two of 8 workers miss links; 60,000 pages, two full runs | hedged HDFS reads | 17.6 and 16.1 s | 21.3 and 20.4 s |
 | the same, `verify` twice | hedged HDFS reads | 19.4 and 13.2 s | 22.5 and 35.0 s |
 
+A fixed timeout cannot replace the link timeouts. The switch set 10 s. With 120 s the slow links took 152 s, but the worker that nobody can fetch from cost 139 s in place of 39.
+
 ## What we decided
 
 | part | verdict | why |
@@ -81,6 +83,6 @@ No stage of B or C had to remake lost output while replicas were on, so several 
 - We had expected relayed fetches to bring most of the gain. At this size replicas do, since a fetch across a missing link can go to the replica.
 - **Without the plug-in, slow links can keep a run from ending.** At 1 Mbit/s it did not end in 240 s, because our default closes a connection after 10 s without a whole block. With
   `spark.shuffle.io.connectionTimeout=120s` it took 41 s. We left the default, since a fetch from a frozen peer waits for that timeout.
-- **When all links are slow, the plug-in makes things worse:** it took those 153 s against 41, and sent four times the bytes. TIMEOUT
+- **When all links are slow, the plug-in makes things worse:** it took those 153 s against 41, and sent four times the bytes.
 - With one of 5 machines at 8 Mbit/s, DataNode included, a full run of 100,000 pages took 282 s against 28 for the build, and tasks failed to write to HDFS. Without link timeouts it took 74 s, as a failed fetch got
   that worker excluded. Without exclusion it had not ended after about 280 s.
