@@ -3,9 +3,7 @@ package dev.deltaforge.shuffle;
 import dev.deltaforge.shuffle.fetch.Peer;
 import dev.deltaforge.shuffle.health.ExecutorHealth;
 import dev.deltaforge.shuffle.health.FailureDetector;
-import dev.deltaforge.shuffle.health.RedundantAttempts;
 import dev.deltaforge.shuffle.health.Supervisor;
-import dev.deltaforge.shuffle.switches.Mechanism;
 import dev.deltaforge.spark.spi.RunnerState;
 import dev.deltaforge.spark.worker.DriverSide;
 import java.time.Duration;
@@ -31,13 +29,7 @@ final class ShuffleDriver implements DriverPlugin {
     InlineBroadcasts.install(spark);
     runner = DriverSide.current().roster();
     health = new ExecutorHealth(InstantSource.system(), runner);
-    if (!Mechanism.EXCLUSION.isOn(context.conf())) {
-      health.excludeNobody();
-    }
     spark.addSparkListener(health);
-    if (Mechanism.REDUNDANT_ATTEMPTS.isOn(context.conf())) {
-      spark.addSparkListener(new RedundantAttempts(spark, runner));
-    }
     return Map.of();
   }
 
