@@ -33,7 +33,8 @@ public record Usage(
   }
 
   Usage claimedBy(long upload, int version, long accepted) {
-    long before = hasOpenClaim() ? batchesBefore : accepted;
+    // A backup copies the batch log first, so its open claim may be from beyond that log's end.
+    long before = hasOpenClaim() ? Math.min(batchesBefore, accepted) : accepted;
     return new Usage(
         written, Math.max(claimed, version), Math.max(lastUpload, upload), before, retired);
   }

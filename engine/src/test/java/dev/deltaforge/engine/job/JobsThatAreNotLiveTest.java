@@ -187,6 +187,22 @@ class JobsThatAreNotLiveTest {
     assertThatThrownBy(() -> deploy("rows=AsText")).hasMessageContaining("may have it as long");
   }
 
+  /** A backup copies the batch log first, so its schemas may have a claim from a later time. */
+  @Test
+  void soDoesOneInABackupThatWasMadeDuringAnotherClaim() throws IOException {
+    start();
+    deploy("rows=AsLong");
+    editSchemas(
+        rows -> ((ObjectNode) rows.get("usage")).put("claimed", 1).put("batches_before", 5));
+    submit("rows", AS_LONG);
+    editSchemas(rows -> ((ObjectNode) rows.get("usage")).put("written", 0));
+
+    process.deployments.cancel();
+
+    process.publish(Mode.AUTO);
+    assertThat(schema("rows").number()).isEqualTo(1);
+  }
+
   @Test
   void aNewInputWithoutABatchMayChangeInEveryWay() {
     start();
