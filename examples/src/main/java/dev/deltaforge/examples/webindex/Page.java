@@ -19,9 +19,12 @@ public record Page(String domain, List<String> terms, List<Link> links) {
   /** Reads the page at {@code url}, which must have a normal form. */
   public static Page parse(String url, String html) {
     String source = Surrogates.mend(url);
-    Html read = Html.read(html, source);
+    return of(source, Html.read(html, source));
+  }
+
+  static Page of(String source, Html read) {
     String domain = Domains.of(source);
-    String self = Url.parse(source).orElseThrow().normalForm();
+    String self = normalForm(source);
     Map<String, String> anchors = anchorsByTarget(read, source, self);
     // A target that starts like the page up to its path has the same host, and needs no lookup.
     String origin = self.substring(0, self.indexOf('/', self.indexOf("//") + 2) + 1);
@@ -40,7 +43,11 @@ public record Page(String domain, List<String> terms, List<Link> links) {
     return new Page(domain, Terms.of(read.text()), links);
   }
 
-  private static Map<String, String> anchorsByTarget(Html html, String source, String self) {
+  static String normalForm(String source) {
+    return Url.parse(source).orElseThrow().normalForm();
+  }
+
+  static Map<String, String> anchorsByTarget(Html html, String source, String self) {
     Map<String, String> anchors = new LinkedHashMap<>();
     Targets targets = new Targets(source);
     for (Anchor link : html.anchors()) {

@@ -34,6 +34,10 @@ public final class WebIndex implements Job {
         pipeline
             .input(Input.of("crawl", Fetched.class, "url").checkingKeys(WebIndex::checkUrl))
             .map(Page.class, fetched -> Page.parse(fetched.url(), fetched.html()));
+    index(pipeline, crawl);
+  }
+
+  static void index(Pipeline pipeline, Rows<Page> crawl) {
     Rows<Link> links = crawl.flatMap(Link.class, (page, out) -> page.links().forEach(out));
 
     // Stage 2: the inlink table.
@@ -99,7 +103,7 @@ public final class WebIndex implements Job {
     }
   }
 
-  private static Optional<String> checkUrl(List<Object> key) {
+  static Optional<String> checkUrl(List<Object> key) {
     return Url.parse((String) key.get(0)).isPresent()
         ? Optional.empty()
         : Optional.of("the url must start with http:// or https:// and a host");
