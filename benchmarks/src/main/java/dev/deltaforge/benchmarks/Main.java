@@ -4,6 +4,7 @@ import dev.deltaforge.benchmarks.baseline.BaselineCommand;
 import dev.deltaforge.benchmarks.baseline.DuckDbCommand;
 import dev.deltaforge.benchmarks.compare.ChurnCommand;
 import dev.deltaforge.benchmarks.compare.CompareCommand;
+import dev.deltaforge.benchmarks.compare.DailyCommand;
 import dev.deltaforge.benchmarks.compare.ReadsCommand;
 import dev.deltaforge.benchmarks.growth.GrowthCommand;
 import picocli.CommandLine;
@@ -18,6 +19,7 @@ public final class Main {
         new CommandLine(new CompareCommand())
             .addSubcommand(new BaselineCommand())
             .addSubcommand(new DuckDbCommand())
+            .addSubcommand(new DailyCommand())
             .addSubcommand(new GrowthCommand())
             .addSubcommand(new ChurnCommand())
             .addSubcommand(new ReadsCommand())

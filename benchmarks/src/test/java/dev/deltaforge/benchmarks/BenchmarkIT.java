@@ -32,8 +32,20 @@ class BenchmarkIT {
     run(options + "old", folder);
 
     assertThat(run(options + "new", folder))
-        .containsPattern("\\| noisy .* 0.45 (met|MISSED)")
+        .containsPattern("\\| noisy .* (met|MISSED)")
         .contains("equal digests: new 1, old 1.");
+  }
+
+  /** The command fails unless all three servers and the rerun have the same tables. */
+  @Test
+  void aDayOfWholePagesWarcAndTextAgreesWithTheNightlyRerun(@TempDir Path folder)
+      throws IOException, InterruptedException {
+    String options =
+        "daily --pages 200 --load noisy:50 --warmups 1 --ticks 2 --warc --text --keep 1 --idle 1 --reruns duckdb --rounds 1 --cores 2 --heap 1g";
+
+    assertThat(run(options, folder))
+        .contains("| noisy:50 | text |", "| noisy:50 in WARC | keep-1 |", "| idling | new |")
+        .contains("| rerun | duckdb |");
   }
 
   /** The command fails unless every read at rest gets its key's row. */

@@ -29,7 +29,7 @@ public final class BaselineCommand implements Callable<Integer> {
   @Option(
       names = "--crawl",
       paramLabel = "FOLDER",
-      description = "A whole crawl in JSON Lines, to convert to Parquet first, untimed.")
+      description = "A whole crawl in JSON Lines, to convert to Parquet first.")
   String crawl;
 
   @Option(
@@ -47,6 +47,11 @@ public final class BaselineCommand implements Callable<Integer> {
   @Option(names = "--partitions", description = "Of each shuffle. Default: 4 for each core.")
   Integer partitions;
 
+  @Option(
+      names = "--time-conversion",
+      description = "Convert the crawl in every run, on the clock.")
+  boolean timesConversion;
+
   @Option(names = "--warmups", description = "Untimed runs.")
   int warmups = 2;
 
@@ -56,7 +61,7 @@ public final class BaselineCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, TimeoutException {
     try (SparkSession spark = connect(master)) {
-      if (crawl != null) {
+      if (crawl != null && !timesConversion) {
         convert(spark, crawl, work + "/crawl");
       }
       int shuffled =
@@ -108,7 +113,14 @@ public final class BaselineCommand implements Callable<Integer> {
     List<Cost> costs = new ArrayList<>();
     List<Double> taskCoreS = new ArrayList<>();
     for (int run = -warmups; run < repeats; run++) {
-      Cost cost = meter.measure(() -> job.run(work + "/crawl", work + "/tables"));
+      Cost cost =
+          meter.measure(
+              () -> {
+                if (crawl != null && timesConversion) {
+                  convert(spark, crawl, work + "/crawl");
+                }
+                job.run(work + "/crawl", work + "/tables");
+              });
       spark.sparkContext().listenerBus().waitUntilEmpty();
       double taskS = tasks.nanos.sumThenReset() / 1e9;
       if (run >= 0) {

@@ -25,7 +25,7 @@ public final class DuckDbCommand implements Callable<Integer> {
   @Option(
       names = "--crawl",
       paramLabel = "FOLDER",
-      description = "A whole crawl in JSON Lines, to convert to Parquet first, untimed.")
+      description = "A whole crawl in JSON Lines, to convert to Parquet first.")
   Path crawl;
 
   @Option(
@@ -34,6 +34,11 @@ public final class DuckDbCommand implements Callable<Integer> {
       required = true,
       description = "Holds crawl/ and tables/, in Parquet.")
   Path work;
+
+  @Option(
+      names = "--time-conversion",
+      description = "Convert the crawl in every run, on the clock.")
+  boolean timesConversion;
 
   @Option(names = "--warmups", description = "Untimed runs.")
   int warmups = 2;
@@ -46,12 +51,19 @@ public final class DuckDbCommand implements Callable<Integer> {
     Path tables = Files.createDirectories(work.resolve("tables"));
     List<Cost> costs = new ArrayList<>();
     try (DuckDbWebIndex job = new DuckDbWebIndex(work.resolve("spill"))) {
-      if (crawl != null) {
+      if (crawl != null && !timesConversion) {
         job.convert(crawl, work.resolve("crawl"));
       }
       Meter meter = new Meter(ProcessHandle.current());
       for (int run = 0; run < warmups + repeats; run++) {
-        costs.add(meter.measure(() -> job.run(work.resolve("crawl"), tables)));
+        costs.add(
+            meter.measure(
+                () -> {
+                  if (crawl != null && timesConversion) {
+                    job.convert(crawl, work.resolve("crawl"));
+                  }
+                  job.run(work.resolve("crawl"), tables);
+                }));
       }
     }
     try (SparkSession reader = BaselineCommand.connect("local[*]")) {

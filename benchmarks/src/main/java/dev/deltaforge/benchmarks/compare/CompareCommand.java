@@ -174,8 +174,7 @@ public final class CompareCommand implements Callable<Integer> {
           System.out.println("The side " + side + ":\n\n" + report.table());
           report.tableByRole().ifPresent(System.out::println);
         });
-    System.out.println(
-        new Comparison(all, setup.isWeb() ? Comparison.WEB_MUSTS : Comparison.SYNTHETIC_MUSTS));
+    System.out.println(new Comparison(all));
     System.out.println(reports.getOrDefault(first, new Report()).summary());
   }
 

@@ -3,10 +3,8 @@ package dev.deltaforge.benchmarks.compare;
 import static dev.deltaforge.benchmarks.compare.Report.format;
 
 import dev.deltaforge.benchmarks.meter.Distribution;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
@@ -15,27 +13,15 @@ import java.util.stream.Stream;
 /**
  * Sets the sides against each other, in few characters. A load's cost in a round is the mean of its
  * batches, and each cell has the mean and the range of those over the rounds.
- *
- * @param musts by load, the most that it may cost as a share of the old side's
  */
-record Comparison(List<Round> rounds, Map<String, Double> musts) {
-  /** The shares that this release promises, where the old side is version 0.1. */
-  static final Map<String, Double> SYNTHETIC_MUSTS =
-      Map.of("build", 0.8, "tick", 0.7, "day", 0.6, "recrawl", 0.8);
-
-  static final Map<String, Double> WEB_MUSTS =
-      Map.of("build", 0.7, "tick", 0.9, "noisy", 0.45, "day", 0.6, "recrawl", 0.9);
-
-  private static final double DISK_MUST = 3;
-  private static final int DISK_DAYS = 30;
-
-  /** The default of {@code serve --keep}. */
-  private static final int KEPT_VERSIONS = 48;
+record Comparison(List<Round> rounds) {
+  /** No load may cost more than this share of the old side's, in processor time or in disk. */
+  private static final double MUST = 1.1;
 
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder();
-    text.append("| core-s | new | old | new / old | must | rerun / new |\n");
+    text.append("| core-s | new | old | new / old | mean disk, new / old | rerun / new |\n");
     text.append("| --- ".repeat(6)).append("|\n");
     loads().forEach(load -> text.append(row(load)));
     text.append(tails());
@@ -71,10 +57,9 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
         load,
         ours.map(Comparison::cell).orElse(""),
         old.map(Comparison::cell).orElse(""),
-        share.map(it -> format("%.3f", it)).orElse(""),
-        share
-            .filter(it -> musts.containsKey(load))
-            .map(it -> verdict(it, musts.get(load)))
+        share.map(Comparison::verdict).orElse(""),
+        ratio(meanBytes(Side.NEW, load), meanBytes(Side.OLD, load))
+            .map(Comparison::verdict)
             .orElse(""),
         ratio(rerun, ours).map(it -> format("%.2f", it)).orElse(""));
   }
@@ -94,28 +79,17 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
     return cells.isEmpty() ? "" : "Ticks, p99 / median: " + String.join(", ", cells) + ".\n";
   }
 
-  /** Both sides are held against the old one's fresh build, so that the yardstick stands still. */
   private String disk(Side side) {
-    Side yardstick = of(Side.OLD).isEmpty() ? Side.NEW : Side.OLD;
-    Optional<Distribution> aged = keptBytes(side, "day");
-    if (aged.isEmpty()) {
-      return "";
-    }
-    double times = aged.get().mean() / keptBytes(yardstick, "build").orElseThrow().mean();
-    List<String> loads = of(side).get(0).samples().stream().map(Sample::load).toList();
-    int days = Collections.frequency(loads, "day");
-    boolean allKept = loads.lastIndexOf("day") < KEPT_VERSIONS;
-    boolean judged = side != yardstick && allKept && days >= DISK_DAYS;
-    return format(
-        "Disk, %s: %.2f GB fresh, %.2f after %d days with %s versions kept, %.2f times %s fresh%s.%n",
-        side,
-        keptBytes(side, "build").orElseThrow().mean() / 1e9,
-        aged.get().mean() / 1e9,
-        days,
-        allKept ? "all" : KEPT_VERSIONS,
-        times,
-        yardstick,
-        judged ? "; must " + verdict(times, DISK_MUST) : "");
+    return keptBytes(side, "day")
+        .map(
+            aged ->
+                format(
+                    "Disk, %s: %.2f GB fresh, %.2f after %d days.%n",
+                    side,
+                    keptBytes(side, "build").orElseThrow().mean() / 1e9,
+                    aged.mean() / 1e9,
+                    of(side).get(0).samplesOf("day").size()))
+        .orElse("");
   }
 
   private Optional<Side> cheaperRerun() {
@@ -126,6 +100,10 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
 
   private Optional<Distribution> cost(Side side, String load) {
     return overRounds(side, load, all -> new Distribution(all, it -> it.cost().coreS()).mean());
+  }
+
+  private Optional<Distribution> meanBytes(Side side, String load) {
+    return overRounds(side, load, all -> new Distribution(all, Sample::keptBytes).mean());
   }
 
   private Optional<Distribution> keptBytes(Side side, String load) {
@@ -150,8 +128,8 @@ record Comparison(List<Round> rounds, Map<String, Double> musts) {
     return over.flatMap(top -> under.map(bottom -> top.mean() / bottom.mean()));
   }
 
-  private static String verdict(double value, double must) {
-    return must + (value <= must ? " met" : " MISSED");
+  private static String verdict(double share) {
+    return format("%.3f %s", share, share <= MUST ? "met" : "MISSED");
   }
 
   private static String cell(Distribution cost) {

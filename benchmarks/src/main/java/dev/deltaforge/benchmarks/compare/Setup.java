@@ -22,7 +22,7 @@ final class Setup {
   Long pages;
 
   @Option(names = "--profile", description = "Of the pages, as for `generate`: synthetic or web.")
-  String profile = "synthetic";
+  String profile;
 
   @Option(
       names = "--html",
@@ -56,6 +56,14 @@ final class Setup {
   Path keptData;
 
   private final long freshSeed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  Setup() {
+    this("synthetic");
+  }
+
+  Setup(String usualProfile) {
+    profile = usualProfile;
+  }
 
   long seed() {
     return seed != null ? seed : keptData != null ? 1 : freshSeed;

@@ -134,7 +134,7 @@ record Crawls(Bench bench) {
       freshBytes = cleanBytes(driver);
     }
     Life life;
-    try (Machine.Server server = machine.serve(bench.store())) {
+    try (Machine.Server server = machine.resume(bench.store(), List.of())) {
       driver = driver.movedTo(server);
       List<Cost> costs = new ArrayList<>();
       for (Workload.Step step : steps.subList(1, steps.size())) {

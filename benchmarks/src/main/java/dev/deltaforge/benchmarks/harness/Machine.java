@@ -75,24 +75,29 @@ public final class Machine {
   /** Serves a new store, of {@code webindex} unless told otherwise, which runs only when asked. */
   public Server serve(Path store, List<String> initOptions)
       throws IOException, InterruptedException {
+    init(store, initOptions);
+    return resume(store, List.of());
+  }
+
+  /** Makes a store, of {@code webindex} unless told otherwise. */
+  public void init(Path store, List<String> initOptions) throws IOException, InterruptedException {
     List<Object> init = new ArrayList<>(List.of("init", store));
     if (!initOptions.contains("--pipeline")) {
       init.addAll(List.of("--pipeline", "webindex"));
     }
     init.addAll(initOptions);
     finish(start(launcher, init, Redirect.DISCARD));
-    return serve(store);
   }
 
   /** Serves a store that exists. */
-  public Server serve(Path store) throws IOException, InterruptedException {
+  public Server resume(Path store, List<String> options) throws IOException, InterruptedException {
     int port;
     try (ServerSocket free = new ServerSocket(0)) {
       port = free.getLocalPort();
     }
-    Process server =
-        start(
-            launcher, List.of("serve", store, "--port", port, "--every", "off"), Redirect.DISCARD);
+    List<Object> serve = new ArrayList<>(List.of("serve", store, "--port", port, "--every", "off"));
+    serve.addAll(options);
+    Process server = start(launcher, serve, Redirect.DISCARD);
     while (!isListening(port)) {
       if (server.waitFor(100, TimeUnit.MILLISECONDS)) {
         throw new IOException("The server did not start. See %s.".formatted(log));
@@ -112,10 +117,11 @@ public final class Machine {
   }
 
   /** Has the baseline {@code spark} or {@code duckdb} warm up on a crawl, and time one more run. */
-  public Rerun rerun(String baseline, Path crawl, Path work)
+  public Rerun rerun(String baseline, Path crawl, Path work, String... options)
       throws IOException, InterruptedException {
     List<String> script = List.of(ROOT.resolve("benchmarks/run").toString());
-    List<Object> arguments = List.of(baseline, "--crawl", crawl, "--work", work);
+    List<Object> arguments = new ArrayList<>(List.of(baseline, "--crawl", crawl, "--work", work));
+    arguments.addAll(List.of(options));
     return new ObjectMapper()
         .readValue(finish(start(script, arguments, Redirect.PIPE)), Rerun.class);
   }

@@ -39,21 +39,24 @@ public final class ServerDriver {
 
   /** Measures one batch, from the start of its submission until a reader is shown its version. */
   public Cost publish(Workload.Step step) {
-    return meter.measure(
-        () -> {
-          long submitted = client.submit(NewBatch.of("crawl"), step.files()).inputVersion();
-          lastRun = client.run(mode);
-          long seen = client.rows(Query.of("domains").withLimit(1)).inputVersion();
-          check(
-              seen == submitted, "A reader saw batch %d after %d was published.", seen, submitted);
-          long changed = lastRun.path("changed_records").asLong();
-          check(
-              changed == step.changed(),
-              "A %s changed %d pages, but its run found %d.",
-              step.load(),
-              step.changed(),
-              changed);
-        });
+    return meter.measure(() -> send(step));
+  }
+
+  /** Publishes and checks one batch, and returns the seconds until a reader was shown it. */
+  public double send(Workload.Step step) {
+    long start = System.nanoTime();
+    long submitted = client.submit(NewBatch.of("crawl"), step.files()).inputVersion();
+    lastRun = client.run(mode);
+    long seen = client.rows(Query.of("domains").withLimit(1)).inputVersion();
+    check(seen == submitted, "A reader saw batch %d after %d was published.", seen, submitted);
+    long changed = lastRun.path("changed_records").asLong();
+    check(
+        step.changed() == Workload.Step.UNKNOWN || changed == step.changed(),
+        "A %s changed %d pages, but its run found %d.",
+        step.load(),
+        step.changed(),
+        changed);
+    return (System.nanoTime() - start) / 1e9;
   }
 
   /** Returns the server's own account of the last run. */

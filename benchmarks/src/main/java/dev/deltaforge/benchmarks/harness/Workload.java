@@ -34,7 +34,10 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
    *
    * @param changed how many records the run that takes it in must find changed
    */
-  public record Step(String load, List<Path> files, long changed) {}
+  public record Step(String load, List<Path> files, long changed) {
+    /** The generator does not count which of its changes a reader would see. */
+    static final long UNKNOWN = -1;
+  }
 
   /** Writes the first crawl and each load. The first {@code warmups} ticks are named apart. */
   public List<Step> writeSteps(int warmups) throws IOException {
@@ -50,6 +53,22 @@ public record Workload(Corpus end, Path folder, int files, Compression compressi
   /** Writes the crawl as the loads leave it, and returns its folder. */
   public Path writeFinalCrawl() throws IOException {
     return write("final", end, "final").files().get(0).getParent();
+  }
+
+  /** Writes the pages of a batch in gzip in another format. */
+  public Step convert(Step step, Format format) throws IOException {
+    Path converted = Path.of(step.files().get(0).getParent() + "-" + format);
+    try (FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE)) {
+      lock.lock();
+      if (!Files.exists(converted)) {
+        Path draft = Files.createTempDirectory(folder, "draft");
+        step.files().parallelStream().forEach(file -> format.convert(file, draft));
+        Files.move(draft, converted, StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    return format == Format.WARC
+        ? new Step(step.load() + " in WARC", DataFolders.list(converted), step.changed())
+        : new Step(step.load(), DataFolders.list(converted), Step.UNKNOWN);
   }
 
   /** Returns a name that two workloads share only if they have the same batches. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +27,7 @@ public final class Meter {
   private static final int MOST_SPELLS = 1000;
 
   /** A server starts its clean-up this long after a run, unless another run has begun. */
-  private static final Duration DELAY_OF_CLEAN_UP = Duration.ofSeconds(1);
+  public static final Duration DELAY_OF_CLEAN_UP = Duration.ofSeconds(1);
 
   private final Map<ProcessHandle, String> roles;
   private final boolean isContinuous;
@@ -63,8 +64,26 @@ public final class Meter {
     if (isContinuous && !roles.isEmpty()) {
       Uninterruptibles.sleepUninterruptibly(DELAY_OF_CLEAN_UP);
     }
-    Totals after = totalsAtRest();
-    lastRest = after;
+    lastRest = totalsAtRest();
+    return between(before, lastRest, wallS);
+  }
+
+  /**
+   * Waits until all have come to rest, and returns what each has used since it last did.
+   *
+   * @param wallsS for each meter, how long its work was waited for
+   */
+  public static List<Cost> sinceLastRest(List<Meter> meters, double[] wallsS) {
+    List<Cost> costs = new ArrayList<>();
+    List<Totals> rests = totalsAtRest(meters);
+    for (int i = 0; i < meters.size(); i++) {
+      costs.add(between(meters.get(i).lastRest, rests.get(i), wallsS[i]));
+      meters.get(i).lastRest = rests.get(i);
+    }
+    return costs;
+  }
+
+  private static Cost between(Totals before, Totals after, double wallS) {
     Map<String, Double> byRole = new TreeMap<>();
     after.ticksByRole.forEach(
         (role, ticks) -> byRole.put(role, (ticks - before.ticksByRole.get(role)) * TICK_S));
@@ -83,13 +102,20 @@ public final class Meter {
   }
 
   private Totals totalsAtRest() {
-    Totals last = totals();
-    for (int spell = 0; spell < MOST_SPELLS && last.processes > 0; spell++) {
+    return totalsAtRest(List.of(this)).get(0);
+  }
+
+  private static List<Totals> totalsAtRest(List<Meter> meters) {
+    List<Totals> last = meters.stream().map(Meter::totals).toList();
+    boolean isBusy = last.stream().anyMatch(totals -> totals.processes > 0);
+    for (int spell = 0; spell < MOST_SPELLS && isBusy; spell++) {
       LockSupport.parkNanos(QUIET_SPELL.toNanos());
-      Totals now = totals();
-      double cores = (now.ticks - last.ticks) * TICK_S * 1000 / QUIET_SPELL.toMillis();
-      if (cores <= QUIET_CORES + QUIET_CORES_A_PROCESS * now.processes) {
-        return now;
+      List<Totals> now = meters.stream().map(Meter::totals).toList();
+      isBusy = false;
+      for (int i = 0; i < now.size(); i++) {
+        long ticks = now.get(i).ticks - last.get(i).ticks;
+        double cores = ticks * TICK_S * 1000 / QUIET_SPELL.toMillis();
+        isBusy |= cores > QUIET_CORES + QUIET_CORES_A_PROCESS * now.get(i).processes;
       }
       last = now;
     }

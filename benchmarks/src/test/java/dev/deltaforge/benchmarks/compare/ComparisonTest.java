@@ -20,24 +20,25 @@ class ComparisonTest {
   void costsAreSharesOfTheOldSideAndSavingsAreAgainstTheCheaperRerun() {
     List<Round> rounds =
         List.of(
-            life(Side.NEW, 90, 4, 1),
+            life(Side.NEW, 120, 4, 1),
             life(Side.OLD, 100, 10, 2),
-            life(Side.NEW, 90, 6, 1),
+            life(Side.NEW, 120, 6, 1),
             new Round(Side.SPARK, List.of(sample("spark", 150, 0)), List.of()),
             new Round(Side.DUCKDB, List.of(sample("duckdb", 75, 0)), List.of()));
 
-    assertThat(new Comparison(rounds, Comparison.SYNTHETIC_MUSTS).toString())
-        .contains("| 0.900 | 0.8 MISSED | 0.83 |")
-        .contains("| day | 5.00 (4.00-6.00) | 10.00 (10.00-10.00) | 0.500 | 0.6 met | 15.00 |")
+    assertThat(new Comparison(rounds).toString())
+        .contains("| 1.200 MISSED | 0.500 met | 0.63 |")
+        .contains(
+            "| day | 5.00 (4.00-6.00) | 10.00 (10.00-10.00) | 0.500 met | 0.718 met | 15.00 |")
         .contains("duckdb: 75.00 (75.00-75.00) core-s, the cheaper rerun.")
-        .contains("4.00 after 30 days with all versions kept, 2.00 times old fresh; must 3.0 met.");
+        .contains("Disk, new: 1.00 GB fresh, 4.00 after 30 days.");
   }
 
   @Test
   void ticksHaveTheirTail() {
     List<Round> rounds = List.of(ticks(Side.OLD, 2, 2, 2), ticks(Side.NEW, 0.5, 2, 0.5));
 
-    assertThat(new Comparison(rounds, Comparison.SYNTHETIC_MUSTS).toString())
+    assertThat(new Comparison(rounds).toString())
         .contains("Ticks, p99 / median: new 4.00 (4.00-4.00), old 1.00 (1.00-1.00).");
   }
 
