@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.net.InternetDomainName;
 import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.examples.webindex.Crawler;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jsoup.Jsoup;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,12 @@ class CrawlerTest {
   private final Map<String, Integer> failures = new ConcurrentHashMap<>();
   private HttpServer site;
   private String origin;
+
+  @BeforeEach
+  void installJobs() throws IOException {
+    Jars.copy(folder.resolve("lib/jobs"), Crawler.class, Jsoup.class, InternetDomainName.class);
+    System.setProperty("deltaforge.home", folder.toString());
+  }
 
   @BeforeEach
   void startSite() throws IOException {
@@ -54,7 +62,8 @@ class CrawlerTest {
   }
 
   @AfterEach
-  void stopSite() {
+  void stopSiteAndForgetJobs() {
+    System.clearProperty("deltaforge.home");
     site.stop(0);
   }
 
