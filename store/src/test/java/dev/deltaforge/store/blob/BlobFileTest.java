@@ -158,6 +158,31 @@ class BlobFileTest {
   }
 
   @Test
+  void soIsOneThatEndsInTheBytesOfARealDifference() {
+    write(1, n -> 100);
+    patchFirstRow();
+    rows.get(0)[HEAD - 1]++;
+    records.set(0, rows.get(0));
+
+    assertReadsBack(1);
+  }
+
+  @Test
+  void aBaseWhoseFileIsGoneGetsNoDifferenceAndStopsNoRun() throws IOException {
+    write(1, n -> 100);
+    Files.delete(folder.resolve("blobs"));
+    RowWriter old = new RowWriter();
+    old.writeBytes(rows.get(0), 0, rows.get(0).length);
+    RowWriter record = new RowWriter();
+    record.writeBytes(records.get(0), 0, records.get(0).length);
+
+    try (SegmentReader reader = new SegmentReader(files())) {
+      BlobReader bodies = new BlobReader(reader, List.of(written));
+      assertThat(bodies.tryPatch(old, record, HEAD, 20, new RowWriter())).isFalse();
+    }
+  }
+
+  @Test
   void aPassOverManyPartitionsKeepsOnlyTheCurrentOnesFilesOpen() {
     List<BlobFile> all = new ArrayList<>();
     RowWriter record = new RowWriter();
