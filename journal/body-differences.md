@@ -91,5 +91,5 @@ A visible edit needs the old body anyway, to retract its rows, and the base is u
 
 - **A damaged base does not stop a run.** An invisible change used to replace a damaged body without reading it, and it still replaces it.
 - **The row has its own checksum of the base.** The one in the blob file covers the fingerprint of the base's record, which the new row no longer has.
-- **A base has at most 4 MiB,** since a task holds it, its index and the rebuilt body at once.
+- **A base has at most 4 MiB, and so has the new body,** since a task holds both, the index and the rebuilt body at once.
 - **The model** lets a row become a difference, and finds a lost body if such rows are not counted, or if a base is taken from an older version.

@@ -192,16 +192,19 @@ public record Thresholds(
   public record Differences(int leastBaseBytes, double mostShare) implements Serializable {
     public static final Differences DEFAULT = new Differences(4 << 10, 0.125);
 
-    /** A task holds a base beside the new body, and a merge holds a row of each segment. */
-    private static final int MOST_BASE_BYTES = 4 << 20;
+    /** Beside the new body, a task holds its base and the copy that checks the difference. */
+    private static final int MOST_BODY_BYTES = 4 << 20;
 
+    /** A merge holds a row of each segment. */
     private static final int MOST_BYTES = 64 << 10;
 
     /** Returns how large a difference may be, or 0 if the new body is to be kept whole. */
     public int mostBytes(int baseBytes, int baseBytesOnDisk, int bodyBytes) {
       // A body that has lost half of its bytes must not keep them on disk.
       boolean suits =
-          leastBaseBytes <= baseBytes && baseBytes <= Math.min(MOST_BASE_BYTES, 2L * bodyBytes);
+          leastBaseBytes <= baseBytes
+              && baseBytes <= 2L * bodyBytes
+              && Math.max(baseBytes, bodyBytes) <= MOST_BODY_BYTES;
       return suits ? (int) Math.min(MOST_BYTES, mostShare * baseBytesOnDisk) : 0;
     }
   }

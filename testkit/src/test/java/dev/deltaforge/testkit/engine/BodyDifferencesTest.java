@@ -122,6 +122,18 @@ class BodyDifferencesTest {
     assertExact();
   }
 
+  /** Its difference would be short, but checking that takes a second copy of the whole body. */
+  @Test
+  void aHugeBodyThatRepeatsItsBaseIsKeptWhole() {
+    String token = hex(0, 50_000);
+    publish(0, 1, id -> withMarkup(id, token));
+
+    publish(0, 1, id -> withMarkup(id, token.repeat(50)));
+
+    assertThat(differences()).isZero();
+    assertExact();
+  }
+
   @Test
   void compactionMovesTheBasesAndOlderVersionsKeepTheirs() throws IOException {
     Path first = firstFile();
