@@ -128,11 +128,7 @@ class PlantedBugsIT {
                 "Backup",
                 "target.move(ASIDE,",
                 "target.delete(List.of(Folders.INPUT)); target.move(ASIDE,"),
-            new Bug(
-                "cli",
-                "DeployCommand",
-                "Jobs.deploy(store, job.pipeline, job.jars, job.parameters)",
-                "Jobs.current(store)"));
+            new Bug("engine", "Deployer", "Jobs.deploy(store, candidate)", "Jobs.current(store)"));
 
     assertThat(brokenIn(report))
         .containsExactlyInAnyOrder(Promise.PINNED, Promise.BACKED_UP, Promise.DEPLOYED);
