@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 final class Repairs {
   private static final int CANCELLED_STATUS = 409;
   private static final String RUNS = "/v1/runs";
+  private static final String UNDID_PENDING = "An unconfirmed rollback undid a pending batch";
 
   private Repairs() {}
 
@@ -53,6 +54,10 @@ final class Repairs {
           "A rollback miscounts what it undoes",
           undid,
           right);
+      // This sees the batches of a run that was under way, which checkConfirmations cannot.
+      if (operations.get(undid.id()).kind() == Kind.UNCONFIRMED_ROLLBACK) {
+        findings.expect(ROLLED_BACK, !undid.pending(), UNDID_PENDING, undid);
+      }
     }
     checkConfirmations(history, operations, findings);
     checkExpiry(history, findings);
@@ -94,11 +99,7 @@ final class Repairs {
       for (String id : version.batchIds()) {
         if (operations.get(id) != null && operations.get(id).kind() == Kind.UNCONFIRMED_ROLLBACK) {
           findings.expect(
-              ROLLED_BACK,
-              version.batchIds().get(0).equals(id),
-              "An unconfirmed rollback undid a pending batch",
-              id,
-              version.head());
+              ROLLED_BACK, version.batchIds().get(0).equals(id), UNDID_PENDING, id, version.head());
         }
       }
     }

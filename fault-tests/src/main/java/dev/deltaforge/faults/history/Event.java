@@ -124,8 +124,8 @@ public sealed interface Event {
   /** The batches that a rollback said it undoes, or the {@code whole} log after the load. */
   record Listed(List<Place> batches, boolean whole) implements Event {}
 
-  /** The rollback with this id said that it undoes so many batches. */
-  record Undid(String id, long batches) implements Event {}
+  /** The rollback with this id said that it undoes so many batches, and whether any is pending. */
+  record Undid(String id, long batches, boolean pending) implements Event {}
 
   /** A clean-up began and ended while a rollback to {@code version} was pending. */
   record HeldBack(long version, long oldestKept) implements Event {}

@@ -94,7 +94,8 @@ final class Sender {
         place = Optional.of(calls.acknowledge(batch, answer).inputVersion());
         if (batch.operation().to() != null) {
           JsonNode undone = answer.json().required("undone");
-          calls.record(new Undid(batch.id(), undone.required("total").asLong()));
+          boolean pending = undone.findValues("pending").stream().anyMatch(JsonNode::asBoolean);
+          calls.record(new Undid(batch.id(), undone.required("total").asLong(), pending));
           calls.record(new Listed(Reads.placesIn(undone), false));
         }
       }
