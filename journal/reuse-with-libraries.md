@@ -63,6 +63,13 @@ It kept stale state in seven ways, and each is now a test.
 - A static mapper or Guava cache that another step changes was no doubt.
 - `Path.of(…).toFile()` calls only an interface, and so was not seen as a way for `define` to read a file.
 
+A second review tried 37 everyday edits, of which 34 rebuilt as they should, and then the file that changes between the two calls of `define`. It found these, and each is now a test too.
+
+- A stop list that an initializer read from a file was not compared with the running job's if the method that used it also added to a list, because it then looked like a cache.
+  Nor was a field that only reflection reads, or a file that the JDK's XML parser opened by name. Where `define` may read from outside, all fields that it may have set are now compared.
+- `static LocalDate today = LocalDate.now()` passed for a start time although `define` overrode it. A start time must now be final. A time that goes into a call whose result is dropped is a doubt.
+- Jackson called a library's getter that was not followed: one with a letter outside ASCII, and one without a prefix. A job that sets its own naming of accessors, or an annotation introspector, now counts as reflection.
+
 ## What was left as it is
 
 **Dropping a table** that the input feeds still maps the input again. Each record keeps one hash of all the rows that it maps to, and a later run checks that the old record still maps to it. That is what catches a map that is not deterministic.

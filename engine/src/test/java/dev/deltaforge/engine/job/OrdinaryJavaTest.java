@@ -157,6 +157,12 @@ class OrdinaryJavaTest {
                 + "static final java.time.format.DateTimeFormatter DAY = java.time.format.DateTimeFormatter.ofPattern(\"«yyyy-MM-dd|dd.MM.yyyy»\");",
             "try { LocalDate.parse(\"2020-01-02\", DAY); return 1; } catch (DateTimeException e) { LOG.debug(\"bad\"); return 2; }"),
         Case.calling(
+                "today's date, which define overrides, and which only validates",
+                SLF4J,
+                LOG + "static LocalDate today = LocalDate.now();",
+                "try { LOG.debug(\"{}\", today.withDayOfMonth(31)); return 1; } catch (DateTimeException e) { return 2; }")
+            .after("today = LocalDate.parse(\"2020-«01|04»-01\");"),
+        Case.calling(
             "a number that only an overflow check uses",
             SLF4J,
             LOG + "static final long SCALE = Long.parseLong(\"«1|4000000000»\");",
@@ -260,6 +266,15 @@ class OrdinaryJavaTest {
             .with(
                 "Doc.java",
                 "package lib; public class Doc { public static long scale; public long getxAxis() { return scale; } }"),
+        Case.calling(
+                "a library's getter with a letter outside ASCII",
+                JACKSON,
+                MAPPER,
+                "return JSON.writeValueAsString(new lib.Doc()).length();")
+            .after("lib.Doc.scale = «1|10»;")
+            .with(
+                "Doc.java",
+                "package lib; public class Doc { public static long scale; public long getGr\\u00f6sse() { return scale; } }"),
         Case.calling(
                 "a subtype that define registers",
                 JACKSON,
@@ -448,6 +463,8 @@ class OrdinaryJavaTest {
                     .with(
                         "Doc.java",
                         "package lib; public class Doc { public long n; public Class<? extends Doc> type; }"),
+                fluent("static final ObjectMapper JSON = fluent();", "JSON"),
+                fluent("", "fluent()"),
                 Case.calling(
                         "a module that the step finds as a service",
                         JACKSON,
@@ -457,6 +474,19 @@ class OrdinaryJavaTest {
                         "META-INF/services/com.fasterxml.jackson.databind.Module",
                         "Mine$Provider")))
         .toList();
+  }
+
+  private static Case fluent(String members, String mapper) {
+    return Case.calling(
+            "a library's getter without a prefix, through " + mapper,
+            JACKSON,
+            members
+                + "static ObjectMapper fluent() { return com.fasterxml.jackson.databind.json.JsonMapper.builder().accessorNaming(new com.fasterxml.jackson.databind.introspect.DefaultAccessorNamingStrategy.Provider().withGetterPrefix(\"\")).build(); }",
+            "return %s.writeValueAsString(new lib.Doc()).length();".formatted(mapper))
+        .after("lib.Doc.scale = «1|10»;")
+        .with(
+            "Doc.java",
+            "package lib; public class Doc { public static long scale; public long total() { return scale; } }");
   }
 
   @BeforeEach
@@ -636,6 +666,59 @@ class OrdinaryJavaTest {
     build(running);
 
     checkNewAnswer(deploy(job, 2, 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void norIsOneThatAnInitializerHasRead(Case reading) throws IOException {
+    Path file = Files.writeString(folder.resolve("stop.xml"), "<w>a</w>");
+    String word =
+        "static String word() { try { String file = \"%s\"; return %s; } catch (Exception e) { throw new IllegalStateException(e); } }"
+            .formatted(file, reading.setUp);
+    Case job =
+        Case.calling(reading.name, List.of(), word + reading.members, reading.body)
+            .after("«|job.toString();»");
+    JobCode running = deploy(job, 1, 1);
+    Files.writeString(file, "<w>c</w>");
+    build(running);
+
+    checkNewAnswer(deploy(job, 2, 1));
+  }
+
+  /** Here {@code setUp} is the expression that reads the file. */
+  static List<Case> norIsOneThatAnInitializerHasRead() {
+    String read = "java.nio.file.Files.readString(java.nio.file.Path.of(file)).substring(3, 4)";
+    return List.of(
+        Case.calling(
+                "into a set that looks like a cache",
+                List.of(),
+                "static final Set<String> STOP = Set.of(word());",
+                "List<String> kept = new ArrayList<>(); if (!STOP.contains(row.id())) { kept.add(row.id()); } return kept.size();")
+            .after(read),
+        Case.calling(
+                "into a field that the step reads by reflection",
+                List.of(),
+                "static final String STOP = word();",
+                "return Mine.class.getDeclaredField(\"STOP\").get(null).equals(row.id()) ? 0 : 1;")
+            .after(read),
+        Case.calling(
+                "with the JDK's XML parser",
+                List.of(),
+                "static final Predicate<String> WANTED = Predicate.not(word()::equals);",
+                "return WANTED.test(row.id()) ? 1 : 0;")
+            .after(
+                "javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(file).getDocumentElement().getTextContent()"));
+  }
+
+  @Test
+  void aDateThatOnlyValidatesInAMethodThatLogsIsADoubt() throws IOException {
+    String body =
+        "try { LocalDate.of(LocalDate.now().getYear(), 2, 29); return 1; } catch (DateTimeException e) { LOG.debug(\"bad\"); return 2; }";
+    Case job = Case.calling("this year", SLF4J, LOG, body);
+    build(deploy(job, 1, 1));
+
+    assertThat(RebuildPlan.preview(store, deploy(job, 1, 2)).steps())
+        .anyMatch(step -> step.reason().contains("LocalDate.now, which reads the clock"));
   }
 
   /** A MaxMind database of one node, in which every address has this two-letter country. */

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
  */
 final class BoundClasses {
   private static final Pattern BY_CONVENTION =
-      Pattern.compile("(get|is|set|with)\\w+|<init>|build|valueOf|fromString");
+      Pattern.compile("(get|is|set|with).+|<init>|build|valueOf|fromString");
 
   private final Jars jars;
   private final Reach reach;

@@ -228,17 +228,20 @@ final class ClassFile {
     return code.size() == 3 && code.get(1).getOpcode() == Opcodes.GETFIELD;
   }
 
-  /** Returns whether its initializer sets this static field as in {@code A = Instant.now()}. */
+  /** Returns whether this static field is final, and set only as in {@code A = Instant.now()}. */
   boolean setsFromClock(String field) {
-    return declared.containsKey("<clinit>()V")
-        && Arrays.stream(body("<clinit>()V").code.instructions.toArray())
-            .anyMatch(
-                it ->
-                    it instanceof FieldInsnNode put
-                        && (put.owner + "." + put.name).equals(name() + "." + field)
-                        && put.getOpcode() == Opcodes.PUTSTATIC
-                        && put.getPrevious() instanceof MethodInsnNode call
-                        && CLOCK.matcher(call.owner + "." + call.name).matches());
+    if (!declared.containsKey("<clinit>()V")
+        || field(field).filter(it -> (it.access & Opcodes.ACC_FINAL) != 0).isEmpty()) {
+      return false;
+    }
+    List<AbstractInsnNode> puts =
+        Arrays.stream(body("<clinit>()V").code.instructions.toArray())
+            .filter(it -> it.getOpcode() == Opcodes.PUTSTATIC)
+            .filter(it -> it instanceof FieldInsnNode put && put.name.equals(field))
+            .toList();
+    return puts.size() == 1
+        && puts.get(0).getPrevious() instanceof MethodInsnNode call
+        && CLOCK.matcher(call.owner + "." + call.name).matches();
   }
 
   /** Returns whether an object of it has a field of type {@code Class} that is not final. */

@@ -85,11 +85,11 @@ public final class CodeHasher {
           IntStream.range(0, roots.size())
               .mapToObj(i -> new Group(roots.get(i), running.get(i), writes))
               .toList();
-      groups.forEach(group -> group.attempt(group::addRoots));
+      DefineCalls defineCalls = defineCalls();
+      groups.forEach(group -> group.attempt(() -> group.addRoots(defineCalls)));
       Set<String> initialized = new TreeSet<>();
       groups.forEach(group -> initialized.addAll(group.reach.initialized()));
       groups.forEach(group -> group.attempt(() -> group.addInitializersAmong(initialized)));
-      DefineCalls defineCalls = defineCalls();
       groups.forEach(group -> group.attempt(() -> group.checkWhatDefineLeft(defineCalls)));
       return groups.stream().map(Group::hash).toList();
     }
@@ -103,30 +103,22 @@ public final class CodeHasher {
         loadedByDefine.stream()
             .flatMap(name -> jars.find(name).stream())
             .flatMap(file -> file.callsInto("").stream())
-            .filter(call -> call.startsWith("java/") || Libraries.isBinder(call))
+            .filter(call -> call.startsWith("java") || Libraries.isBinder(call))
             .distinct()
             .toList();
     return new DefineCalls(calls, calls.stream().anyMatch(JdkCalls::mayLeadOutside));
   }
 
-  /**
-   * A file that {@code define} reads may have changed since the running job read it. Only then are
-   * libraries' objects compared too, since the running job may have filled their caches.
-   */
-  private boolean agreesWithRunningJob(Member field, DefineCalls defineCalls)
-      throws ReflectiveOperationException {
-    Field own = fieldOf(field);
-    Field twin =
-        job.runningLoader()
-            .loadClass(own.getDeclaringClass().getName())
-            .getDeclaredField(field.name());
-    return ValueHasher.hashOfStatic(own, job.className())
-            == ValueHasher.hashOfStatic(twin, job.className())
-        && (!defineCalls.mayReadOutside
-            || exactHash(Collections.singletonList(JdkInternals.valueOf(own, null)), loader)
-                == exactHash(
-                    Collections.singletonList(JdkInternals.valueOf(twin, null)),
-                    job.runningLoader()));
+  private boolean agreesWithRunningJob(Member field) throws ReflectiveOperationException {
+    return ValueHasher.hashOfStatic(fieldOf(field, loader), job.className())
+        == ValueHasher.hashOfStatic(fieldOf(field, job.runningLoader()), job.className());
+  }
+
+  private long exactHash(Member field, ClassLoader of) throws ReflectiveOperationException {
+    try (var unused = ContextLoader.set(of)) {
+      Object value = JdkInternals.valueOf(fieldOf(field, of), null);
+      return exactHash(Collections.singletonList(value), of);
+    }
   }
 
   private long exactHash(List<?> objects, ClassLoader of) {
@@ -169,11 +161,14 @@ public final class CodeHasher {
       }
     }
 
-    void addRoots() throws ReflectiveOperationException {
+    void addRoots(DefineCalls defineCalls) throws ReflectiveOperationException {
       roots.forEach(objects::add);
       values = objects.hash();
       addStatics();
       if (reach.binds() && defineUsedJackson) {
+        if (defineCalls.all.stream().anyMatch(Libraries::choosesAccessors)) {
+          reach.reflect("Jackson with accessors of the job's own choice");
+        }
         // A new mapper shows what all of them share, such as the default date format.
         objects.add(
             loader.loadClass(Libraries.DATABIND + "ObjectMapper").getConstructor().newInstance());
@@ -210,21 +205,41 @@ public final class CodeHasher {
       if (defineCalls.mayReadOutside && values != exactHash(running, job.runningLoader())) {
         reach.doubt("its functions hold other values each time that the job is loaded");
       }
+      // A file that define reads may have changed since the running job read it. Only then are
+      // caches and libraries' objects compared too, since the running job may have filled them.
+      Set<Member> differing = new HashSet<>();
+      for (Member field : defineCalls.mayReadOutside ? sorted(hashedStatics) : List.<Member>of()) {
+        if (isComparable(field)
+            && exactHash(field, loader) != exactHash(field, job.runningLoader())) {
+          differing.add(field);
+          doubtValueOf(field);
+        }
+      }
       for (Member field : sorted(reach.staticsRead())) {
         // What looks like a cache may be a block list, but in a library it is the library's own
         // state.
         boolean mayBeCache = writes.isChangedBySteps(field);
         if (!hashedStatics.contains(field) || (mayBeCache && !jars.isOwn(field.owner()))) {
           continue;
-        } else if (mayBeCache || agreesWithRunningJob(field, defineCalls)) {
+        } else if (mayBeCache || (!differing.contains(field) && agreesWithRunningJob(field))) {
           readings.add(
               new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name()));
         } else {
-          reach.doubt(
-              "the static field %s has another value each time that the job is loaded; only log it, or pass it as a parameter"
-                  .formatted(field.shortName()));
+          doubtValueOf(field);
         }
       }
+    }
+
+    /** Reflection alone is no reason to run a class's initializer early in the running job. */
+    private boolean isComparable(Member field) {
+      return initializedByDefine.contains(field.owner())
+          || (reach.staticsRead().contains(field) && !writes.isChangedBySteps(field));
+    }
+
+    private void doubtValueOf(Member field) {
+      reach.doubt(
+          "the static field %s has another value each time that the job is loaded; only log it, or pass it as a parameter"
+              .formatted(field.shortName()));
     }
 
     Hashed hash() {
@@ -264,16 +279,15 @@ public final class CodeHasher {
         for (Member field : sorted(fields)) {
           if (hashedStatics.add(field)) {
             reach.initialize(field.owner());
-            objects.addStatic(fieldOf(field));
+            objects.addStatic(fieldOf(field, loader));
           }
         }
       }
     }
   }
 
-  private Field fieldOf(Member field) throws ReflectiveOperationException {
-    return Class.forName(field.owner().replace('/', '.'), false, loader)
-        .getDeclaredField(field.name());
+  private static Field fieldOf(Member field, ClassLoader of) throws ReflectiveOperationException {
+    return Class.forName(field.owner().replace('/', '.'), false, of).getDeclaredField(field.name());
   }
 
   private static List<Member> sorted(Set<Member> fields) {

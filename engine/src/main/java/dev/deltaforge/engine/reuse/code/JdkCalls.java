@@ -37,7 +37,8 @@ final class JdkCalls {
       Pattern.compile("java/lang/Class(Loader)?\\.getResource(AsStream)?");
 
   private static final Pattern NAMES_A_PLACE =
-      Pattern.compile("java/(nio/file/Paths?|net/UR[IL]|net/\\w*Connection)\\..*");
+      Pattern.compile(
+          "java/(nio/file/Paths?|net/UR[IL]|net/\\w*Connection)\\..*|javax/(xml|sql|naming)/.*");
 
   private static final Pattern OUTSIDE =
       Pattern.compile(

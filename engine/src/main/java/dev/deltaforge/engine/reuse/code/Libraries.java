@@ -56,6 +56,12 @@ final class Libraries {
           "TypeResolverBuilder|ClassNameIdResolver|\\.(\\w+DefaultTyping\\w*|find\\w*Modules"
               + "|constructFromCanonical|findClass|resolve\\w*SubType|findConstructor)$");
 
+  /** After such a call, Jackson may take any method for a getter or a setter. */
+  private static final Pattern CHOOSES_ACCESSORS =
+      Pattern.compile(
+          "com/fasterxml/jackson/.*\\.\\w*([aA]ccessorNaming|(set|insert|append)AnnotationIntrospectors?"
+              + "|annotationIntrospector)");
+
   private static final Pattern SETS_BINDER_DEFAULT =
       Pattern.compile("com/fasterxml/jackson/.*\\.overrideDefault\\w+");
 
@@ -110,6 +116,10 @@ final class Libraries {
   /** Takes the name of a method, as in {@code a/B.call}. */
   static boolean changesItsObject(String call) {
     return CHANGES_ITS_OBJECT.matcher(call).matches();
+  }
+
+  static boolean choosesAccessors(String call) {
+    return CHOOSES_ACCESSORS.matcher(call).matches();
   }
 
   static boolean setsBinderDefault(String call) {

@@ -71,7 +71,11 @@ final class LoggedValues {
     if (!seen.add(source)) {
       return true;
     }
-    for (AbstractInsnNode user : users.getOrDefault(source, Set.of())) {
+    if (!users.containsKey(source)) {
+      // A call whose result is dropped is there because it may throw.
+      return false;
+    }
+    for (AbstractInsnNode user : users.get(source)) {
       boolean isLogged;
       if (user instanceof JumpInsnNode jump) {
         isLogged = skipsOnlyLogging(jump);

@@ -361,7 +361,7 @@ final class Reach {
     binds = true;
     staticsRead.add(BINDER_DEFAULTS);
     useLibrariesAndResources();
-    if (Libraries.bindsByName(classOrMethod)) {
+    if (Libraries.bindsByName(classOrMethod) || Libraries.choosesAccessors(classOrMethod)) {
       reflect(classOrMethod.substring(classOrMethod.lastIndexOf('/') + 1));
     }
   }
