@@ -69,6 +69,7 @@ A second review tried 37 everyday edits, of which 34 rebuilt as they should, and
   Nor was a field that only reflection reads, or a file that the JDK's XML parser opened by name. Where `define` may read from outside, all fields that it may have set are now compared.
 - `static LocalDate today = LocalDate.now()` passed for a start time although `define` overrode it. A start time must now be final. A time that goes into a call whose result is dropped is a doubt.
 - Jackson called a library's getter that was not followed: one with a letter outside ASCII, and one without a prefix. A job that sets its own naming of accessors, or an annotation introspector, now counts as reflection.
+- A mix-in's method may return another type than the one that it annotates, and may carry the job's own bundle of annotations. Neither was followed to the library's method.
 
 ## What was left as it is
 

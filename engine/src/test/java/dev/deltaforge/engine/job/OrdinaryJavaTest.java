@@ -248,15 +248,10 @@ class OrdinaryJavaTest {
             .with(
                 "Doc.java",
                 "package lib; import com.fasterxml.jackson.databind.annotation.*; @JsonDeserialize(builder = Doc.Builder.class) public class Doc { public long n; public static class Units { public static long scale; } @JsonPOJOBuilder(withPrefix = \"\") public static class Builder { Doc doc = new Doc(); public Builder a(long a) { doc.n = a * Units.scale; return this; } public Doc build() { return doc; } } }"),
-        Case.calling(
-                "a library's method that a mix-in makes a getter",
-                JACKSON,
-                MAPPER + "interface Mix { @JsonProperty long total(); }",
-                "return JSON.writeValueAsString(new lib.Doc()).length();")
-            .after("JSON.addMixIn(lib.Doc.class, Mix.class); lib.Doc.scale = «1|10»;")
-            .with(
-                "Doc.java",
-                "package lib; public class Doc { public static long scale; public long total() { return scale; } }"),
+        mixedIn("interface Mix { @JsonProperty long total(); }"),
+        mixedIn("interface Mix { @JsonProperty Object total(); }"),
+        mixedIn(
+            "interface Mix { @Shown long total(); } @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @JacksonAnnotationsInside @JsonProperty @interface Shown {}"),
         Case.calling(
                 "a library's getter in lower case",
                 JACKSON,
@@ -474,6 +469,18 @@ class OrdinaryJavaTest {
                         "META-INF/services/com.fasterxml.jackson.databind.Module",
                         "Mine$Provider")))
         .toList();
+  }
+
+  private static Case mixedIn(String mixIn) {
+    return Case.calling(
+            "a library's method that a mix-in makes a getter: " + mixIn,
+            JACKSON,
+            MAPPER + mixIn,
+            "return JSON.writeValueAsString(new lib.Doc()).length();")
+        .after("JSON.addMixIn(lib.Doc.class, Mix.class); lib.Doc.scale = «1|10»;")
+        .with(
+            "Doc.java",
+            "package lib; public class Doc { public static long scale; public long total() { return scale; } }");
   }
 
   private static Case fluent(String members, String mapper) {

@@ -3,6 +3,7 @@ package dev.deltaforge.engine.reuse.code;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -23,8 +24,12 @@ final class BoundClasses {
   private final Jars jars;
   private final Reach reach;
   private final Set<String> seen = new HashSet<>();
-  private final Set<ClassFile> bound = new HashSet<>();
+  private final Set<ClassFile> bound = new LinkedHashSet<>();
   private final Deque<String> unread = new ArrayDeque<>();
+
+  /** A mix-in lends its annotations to the methods with the same names and parameters. */
+  private final Set<String> mixedIn = new HashSet<>();
+
   private boolean namesClasses;
 
   BoundClasses(Jars jars, Reach reach) {
@@ -54,7 +59,21 @@ final class BoundClasses {
       String name = unread.remove();
       jars.hierarchyOf(name).own().stream().filter(bound::add).forEach(this::bind);
     }
+    for (ClassFile file : bound) {
+      file.selectors().stream()
+          .filter(selector -> mixedIn.contains(withoutResult(selector)))
+          .filter(selector -> !jars.isOwn(file.name()))
+          .forEach(selector -> reach.reach(file, selector));
+    }
     return found;
+  }
+
+  private static String withoutResult(String selector) {
+    return selector.substring(0, selector.indexOf(')'));
+  }
+
+  private boolean bundlesAnnotations(String name) {
+    return jars.find(name).filter(file -> file.hasText("/JacksonAnnotationsInside;")).isPresent();
   }
 
   private void bind(ClassFile file) {
@@ -67,9 +86,8 @@ final class BoundClasses {
     reach.note("bound " + file.name(), outline.hash());
     outline.selectors().forEach(selector -> reach.reach(file, selector));
     outline.classes().forEach(this::add);
-    if (isAnnotated) {
-      // As a mix-in, it lends its annotations to the like methods of another class.
-      outline.selectors().forEach(reach::callOnAnyObject);
+    if (isAnnotated || outline.classes().stream().anyMatch(this::bundlesAnnotations)) {
+      outline.selectors().forEach(selector -> mixedIn.add(withoutResult(selector)));
     }
     if (isOwn) {
       // Gson can be told to write these too.

@@ -310,7 +310,7 @@ final class Reach {
     }
   }
 
-  void callOnAnyObject(String selector) {
+  private void callOnAnyObject(String selector) {
     if (called.add(selector)) {
       uncalled.getOrDefault(selector, List.of()).forEach(file -> reach(file, selector));
     }
