@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /**
  * Computes the state that follows from a state and pending batches. Publishes nothing.
@@ -94,9 +93,8 @@ public record Run(
         wider = width.widenedFor(choice, bytes);
       }
       if (wider.isEmpty()) {
-        UnaryOperator<Outcome> recorder =
-            choice.isFull() ? new Rebuild(this, destination).stepRecorder() : outcome -> outcome;
-        return recorder.apply(stages.apply(choice, costs));
+        Outcome outcome = stages.apply(choice, costs);
+        return choice.isFull() ? new Rebuild(this, destination).recordSteps(outcome) : outcome;
       }
       givenUp = stages.givenUp();
     }
