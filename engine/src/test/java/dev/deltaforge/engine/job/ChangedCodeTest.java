@@ -156,6 +156,11 @@ class ChangedCodeTest {
             "var code = java.util.regex.Pattern.compile(\"a(?i)b\", «0|java.util.regex.Pattern.CASE_INSENSITIVE»);",
             "code.matcher(\"Ab\").matches() ? 1 : 2"),
         new Edit(
+            "a logger's level",
+            "static final java.util.logging.Logger LOG = java.util.logging.Logger.getAnonymousLogger();",
+            "LOG.setLevel(java.util.logging.Level.«INFO|FINE»);",
+            "LOG.isLoggable(java.util.logging.Level.FINE) ? 1 : 2"),
+        new Edit(
             "a captured timestamp's nanoseconds",
             "",
             "var time = new java.sql.Timestamp(0); time.setNanos(«1|2»); Object held = time;",

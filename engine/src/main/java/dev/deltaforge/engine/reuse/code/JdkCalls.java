@@ -41,6 +41,8 @@ final class JdkCalls {
               + "|java/net/(Socket|DatagramSocket|http/.*)\\..*|java/nio/channels/.*SocketChannel\\..*"
               + "|java/sql/DriverManager\\..*|java/time/[\\w/]+\\.now"
               + "|java/lang/(ProcessBuilder\\..*|Runtime\\.exec|(System|Runtime)\\.load.*|StackWalker\\..*)"
+              + "|java/(util/logging/|lang/System\\$)Logger\\.(isLoggable|get(Level|Handlers|Filter))"
+              + "|java/util/logging/LogManager\\.getProperty"
               + "|java/lang/StackTraceElement\\.getLineNumber");
 
   private static final Pattern REFLECTIVE =
