@@ -24,6 +24,8 @@ public enum Format {
   WARC(".warc.gz") {
     @Override
     void write(MappingIterator<JsonNode> lines, OutputStream file) throws IOException {
+      // An archive without any record is refused, and a small batch has files without pages.
+      member(file, withCarriageReturns(INFO.formatted(UUID.randomUUID())));
       while (lines.hasNext()) {
         JsonNode page = lines.next();
         String html = page.path("html").asText();
@@ -57,6 +59,16 @@ public enum Format {
   };
 
   private static final ObjectReader LINES = new ObjectMapper().readerFor(JsonNode.class);
+
+  private static final String INFO =
+      """
+      WARC/1.1
+      WARC-Type: warcinfo
+      WARC-Record-ID: <urn:uuid:%s>
+      WARC-Date: 2027-01-01T00:00:00Z
+      Content-Length: 0
+
+      """;
 
   private final String suffix;
 
@@ -98,11 +110,15 @@ public enum Format {
                 time,
                 url,
                 head.length + body.length);
+    member(out, withCarriageReturns(header), head, body);
+  }
+
+  private static void member(OutputStream out, byte[]... record) throws IOException {
     ByteArrayOutputStream member = new ByteArrayOutputStream();
     try (OutputStream packed = Compression.GZ.pack(member)) {
-      packed.write(withCarriageReturns(header));
-      packed.write(head);
-      packed.write(body);
+      for (byte[] part : record) {
+        packed.write(part);
+      }
       packed.write(withCarriageReturns("\n\n"));
     }
     member.writeTo(out);
