@@ -27,8 +27,6 @@ def plot(rows, picture):
     cpu.plot(hours, ours, label="DeltaForge, a version every 30 minutes", **OURS)
     nightly = [hour // 24 * rerun_core_s for hour in hours]
     cpu.step(hours, nightly, where="post", label="a rerun every night", **RERUN)
-    often = [2 * hour * rerun_core_s for hour in hours]
-    cpu.plot(hours, often, linestyle=":", label="a rerun every 30 minutes", **RERUN)
     cpu.set(ylabel="core-seconds so far", ylim=(0, 1.1 * max(ours[-1], nightly[-1])))
 
     kept_gb = [int(row["kept_bytes"]) / 1e9 for row in ticks]
@@ -39,7 +37,7 @@ def plot(rows, picture):
     for panel in (cpu, disk):
         panel.set(xlabel="hours", xticks=range(0, int(hours[-1]) + 1, 12))
         panel.spines[["top", "right"]].set_visible(False)
-    figure.legend(*cpu.get_legend_handles_labels(), loc="outside upper left", ncols=3, frameon=False)
+    cpu.legend(frameon=False, loc="upper left")
     disk.legend(frameon=False, loc="lower right")
     figure.savefig(picture, metadata={"Date": None})
 
