@@ -128,7 +128,11 @@ class PlantedBugsIT {
                 "Backup",
                 "target.move(ASIDE,",
                 "target.delete(List.of(Folders.INPUT)); target.move(ASIDE,"),
-            new Bug("engine", "Deployer", "Jobs.deploy(store, candidate)", "Jobs.current(store)"));
+            new Bug(
+                "cli",
+                "DeployCommand",
+                "deployer.deployTo(store)",
+                "new Deployer.Deployed(dev.deltaforge.engine.job.Jobs.current(store), List.of())"));
 
     assertThat(brokenIn(report))
         .containsExactlyInAnyOrder(Promise.PINNED, Promise.BACKED_UP, Promise.DEPLOYED);
