@@ -58,6 +58,25 @@ because the number of homes follows the size of the state and not the work. It t
 We did not make that the default on shared clusters. A container's disk is not ours to assume, and a quarter of the homes would each have four times the state
 behind the same heap and lookup cache, which we have not measured.
 
+### What asking costs
+
+We ran `ff94f03d` on our launcher's standalone cluster: 16 virtual workers of 1 core and 4 GiB, one server of 2 cores, 3.2 million pages, 256 partitions, `homes=4` and `executors.max=16`.
+A day changed 64,000 pages and came as one batch. The settings ran one after the other on the same machines, with a restart of the server between them. Virtual machines differ in speed, so compare only within this table.
+
+| | a day, s | its tasks' core-s | a full run, s | its tasks' core-s |
+| --- | --- | --- | --- | --- |
+| asks: each run began soon after the 12 borrowed executors were given back | 27.7, 31.1, 30.4, 26.2 | 43 to 48 | 87.9, 81.8 | 515, 519 |
+| holds: `executors.idle=1h`, after a full run and a day to warm up | 5.8, 5.6, 6.4, 6.2 | 23 to 24 | 61.8, 61.8 | 451, 440 |
+| stays on the homes: `homes.runBytes=256m`, after two days to warm up | 11.7, 12.7, 12.4 | 23 to 25 | | |
+
+Asking added 23 s to both. Every full run left the digests as they were. Most of a day's extra time was in the map, which took 15 to 22 s in place of 1 to 2, and whose slowest task took 14 to 19 s.
+So little of it is the wait for the cluster: the tasks are slow on executors that are new. Held executors need warming too. The first full run after the restart took 79.6 s, and the first day after that 12.4 s.
+
+**For a day of this size, borrowing is a loss.** It took 2.4 times as long as staying on the homes. The threshold of 16 MiB for each core of the homes is the same as on our own cluster, where the other executors are already running.
+At 12 s for 32 MB a core, the homes would win up to about 80 MB a core, but we measured only the one size and have not changed the default.
+
+The homes win only while their caches are warm. The first day after the last restart came before they had fetched the state. It stayed on them, read 3.7 GB and took 97 s.
+
 ## What left the HDFS client
 
 HDFS storage is now the module `store-hdfs`, which does not depend on Spark. Three ways of choosing DataNodes went in `75804fe6`:
