@@ -80,9 +80,22 @@ Both clusters were started afresh for each row, and a cell is the median of 30 t
 | **the code inside the tasks, and no empty task** | 0.70; 0.97 | 0.72; 0.92 | 0.97 |
 | no plug-in, so Spark's shuffle and broadcast, and no empty task | 0.90; 1.33 | 0.67; 0.96 | 1.34 |
 
-**`InlineBroadcasts` is back, in the plug-in.** It needs a private field, and it earns that in two ways. Besides the time above, Spark's source shows that an executor fetches a broadcast from a random holder, by a path
-that takes none of our relays. Under the plug-in's timeouts a missing link would cost 8 s, and a frozen holder up to 120 s, unless a speculative attempt won first. We did not provoke that.
+**`InlineBroadcasts` is back, in the plug-in.** It needs a private field, and it earns that by the time above. We expected it to cure a fault too, since Spark's source shows that an executor fetches a broadcast from a random holder, by a path
+that takes none of our relays. Under the plug-in's timeouts a missing link would cost 8 s, and a frozen holder up to 120 s, unless a speculative attempt won first.
 We found no public way to make executors ask the driver: Spark prefers only holders on the same host or rack, and the driver cannot share a rack with every executor unless they all share one.
+
+So we tried `ff94f03d` with and without it, on 16 virtual workers of 1 core, with 3.2 million pages, 256 partitions and 8 homes. The three columns ran in this order, each after a restart of the servers and executors.
+On damaged links two workers each missed 5 peers, and others were chosen every 8 s. A frozen home was stopped as the tick's third stage began.
+
+| a tick's run in seconds: median (range) | ticks | Spark's broadcast | inside the tasks | Spark's broadcast again |
+| --- | --- | --- | --- | --- |
+| warm, after ten others | 10 | 2.8 (2.0 to 5.9) | **2.0** (1.8 to 3.3) | 3.4 (3.0 to 4.4) |
+| the same, from the upload's start until published | 10 | 5.1 | 4.2 | 5.6 |
+| damaged links | 14 | 7.0 (2.3 to 12.6) | 5.8 (3.1 to 10.6) | 7.2 (3.5 to 11.0) |
+| a frozen home | 3 | 10.2 (9.1 to 10.3) | 8.8 (8.4 to 11.7) | 9.8 (9.1 to 12.7) |
+
+**It stays because it saves 29 to 40% of a warm tick's run, and not because it cures a fault.** Under faults it saved about the same second, and no tick waited for those timeouts. Under a frozen home that is weak evidence,
+as the home had probably not yet fetched the code that others would ask it for. The middle column ran only once, and the first began just after the homes had grown from 4 to 8.
 
 **The empty task is gone.** Every sending stage waited for its round trip, and Spark starts no speculative attempt in a stage of one task. If a release of Spark should stop aborting a job whose planning throws,
 the last task would run and do nothing, and `SparkRunnerTest` would say so. We also weighed going on without waiting for the empty task. Its job would then outlive the stage, and a live job's shuffle must not be dropped.
