@@ -44,6 +44,9 @@ public final class AutoCommand implements Callable<Integer> {
   @Option(names = "--pages", description = "Of webindex.")
   long pages = 100_000;
 
+  @Option(names = "--history", description = "The loads of webindex before all pages change.")
+  String history = "dayx2";
+
   @Option(names = "--rounds", description = "How often each change is made.")
   int rounds = 4;
 
@@ -65,6 +68,7 @@ public final class AutoCommand implements Callable<Integer> {
   enum Case {
     RATES,
     RANKED_RATES,
+    DEEP_RATES,
     PAGERANK,
     WEBINDEX
   }
@@ -112,10 +116,10 @@ public final class AutoCommand implements Callable<Integer> {
 
   private List<Batch> batchesOf(Case job, Path folder) throws IOException {
     return switch (job) {
-      case RATES, RANKED_RATES -> new Batches(folder, rows, seed).ofRates(rounds);
+      case RATES, RANKED_RATES, DEEP_RATES -> new Batches(folder, rows, seed).ofRates(rounds);
       case PAGERANK -> new Batches(folder, rows, seed).ofEdges(rounds);
       case WEBINDEX -> {
-        List<Load> loads = Load.parse("dayx2,storm:100x" + rounds);
+        List<Load> loads = Load.parse(history + ",storm:100x" + rounds);
         Corpus corpus = new Corpus(pages, seed, loads, Profile.named("synthetic"));
         yield new Workload(corpus, folder, 8, Compression.ZST)
             .writeSteps(0).stream().map(it -> new Batch(it.load(), "crawl", it.files())).toList();
@@ -132,6 +136,8 @@ public final class AutoCommand implements Callable<Integer> {
     }
     if (job == Case.RANKED_RATES) {
       options.addAll(List.of("--param", "ranked=1"));
+    } else if (job == Case.DEEP_RATES) {
+      options.addAll(List.of("--param", "passes=4"));
     }
     Machine.Server server = machine.serve(store, options);
     return new Side(mode, server, Client.connect(server.url()));

@@ -16,6 +16,7 @@ final class Batches {
   private final Path folder;
   private final int rows;
   private final Random random;
+  private final int[] rates = new int[DAYS];
   private int files;
 
   /** One batch, and the row of the results that it counts in. */
@@ -35,6 +36,7 @@ final class Batches {
       all.add(write("all rates", "rates", DAYS, 1, this::rate));
       all.add(write("then 100 sales", "sales", rows, rows / 100, this::sale));
       all.add(write("a tenth of the rates", "rates", DAYS, 10, this::rate));
+      all.add(write("an unused field of all rates", "rates", DAYS, 1, this::sameRate));
     }
     return all;
   }
@@ -49,7 +51,13 @@ final class Batches {
   }
 
   private String rate(long day) {
-    return "{\"day\":%d,\"rate\":%d}".formatted(day, 1 + random.nextInt(1_000_000));
+    rates[(int) day] = 1 + random.nextInt(1_000_000);
+    return sameRate(day);
+  }
+
+  /** Changes only a field that the join's result does not have. */
+  private String sameRate(long day) {
+    return "{\"day\":%d,\"rate\":%d,\"source\":%d}".formatted(day, rates[(int) day], files);
   }
 
   private String sale(long id) {

@@ -11,11 +11,12 @@ import java.util.List;
 /**
  * Converts each sale at its day's exchange rate, and sums by customer. With {@code ranked=1} it
  * also publishes the converted sales and each customer's largest, so that every one is saved twice.
+ * With {@code passes=N} the converted sales first go through N more steps that save them all.
  */
 public final class Rates implements Job {
   record Sale(long id, long day, long customer, long cents) {}
 
-  record Rate(long day, long rate) {}
+  record Rate(long day, long rate, long source) {}
 
   record Converted(long id, long customer, long value) {}
 
@@ -37,6 +38,12 @@ public final class Rates implements Job {
                 rates.groupBy(Long.class, Rate::day),
                 Converted.class,
                 (sale, at) -> new Converted(sale.id(), sale.customer(), sale.cents() * at.rate()));
+    for (int pass = pipeline.parameters().integer("passes", 0); pass > 0; pass--) {
+      converted =
+          converted
+              .distinct()
+              .map(Converted.class, it -> new Converted(it.id(), it.customer(), it.value() + 1));
+    }
     var byCustomer = converted.groupBy(Long.class, Converted::customer);
     pipeline.output(
         "revenue",

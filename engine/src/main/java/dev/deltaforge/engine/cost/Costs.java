@@ -74,6 +74,11 @@ public final class Costs {
     return (double) work.changedRows() / Math.max(1, largerSide(work).rows());
   }
 
+  /** Returns what a full run costs, as a multiple of its stages after the maps. */
+  public double fullOverLaterStages() {
+    return 1 + 1 / rebuild();
+  }
+
   /** Learns from a full run, which mapped so much. */
   public Costs afterFull(Volume all, Timing timing) {
     Estimate rebuild =
@@ -84,6 +89,11 @@ public final class Costs {
   /** Returns the same estimates, for kept input that a changed job maps to this much. */
   public Costs remapped(Volume all) {
     return new Costs(new Saved(saved.job, all, saved.rebuild, saved.update));
+  }
+
+  /** Returns the same estimates, for the kept input after this work. */
+  public Costs resized(Work work) {
+    return remapped(work.appliedTo(kept()));
   }
 
   /** Learns from an incremental run. */

@@ -80,6 +80,18 @@ public final class Outbox {
     return sent;
   }
 
+  /** Sends what it holds, and returns the share of all rows so far that no other row cancelled. */
+  public double survivingShare() {
+    flush();
+    double added = 0;
+    double drained = 0;
+    for (SortBuffer buffer : buffers) {
+      added += buffer == null ? 0 : buffer.weightAdded();
+      drained += buffer == null ? 0 : buffer.weightDrained();
+    }
+    return added == 0 ? 1 : drained / added;
+  }
+
   /** Sends what it holds for one channel. */
   public void flush(int channel) {
     SortBuffer rows = buffers[channel];

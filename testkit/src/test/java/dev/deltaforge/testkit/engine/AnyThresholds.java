@@ -19,10 +19,13 @@ final class AnyThresholds implements Supplier<Thresholds> {
   /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
   private final Random forExchange;
 
+  private final Random forFanOut;
+
   AnyThresholds(long seed) {
     this.random = new Random(seed);
     this.forBlobs = new Random(~seed);
     this.forExchange = new Random(31 * ~seed);
+    this.forFanOut = new Random(37 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -59,7 +62,8 @@ final class AnyThresholds implements Supplier<Thresholds> {
             0.05 + random.nextDouble(),
             random.nextDouble() / 2,
             random.nextDouble()),
-        blobs());
+        blobs(),
+        new Thresholds.FanOut(upTo(forFanOut, 256), upTo(forFanOut, 1 << 12)));
   }
 
   Thresholds.Blobs blobs() {

@@ -28,14 +28,21 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
             usual.trialRows(),
             usual.bags()),
         Thresholds.Compaction.DEFAULT,
-        Thresholds.Blobs.DEFAULT);
+        Thresholds.Blobs.DEFAULT,
+        Thresholds.FanOut.DEFAULT);
   }
 
   /** Returns these thresholds, and the usual others. */
   static Thresholds of(Thresholds.Blobs blobs) {
     Thresholds usual = Thresholds.DEFAULT;
     return new Thresholds(
-        usual.layout(), usual.skew(), usual.topK(), usual.spills(), usual.compaction(), blobs);
+        usual.layout(),
+        usual.skew(),
+        usual.topK(),
+        usual.spills(),
+        usual.compaction(),
+        blobs,
+        usual.fanOut());
   }
 
   @Override

@@ -1,0 +1,191 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Pipeline;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.report.Mode;
+import dev.deltaforge.engine.report.RunReport;
+import dev.deltaforge.engine.report.RunReport.StageReport;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobDriver;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A few changed rates reach every sale. These runs are too short to be timed, so a full run counts
+ * as twice its stages after the maps.
+ */
+class FanOutTest {
+  private static final int DAYS = 400;
+  private static final int SALES = 20_000;
+  private static final int WIDE = 4;
+
+  record Sale(long id, long day) {}
+
+  /** Each of the day's sales becomes {@code copies} rows, after the stage that follows the join. */
+  record Rate(long day, long rate, long copies, String source) {}
+
+  record Converted(long id, long value, long copies) {}
+
+  @TempDir Path folder;
+  private JobDriver driver;
+
+  @AfterEach
+  void stop() {
+    driver.close();
+  }
+
+  @Test
+  void aSmallChangeThatFansOutStartsAgainOnMoreLanes() {
+    build(id -> id % DAYS);
+
+    RunReport report = changeRates(Mode.AUTO, day -> new Rate(day, 2, 1, ""));
+
+    assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(report.reason()).contains("in 'convert' the change fans out");
+    assertThat(tasksOf("convert (before a restart)", report)).containsExactly(1);
+    assertThat(tasksOf("convert", report)).containsExactly(WIDE);
+  }
+
+  @Test
+  void aSmallChangeThatDoesNotFanOutKeepsToOneLaneRightAfterOneThatDid() {
+    build(id -> id % DAYS);
+    changeRates(Mode.AUTO, day -> new Rate(day, 2, 1, ""));
+
+    driver.submit("sales", upserts(300, id -> new Sale(id, (id + 1) % DAYS)));
+    RunReport report = publish(Mode.AUTO);
+
+    assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(report.stages()).allMatch(stage -> stage.tasks() == 1);
+    assertThat(report.stages()).noneMatch(stage -> stage.name().contains("restart"));
+  }
+
+  @Test
+  void aChangeThatCostsMoreThanAFullRunTurnsIntoOne() {
+    build(id -> id % DAYS);
+
+    RunReport report = changeRates(Mode.AUTO, day -> new Rate(day, 2, 8, ""));
+
+    assertThat(report.mode()).isEqualTo(Mode.FULL);
+    assertThat(report.reason()).endsWith("which cost more than a full run");
+    assertThat(report.changedRecords()).isEqualTo(DAYS);
+  }
+
+  @Test
+  void aForcedIncrementalRunOnlyWidens() {
+    build(id -> id % DAYS);
+
+    RunReport report = changeRates(Mode.INCREMENTAL, day -> new Rate(day, 2, 8, ""));
+
+    assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(tasksOf("convert", report)).containsExactly(WIDE);
+  }
+
+  @Test
+  void growthInLaterStagesIsForeseenOnceItHasBeenSeen() {
+    build(id -> id % DAYS);
+    changeRates(Mode.INCREMENTAL, day -> new Rate(day, 2, 8, ""));
+
+    RunReport report = changeRates(Mode.AUTO, day -> new Rate(day, 3, 8, ""));
+
+    assertThat(report.mode()).isEqualTo(Mode.FULL);
+    assertThat(report.reason()).matches(".*in 'convert' [^;]* more than a full run");
+  }
+
+  @Test
+  void rowsThatCancelAreNotExpectedInLaterStages() {
+    build(id -> id % DAYS);
+    changeRates(Mode.INCREMENTAL, day -> new Rate(day, 2, 8, ""));
+
+    RunReport report = changeRates(Mode.AUTO, day -> new Rate(day, 2, 8, "another bank"));
+
+    assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void oneGiantKeyIsNotTakenForASampleOfMany() {
+    build(id -> id % 4 == 0 ? 7 : id % DAYS);
+
+    driver.submit("rates", List.of(Change.upsert(new Rate(7, 2, 0, ""))));
+    RunReport report = publish(Mode.AUTO);
+
+    assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(report.stages()).noneMatch(stage -> stage.name().contains("restart"));
+  }
+
+  private void build(LongFunction<Long> dayOfSale) {
+    Store store = Drivers.newStore(folder, 32);
+    Thresholds usual = Thresholds.DEFAULT;
+    Thresholds early =
+        new Thresholds(
+            usual.layout(),
+            usual.skew(),
+            usual.topK(),
+            usual.spills(),
+            usual.compaction(),
+            usual.blobs(),
+            new Thresholds.FanOut(256, usual.fanOut().rowBytes()));
+    Runner lanes =
+        new LanesBySize(new ThreadRunner(store.storage(), 4), bytes -> bytes > 1 << 18 ? WIDE : 1);
+    driver = new JobDriver(new Rates(), store, new WithThresholds(lanes, () -> early));
+    driver.submit("sales", upserts(SALES, id -> new Sale(id, dayOfSale.apply(id))));
+    changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
+  }
+
+  private RunReport changeRates(Mode mode, LongFunction<Record> rate) {
+    driver.submit("rates", upserts(DAYS, rate));
+    return publish(mode);
+  }
+
+  private RunReport publish(Mode mode) {
+    RunReport report = driver.run(mode);
+    driver.checkAgainstRerun();
+    return report;
+  }
+
+  private static List<Change> upserts(int count, LongFunction<Record> record) {
+    return LongStream.range(0, count).mapToObj(record).map(Change::upsert).toList();
+  }
+
+  private static List<Integer> tasksOf(String stage, RunReport report) {
+    return report.stages().stream()
+        .filter(it -> it.name().equals(stage))
+        .map(StageReport::tasks)
+        .toList();
+  }
+
+  private static final class Rates implements Job {
+    @Override
+    public void define(Pipeline pipeline) {
+      Rows<Rate> rates = pipeline.input(Input.of("rates", Rate.class, "day"));
+      Rows<Converted> copies =
+          pipeline
+              .input(Input.of("sales", Sale.class, "id"))
+              .groupBy(Long.class, Sale::day)
+              .join(
+                  "convert",
+                  rates.groupBy(Long.class, Rate::day),
+                  Converted.class,
+                  (sale, at) -> new Converted(sale.id(), at.rate(), at.copies()))
+              .distinct()
+              .flatMap(
+                  Converted.class,
+                  (sale, out) ->
+                      LongStream.range(0, sale.copies())
+                          .forEach(n -> out.accept(new Converted(sale.id(), sale.value(), n))));
+      pipeline.output("copies", copies.distinct(), "id", "value", "copies");
+    }
+  }
+}
