@@ -74,11 +74,6 @@ public final class Costs {
     return (double) work.changedRows() / Math.max(1, largerSide(work).rows());
   }
 
-  /** Returns what a full run costs, as a multiple of its stages after the maps. */
-  public double fullOverLaterStages() {
-    return 1 + 1 / rebuild();
-  }
-
   /** Learns from a full run, which mapped so much. */
   public Costs afterFull(Volume all, Timing timing) {
     Estimate rebuild =

@@ -80,9 +80,8 @@ public final class Outbox {
     return sent;
   }
 
-  /** Sends what it holds, and returns the share of all rows so far that no other row cancelled. */
+  /** Returns the share of all rows that no other row cancelled, right after a {@link #flush()}. */
   public double survivingShare() {
-    flush();
     double added = 0;
     double drained = 0;
     for (SortBuffer buffer : buffers) {
@@ -118,7 +117,8 @@ public final class Outbox {
     }
   }
 
-  private void flush() {
+  /** Sends all that it holds. */
+  public void flush() {
     for (int channel = 0; channel < buffers.length; channel++) {
       flush(channel);
     }

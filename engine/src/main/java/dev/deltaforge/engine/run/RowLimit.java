@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.run;
 
+import dev.deltaforge.engine.run.RowProfile.Yield;
 import java.io.Serializable;
 
 /**
@@ -8,20 +9,13 @@ import java.io.Serializable;
  * @param toWiden with more rows than this left, the runner has more lanes to offer
  * @param toTurnFull with more than this, a full run is cheaper
  * @param spent the rows of the earlier stages, which a wider run would repeat
- * @param fullRatio how many rows the later stages handled for each of this one's, in a full run
- * @param seenRatio the same, in the last run that fanned out
- * @param seenRows how many rows this stage handled in that run
+ * @param full what this stage's rows led to in the last full run
+ * @param seen and in the last run that fanned out
  */
-record RowLimit(
-    double toWiden,
-    double toTurnFull,
-    double spent,
-    double fullRatio,
-    double seenRatio,
-    long seenRows)
+record RowLimit(double toWiden, double toTurnFull, double spent, Yield full, Yield seen)
     implements Serializable {
   static final double NEVER = Double.POSITIVE_INFINITY;
-  static final RowLimit NONE = new RowLimit(NEVER, NEVER, 0, 0, 0, 0);
+  static final RowLimit NONE = new RowLimit(NEVER, NEVER, 0, Yield.NONE, Yield.NONE);
 
   boolean isNone() {
     return toWiden == NEVER && toTurnFull == NEVER;
@@ -31,10 +25,10 @@ record RowLimit(
    * Predicts the rows of the later stages. A change cannot reach more than everything, so growth
    * that was seen in a smaller run is not assumed for the rest of a larger one.
    */
-  double rowsAfter(double stageRows) {
-    double known = Math.min(stageRows, seenRows);
-    double ratioBeyond = seenRows == 0 ? fullRatio : Math.min(fullRatio, seenRatio);
-    return known * seenRatio + (stageRows - known) * ratioBeyond;
+  double rowsAfter(double sent) {
+    double known = Math.min(sent, seen.sent());
+    double ratioBeyond = seen.sent() == 0 ? full.ratio() : Math.min(full.ratio(), seen.ratio());
+    return known * seen.ratio() + (sent - known) * ratioBeyond;
   }
 
   /** Returns whether to start again, once the stage has handled {@code done} rows. */

@@ -29,6 +29,9 @@ final class RowMeter {
   private long nextEstimate;
   private double surviving = 1;
 
+  /** What all of the task's operators have sent. */
+  private long sent;
+
   /** Of the task's earlier operators: all their rows, and those that count. */
   private long earlierRows;
 
@@ -61,8 +64,10 @@ final class RowMeter {
     earlierSureRows += sureRows();
     rows = 0;
     squares = 0;
+    long sentEarlier = sent;
     step.afterEachKey(
         partition -> {
+          sent = sentEarlier + step.findings().rowsOut;
           long ofKey = rowsOf(delta.count(), step.findings()) - rows;
           rows += ofKey;
           squares += (double) ofKey * ofKey;
@@ -83,15 +88,18 @@ final class RowMeter {
     double inStage = earlierSureRows * ofLane + sureRows() * ofSample;
     double done = (earlierRows + rows) * ofLane;
     double leftHere = Math.max(0, inStage - done);
-    double later = limit.rowsAfter(inStage);
-    if (!limit.isExceeded(done, leftHere + surviving * later)) {
+    double sentInStage = inStage * sent / (earlierRows + rows);
+    if (!limit.isExceeded(done, leftHere + limit.rowsAfter(surviving * sentInStage))) {
       return;
     }
     // If a join's changed column is not in its result, what it sends cancels and goes no further.
+    outbox.flush();
     surviving = outbox.survivingShare();
-    double left = leftHere + surviving * later;
+    double left = leftHere + limit.rowsAfter(surviving * sentInStage);
     if (limit.isExceeded(done, left)) {
-      throw new FanOutException(operator, Math.round(left), left > limit.toTurnFull());
+      // The decision rests on the lower bound, but the next start is sized for the likely number.
+      double likely = left * (earlierRows * ofLane + rows * ofSample) / inStage;
+      throw new FanOutException(operator, Math.round(likely), left > limit.toTurnFull());
     }
   }
 }

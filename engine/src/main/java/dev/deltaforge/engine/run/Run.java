@@ -136,7 +136,8 @@ public record Run(
       Choice full = Choice.full(why + ", which cost more than a full run");
       return new Start(full, Width.of(runner, partitions, full, allBytes), false, 0);
     }
-    long bytes = found.rowsLeft * guard.thresholds().rowBytes();
+    long bytes =
+        (long) Math.min(Width.MOST_BYTES, (double) found.rowsLeft * guard.thresholds().rowBytes());
     Width wider = Width.of(runner, partitions, choice, bytes);
     return new Start(new Choice(choice.mode(), why), wider, guard.mayTurnFull(), bytes);
   }

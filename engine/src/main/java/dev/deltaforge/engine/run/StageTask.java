@@ -103,7 +103,16 @@ record StageTask(
       long wall = System.nanoTime() - wallStart;
       long cpu = cpuNanos() - cpuStart;
       return new TaskResult(
-          stage, lane(), steps, sent, handed, copies, reader.bytesRead(), cpu, wall);
+          stage,
+          lane(),
+          steps,
+          sent,
+          outbox.survivingShare(),
+          handed,
+          copies,
+          reader.bytesRead(),
+          cpu,
+          wall);
     }
   }
 

@@ -17,7 +17,6 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.sorted.Digest;
 import dev.deltaforge.store.sorted.Segment;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +29,7 @@ final class Tally {
   private final List<Account> accounts;
   private final List<StageReport> stages = new ArrayList<>();
   private final Additions additions = new Additions();
-  private final long[] rowsByStage;
+  private final StageRows rows;
   private long bytesRead;
   private int mapTasks;
   private long mapNanos;
@@ -57,16 +56,14 @@ final class Tally {
 
   Tally(Plan plan) {
     this.plan = plan;
-    this.rowsByStage = new long[plan.lastStage() + 1];
+    this.rows = new StageRows(plan);
     this.accounts = plan.stations().stream().map(station -> new Account()).toList();
   }
 
   void enter(int stage, List<TaskResult> results, long wallNanos) {
     for (TaskResult result : results) {
-      for (TaskResult.OfStep step : result.steps()) {
-        accounts.get(step.channel()).add(step);
-        rowsByStage[stage] += RowMeter.rowsOf(step.rowsIn(), step.findings());
-      }
+      result.steps().forEach(step -> accounts.get(step.channel()).add(step));
+      rows.enter(result);
       result.sent().forEach((channel, sent) -> of(channel).sent = of(channel).sent.plus(sent));
       additions.enter(result);
       bytesRead += result.bytesRead();
@@ -130,9 +127,8 @@ final class Tally {
     return new Timing(seconds(mapNanos), seconds(reduceNanos), mapTasks);
   }
 
-  /** Returns the work of each stage so far, as {@link RowMeter#rowsOf} counts it. */
-  List<Long> rowsByStage() {
-    return Arrays.stream(rowsByStage).boxed().toList();
+  StageRows rows() {
+    return rows;
   }
 
   /** Returns the state with all that was written added to it. */

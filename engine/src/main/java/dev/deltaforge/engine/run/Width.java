@@ -16,7 +16,7 @@ record Width(Runner runner, Lanes lanes, long expectedBytes) {
   static final int SURPRISE = 4;
 
   /** A runner that has no more lanes for so much work has none for any. */
-  private static final long MOST_BYTES = 1L << 50;
+  static final long MOST_BYTES = 1L << 50;
 
   /** Finding that a line has not changed costs at most this fraction of mapping it. */
   private static final int COMPARING_SHARE = 16;
@@ -44,9 +44,13 @@ record Width(Runner runner, Lanes lanes, long expectedBytes) {
         : Optional.empty();
   }
 
-  /** Returns about the least work for which {@link #widenedFor} has a greater width, if any has. */
+  /**
+   * Returns about the least work for which {@link #widenedFor} has a greater width, if that would
+   * put more cores to work.
+   */
   double bytesToWiden() {
-    if (runner.lanes(MOST_BYTES, lanes.partitions()) > lanes.count()) {
+    if (lanes.count() < runner.slots()
+        && runner.lanes(MOST_BYTES, lanes.partitions()) > lanes.count()) {
       for (long bytes = SURPRISE * expectedBytes + 1; bytes < MOST_BYTES; bytes *= 2) {
         if (runner.lanes(bytes, lanes.partitions()) > lanes.count()) {
           return bytes;

@@ -24,8 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A few changed rates reach every sale. These runs are too short to be timed, so a full run counts
- * as twice its stages after the maps.
+ * A few changed rates reach every sale. These runs are too short to be timed, so only rows count.
  */
 class FanOutTest {
   private static final int DAYS = 400;
@@ -112,6 +111,9 @@ class FanOutTest {
     RunReport report = changeRates(Mode.AUTO, day -> new Rate(day, 2, 8, "another bank"));
 
     assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
+    assertThat(changeRates(Mode.AUTO, day -> new Rate(day, 3, 8, "")).reason())
+        .as("that run has not made the next one look cheap")
+        .matches(".*in 'convert' [^;]* more than a full run");
   }
 
   @Test
