@@ -59,6 +59,9 @@ public final class AutoCommand implements Callable<Integer> {
   @Option(names = "--heap", description = "Of each server.")
   String heap = "3g";
 
+  @Option(names = "--work", paramLabel = "FOLDER", description = "For the data and the logs.")
+  Path work = Path.of(System.getProperty("java.io.tmpdir"));
+
   @Option(names = "--of", paramLabel = "CHECKOUT", description = "Measure this one instead.")
   Path of;
 
@@ -82,7 +85,9 @@ public final class AutoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    logs = Files.createTempDirectory("deltaforge-benchmark-");
+    logs =
+        Files.createTempDirectory(
+            Files.createDirectories(work.toAbsolutePath()), "deltaforge-benchmark-");
     Machine here = new Machine(cores, heap, logs.resolve("processes.log"));
     System.err.println("Logs, with the report of each run: " + logs);
     System.out.println(

@@ -32,8 +32,9 @@ record FanOut(
     double upToMaps = upToMaps(tally);
     return new RowLimit(
         bytesToWiden / thresholds.rowBytes(),
-        Math.max(fullRun(tally.mapped()), Width.SURPRISE * upToMaps),
+        Math.max(fullRun(tally.mapped()), thresholds.leastGain() * upToMaps),
         upToMaps + tally.rows().afterMaps(),
+        thresholds.leastGain(),
         Yield.of(stage, profile.full()),
         Yield.of(stage, profile.fannedOut()));
   }
@@ -47,7 +48,8 @@ record FanOut(
       State timed = costs.afterFull(work.fresh(), tally.timing()).savedIn(state);
       return profile.afterFull(work.fresh().bytes(), cost, rows.yields()).savedIn(timed);
     }
-    if (rows.afterMaps() > Width.SURPRISE * Math.max(thresholds.sampleRows(), upToMaps(tally))) {
+    if (rows.afterMaps()
+        > thresholds.leastGain() * Math.max(thresholds.sampleRows(), upToMaps(tally))) {
       // Its times would make other changes of the same size look as costly as this one.
       return profile
           .afterFanOut(rows.yields(), thresholds.sampleRows())

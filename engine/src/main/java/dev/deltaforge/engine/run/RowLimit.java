@@ -9,13 +9,15 @@ import java.io.Serializable;
  * @param toWiden with more rows than this left, the runner has more lanes to offer
  * @param toTurnFull with more than this, a full run is cheaper
  * @param spent the rows of the earlier stages, which a wider run would repeat
+ * @param leastGain how many times the repeated rows must be left, for a wider run to pay
  * @param full what this stage's rows led to in the last full run
  * @param seen and in the last run that fanned out
  */
-record RowLimit(double toWiden, double toTurnFull, double spent, Yield full, Yield seen)
+record RowLimit(
+    double toWiden, double toTurnFull, double spent, double leastGain, Yield full, Yield seen)
     implements Serializable {
   static final double NEVER = Double.POSITIVE_INFINITY;
-  static final RowLimit NONE = new RowLimit(NEVER, NEVER, 0, Yield.NONE, Yield.NONE);
+  static final RowLimit NONE = new RowLimit(NEVER, NEVER, 0, 0, Yield.NONE, Yield.NONE);
 
   boolean isNone() {
     return toWiden == NEVER && toTurnFull == NEVER;
@@ -33,6 +35,6 @@ record RowLimit(double toWiden, double toTurnFull, double spent, Yield full, Yie
 
   /** Returns whether to start again, once the stage has handled {@code done} rows. */
   boolean isExceeded(double done, double left) {
-    return left > toTurnFull || left > Math.max(toWiden, Width.SURPRISE * (spent + done));
+    return left > toTurnFull || left > Math.max(toWiden, leastGain * (spent + done));
   }
 }

@@ -12,7 +12,7 @@ import dev.deltaforge.engine.operator.Step;
  * if they exceed its {@link RowLimit}.
  *
  * <p>Keys are partitioned by hash and taken in the order of their partitions, so those finished are
- * a random sample. Their rows count less two standard deviations. One giant key therefore counts
+ * a random sample. Their rows count less some standard deviations. One giant key therefore counts
  * for nothing, which is right, since more lanes would not share it.
  */
 final class RowMeter {
@@ -26,6 +26,7 @@ final class RowMeter {
   private final Outbox outbox;
   private final Lanes lanes;
   private final int lane;
+  private final double deviations;
   private long nextEstimate;
   private double surviving = 1;
 
@@ -47,6 +48,7 @@ final class RowMeter {
     this.outbox = outbox;
     this.lanes = assignment.lanes();
     this.lane = assignment.lane();
+    this.deviations = assignment.thresholds().fanOut().deviations();
     this.nextEstimate = assignment.thresholds().fanOut().sampleRows();
   }
 
@@ -79,7 +81,7 @@ final class RowMeter {
   }
 
   private double sureRows() {
-    return Math.max(0, rows - 2 * Math.sqrt(squares));
+    return Math.max(0, rows - deviations * Math.sqrt(squares));
   }
 
   private void estimate(String operator, int partition) {

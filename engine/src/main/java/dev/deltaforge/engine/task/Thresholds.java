@@ -183,8 +183,11 @@ public record Thresholds(
    *
    * @param sampleRows a task handles this many rows before it estimates those of its stage
    * @param rowBytes handling a row costs about as much as mapping this many bytes of input
+   * @param deviations the estimate is lowered by this many standard deviations
+   * @param leastGain the work that is left must be this many times the work that is repeated
    */
-  public record FanOut(long sampleRows, int rowBytes) implements Serializable {
-    public static final FanOut DEFAULT = new FanOut(1 << 14, 16);
+  public record FanOut(long sampleRows, int rowBytes, double deviations, double leastGain)
+      implements Serializable {
+    public static final FanOut DEFAULT = new FanOut(1 << 14, 16, 2, 4);
   }
 }

@@ -63,7 +63,11 @@ final class AnyThresholds implements Supplier<Thresholds> {
             random.nextDouble() / 2,
             random.nextDouble()),
         blobs(),
-        new Thresholds.FanOut(upTo(forFanOut, 256), upTo(forFanOut, 1 << 12)));
+        new Thresholds.FanOut(
+            upTo(forFanOut, 64),
+            upTo(forFanOut, 1 << 12),
+            upTo(forFanOut, 3) - 1,
+            upTo(forFanOut, 4) - 1));
   }
 
   Thresholds.Blobs blobs() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
@@ -17,7 +18,9 @@ import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -127,9 +130,31 @@ class FanOutTest {
     assertThat(report.stages()).noneMatch(stage -> stage.name().contains("restart"));
   }
 
+  @Test
+  void aRunThatHasCalledACostlyMapDoesNotCallItAgain() {
+    AtomicInteger calls = new AtomicInteger();
+    CostlyMap<String, Long> audit =
+        CostlyMap.of("audit", String.class, Long.class, source -> (long) calls.incrementAndGet());
+    build(
+        id -> id % DAYS,
+        rates -> rates.costlyMap(audit, Rate::source, Rate.class, (rate, answer) -> rate));
+    calls.set(0);
+
+    driver.submit("rates", upserts(DAYS, day -> new Rate(day, 2, 1, "bank " + day)));
+    driver.run(Mode.AUTO);
+
+    assertThat(calls).hasValue(DAYS);
+    driver.checkAgainstRerun();
+  }
+
   private void build(LongFunction<Long> dayOfSale) {
+    build(dayOfSale, rates -> rates);
+  }
+
+  private void build(LongFunction<Long> dayOfSale, UnaryOperator<Rows<Rate>> onRates) {
     Store store = Drivers.newStore(folder, 32);
     Thresholds usual = Thresholds.DEFAULT;
+    Thresholds.FanOut fanOut = usual.fanOut();
     Thresholds early =
         new Thresholds(
             usual.layout(),
@@ -138,10 +163,10 @@ class FanOutTest {
             usual.spills(),
             usual.compaction(),
             usual.blobs(),
-            new Thresholds.FanOut(256, usual.fanOut().rowBytes()));
+            new Thresholds.FanOut(256, fanOut.rowBytes(), fanOut.deviations(), fanOut.leastGain()));
     Runner lanes =
         new LanesBySize(new ThreadRunner(store.storage(), 4), bytes -> bytes > 1 << 18 ? WIDE : 1);
-    driver = new JobDriver(new Rates(), store, new WithThresholds(lanes, () -> early));
+    driver = new JobDriver(new Rates(onRates), store, new WithThresholds(lanes, () -> early));
     driver.submit("sales", upserts(SALES, id -> new Sale(id, dayOfSale.apply(id))));
     changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
   }
@@ -168,10 +193,10 @@ class FanOutTest {
         .toList();
   }
 
-  private static final class Rates implements Job {
+  private record Rates(UnaryOperator<Rows<Rate>> onRates) implements Job {
     @Override
     public void define(Pipeline pipeline) {
-      Rows<Rate> rates = pipeline.input(Input.of("rates", Rate.class, "day"));
+      Rows<Rate> rates = onRates.apply(pipeline.input(Input.of("rates", Rate.class, "day")));
       Rows<Converted> copies =
           pipeline
               .input(Input.of("sales", Sale.class, "id"))
