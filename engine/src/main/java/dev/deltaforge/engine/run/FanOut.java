@@ -27,6 +27,9 @@ record FanOut(
   /** Maps that also store their records, mostly in a cold JVM, were measured this much slower. */
   private static final double STORING_SLOWDOWN = 3;
 
+  /** An incremental run's rows are also looked up, and compacted afterwards. */
+  private static final double INCREMENTAL_ROW_COST = 1.5;
+
   /** Returns the limit for a stage of an incremental run. */
   RowLimit limitFor(int stage, Tally tally) {
     double upToMaps = upToMaps(tally);
@@ -73,11 +76,11 @@ record FanOut(
         timed / (1 + stored * (STORING_SLOWDOWN - 1)));
   }
 
-  /** Returns what a full run would cost, in rows, if the last was on input of about this size. */
+  /** Returns what a full run would cost, in an incremental run's rows, if the last was on input of about this size. */
   private double fullRun(Work work) {
     double growth = (double) work.appliedTo(costs.kept()).bytes() / profile.inputBytes();
     return mayTurnFull && 1.0 / Width.SURPRISE <= growth && growth <= Width.SURPRISE
-        ? growth * profile.fullRunRows()
+        ? growth * profile.fullRunRows() / INCREMENTAL_ROW_COST
         : RowLimit.NEVER;
   }
 }

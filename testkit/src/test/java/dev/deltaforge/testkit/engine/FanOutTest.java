@@ -53,7 +53,7 @@ class FanOutTest {
   void aSmallChangeThatFansOutStartsAgainOnMoreLanes() {
     build(id -> id % DAYS);
 
-    RunReport report = changeRates(Mode.AUTO, day -> new Rate(day, 2, 1, ""));
+    RunReport report = changeRates(Mode.AUTO, FanOutTest::everyFourthChanged);
 
     assertThat(report.mode()).isEqualTo(Mode.INCREMENTAL);
     assertThat(report.reason()).contains("in 'convert' the change fans out");
@@ -64,7 +64,7 @@ class FanOutTest {
   @Test
   void aSmallChangeThatDoesNotFanOutKeepsToOneLaneRightAfterOneThatDid() {
     build(id -> id % DAYS);
-    changeRates(Mode.AUTO, day -> new Rate(day, 2, 1, ""));
+    assertThat(changeRates(Mode.AUTO, FanOutTest::everyFourthChanged).reason()).contains("fans out");
 
     driver.submit("sales", upserts(300, id -> new Sale(id, (id + 1) % DAYS)));
     RunReport report = publish(Mode.AUTO);
@@ -180,6 +180,10 @@ class FanOutTest {
     RunReport report = driver.run(mode);
     driver.checkAgainstRerun();
     return report;
+  }
+
+  private static Rate everyFourthChanged(long day) {
+    return new Rate(day, day % 4 == 0 ? 2 : 1, 1, "");
   }
 
   private static List<Change> upserts(int count, LongFunction<Record> record) {
