@@ -76,7 +76,10 @@ record FanOut(
         timed / (1 + stored * (STORING_SLOWDOWN - 1)));
   }
 
-  /** Returns what a full run would cost, in an incremental run's rows, if the last was on input of about this size. */
+  /**
+   * Returns what a full run would cost, in an incremental run's rows, if the last was on input of
+   * about this size.
+   */
   private double fullRun(Work work) {
     double growth = (double) work.appliedTo(costs.kept()).bytes() / profile.inputBytes();
     return mayTurnFull && 1.0 / Width.SURPRISE <= growth && growth <= Width.SURPRISE

@@ -24,6 +24,7 @@ final class RowMeter {
 
   private final RowLimit limit;
   private final Outbox outbox;
+  private final Runnable checkWanted;
   private final Lanes lanes;
   private final int lane;
   private final double deviations;
@@ -43,7 +44,8 @@ final class RowMeter {
 
   private double squares;
 
-  RowMeter(RowLimit limit, Assignment assignment, Outbox outbox) {
+  RowMeter(RowLimit limit, Assignment assignment, Outbox outbox, Runnable checkWanted) {
+    this.checkWanted = checkWanted;
     this.limit = limit;
     this.outbox = outbox;
     this.lanes = assignment.lanes();
@@ -85,6 +87,8 @@ final class RowMeter {
   }
 
   private void estimate(String operator, int partition) {
+    // Another task may have stopped the stage, which the watchdog would take a while to notice.
+    checkWanted.run();
     double ofLane = (double) lanes.partitions() / (lanes.last(lane) - lanes.first(lane) + 1);
     double ofSample = (double) lanes.partitions() / (partition - lanes.first(lane) + 1);
     double inStage = earlierSureRows * ofLane + sureRows() * ofSample;

@@ -92,7 +92,8 @@ record StageTask(
       long[] channelIds = plan.channelIds();
       Function<String, Step> newStep =
           name -> new Step(name, assignment, reader, files, outbox, spool, memory, channelIds);
-      List<TaskResult.OfStep> steps = runSteps(plan, inbox, outbox, newStep);
+      RowMeter meter = new RowMeter(limit, assignment, outbox, context::checkWanted);
+      List<TaskResult.OfStep> steps = runSteps(plan, inbox, outbox, meter, newStep);
       Map<Integer, Sent> sent = outbox.finish();
       files.finish();
       if (sent.values().stream().allMatch(rows -> rows.lanes().isEmpty())) {
@@ -145,9 +146,8 @@ record StageTask(
 
   /** Runs the stage's own operators, and any later one whose rows have stayed in this task. */
   private List<TaskResult.OfStep> runSteps(
-      Plan plan, Inbox inbox, Outbox outbox, Function<String, Step> newStep) {
+      Plan plan, Inbox inbox, Outbox outbox, RowMeter meter, Function<String, Step> newStep) {
     List<TaskResult.OfStep> steps = new ArrayList<>();
-    RowMeter meter = new RowMeter(limit, assignment, outbox);
     for (Plan.Station station : plan.runBy(stage)) {
       outbox.flush(station.channel());
       boolean takesPart = replays.isEmpty() || replays.containsKey(station.channel());

@@ -64,7 +64,8 @@ class FanOutTest {
   @Test
   void aSmallChangeThatDoesNotFanOutKeepsToOneLaneRightAfterOneThatDid() {
     build(id -> id % DAYS);
-    assertThat(changeRates(Mode.AUTO, FanOutTest::everyFourthChanged).reason()).contains("fans out");
+    assertThat(changeRates(Mode.AUTO, FanOutTest::everyFourthChanged).reason())
+        .contains("fans out");
 
     driver.submit("sales", upserts(300, id -> new Sale(id, (id + 1) % DAYS)));
     RunReport report = publish(Mode.AUTO);
