@@ -33,7 +33,7 @@ Work is counted in rows because times do not carry over between runs. After the 
 ## The result
 
 `benchmarks/run auto --rows 1000000 --pages 60000 --rounds 3 --heap 2g --against` a checkout of `e80d6dd2`. Four servers took turns on the same 4 cores, and had equal tables after every batch.
-Each cell lists the rounds in order. `pagerank` was measured at `7e908ff4`, `webindex` at `3e5506b5`, and the others at `7295fa0d`. [Every figure](../benchmarks/churn/auto.csv) is kept.
+Each cell lists the rounds in order, and `rates` was run twice. `pagerank` was measured at `7e908ff4`, `webindex` at `3e5506b5`, and the others at `7295fa0d`. [Every figure](../benchmarks/churn/auto.csv) is kept.
 
 | job | change | `auto` chose | core-seconds over the better forced mode | time over the better forced mode | core-seconds over `e80d6dd2` | time over `e80d6dd2` |
 | --- | --- | --- | --- | --- | --- | --- |
