@@ -13,10 +13,15 @@
   <modules>
     <module>api</module>
     <module>store</module>
+    <module>store-hdfs</module>
     <module>engine</module>
     <module>client</module>
     <module>server</module>
     <module>spark</module>
+    <module>spark-standalone</module>
+    <module>spark-yarn</module>
+    <module>spark-shuffle</module>
+    <module>spark-tests</module>
     <module>testkit</module>
     <module>corpus</module>
     <module>examples</module>

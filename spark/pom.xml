@@ -8,7 +8,7 @@
   </parent>
 
   <artifactId>deltaforge-spark</artifactId>
-  <description>The Spark runner, its local cache, and Hadoop storage.</description>
+  <description>The Spark runner and its local cache.</description>
 
   <dependencies>
     <dependency>
@@ -38,31 +38,6 @@
     </dependency>
   </dependencies>
 
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <argLine>@${project.basedir}/../dist/spark/jvm.options</argLine>
-        </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <argLine>@${project.basedir}/../dist/spark/jvm.options</argLine>
-        </configuration>
-        <executions>
-          <execution>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
-
   <profiles>
     <profile>
       <!-- A build without tests neither makes nor fetches these. -->
@@ -78,12 +53,6 @@
           <artifactId>deltaforge-store</artifactId>
           <version>${project.version}</version>
           <type>test-jar</type>
-          <scope>test</scope>
-        </dependency>
-        <dependency>
-          <groupId>org.apache.hadoop</groupId>
-          <artifactId>hadoop-client-minicluster</artifactId>
-          <version>${hadoop.version}</version>
           <scope>test</scope>
         </dependency>
       </dependencies>

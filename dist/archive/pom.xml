@@ -20,10 +20,28 @@
       <artifactId>deltaforge-cluster</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.ow2.asm</groupId>
+      <artifactId>asm-tree</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- Only to be laid out first. -->
     <dependency>
       <groupId>dev.deltaforge</groupId>
       <artifactId>deltaforge-dist-jobs</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.deltaforge</groupId>
+      <artifactId>deltaforge-dist-shaded</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
       <scope>test</scope>

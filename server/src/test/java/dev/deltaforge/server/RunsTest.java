@@ -59,6 +59,20 @@ class RunsTest extends ServerCase {
     assertThat(elsewhere.awaitAfter(0).inputVersion()).isEqualTo(1);
   }
 
+  /** A leader that slept through each would take 20 minutes. The log moves to a new folder too. */
+  @Test
+  void idleLeaderHearsOfEveryBatchAcceptedElsewhere() {
+    Client elsewhere = Rig.client(rig.start());
+    rig.schedule = Schedule.NOW;
+    rig.start();
+
+    for (int batch = 1; batch <= 40; batch++) {
+      submit(elsewhere, "1", "word" + batch);
+
+      assertThat(elsewhere.awaitAfter(batch - 1).inputVersion()).isEqualTo(batch);
+    }
+  }
+
   @Test
   void failedRunIsShownAndTriedAgain() throws Exception {
     rig.schedule = Schedule.parse("50ms");
@@ -79,6 +93,7 @@ class RunsTest extends ServerCase {
 
   @Test
   void whoeverWaitsForARunIsToldThatTheServerStops() throws Exception {
+    var earlier = Thread.getAllStackTraces().keySet();
     Server server = rig.start();
     submit(Rig.client(server), "1", "a");
 
@@ -86,6 +101,12 @@ class RunsTest extends ServerCase {
 
     assertThat(answer.status()).isEqualTo(503);
     assertThat(answer.body()).contains("stopping");
+    // The run outlasts its server, and would write into the folder while that is being deleted.
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().equals("leader") && !earlier.contains(thread)) {
+        thread.join();
+      }
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 import org.apache.spark.scheduler.StageInfo;
 import org.apache.spark.scheduler.TaskInfo;
+import org.apache.spark.storage.RDDInfo;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** Counts and times the attempts that Spark starts for one group of jobs. Thread-safe. */
@@ -33,7 +34,7 @@ final class Launches extends SparkListener {
   /** By Spark's stage ids, which are new when a later job makes lost output again. */
   private final Map<Integer, Launched> stages = new HashMap<>();
 
-  private final Map<Object, Launched> byShuffle = new HashMap<>();
+  private final Map<Integer, Launched> byRdd = new HashMap<>();
   private long repeats;
   private int jobsEnded;
   private long regular;
@@ -49,10 +50,10 @@ final class Launches extends SparkListener {
       jobs.add(job.jobId());
       String name = job.properties().getProperty("spark.job.description");
       for (StageInfo stage : CollectionConverters.asJava(job.stageInfos())) {
+        RDDInfo tasks = stage.rddInfos().head();
         stages.put(
             stage.stageId(),
-            byShuffle.computeIfAbsent(
-                stage.shuffleDepId(), first -> new Launched(name, new BitSet())));
+            byRdd.computeIfAbsent(tasks.id(), first -> new Launched(name, new BitSet())));
       }
     }
   }

@@ -6,8 +6,6 @@ import dev.deltaforge.engine.watch.Supervision;
 import dev.deltaforge.engine.watch.Witness;
 import dev.deltaforge.spark.worker.MapAttempts.Briefing;
 import dev.deltaforge.spark.worker.MapAttempts.Range;
-import dev.deltaforge.store.error.DeltaForgeException;
-import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.error.FailedRecord;
 import dev.deltaforge.store.error.PoisonRecordException;
 import java.io.IOException;
@@ -18,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.util.Utils;
+import org.apache.spark.util.TaskCompletionListener;
 import org.slf4j.LoggerFactory;
 
 /** Runs one attempt under {@link Supervision}. It is the executor's end of {@link MapAttempts}. */
@@ -67,7 +65,7 @@ final class SupervisedAttempt implements Witness {
       succeeded = true;
       return result;
     } finally {
-      end(succeeded);
+      tell(new MapAttempts.Ends(id, succeeded));
     }
   }
 
@@ -93,12 +91,14 @@ final class SupervisedAttempt implements Witness {
             .conf()
             .getTimeAsMs(
                 WorkerPlugin.RECORD_BUDGET, Supervision.DEFAULT_RECORD_BUDGET.toMillis() + "ms");
-    return new Supervision(Duration.ofMillis(budgetMillis), spark::killTaskIfInterrupted, witness);
+    return new Supervision(
+        Duration.ofMillis(budgetMillis), () -> SparkCalls.endIfKilled(spark), witness);
   }
 
   private void awaitTurn() {
+    spark.addTaskCompletionListener((TaskCompletionListener) ended -> tell(new Turns.Release(id)));
     boolean stoodBy = false;
-    while (!(Boolean) ask(new Turns.Request(id))) {
+    while (!SparkCalls.ask(driver, new Turns.Request(id), Boolean.class)) {
       stoodBy = true;
       pause();
     }
@@ -110,13 +110,12 @@ final class SupervisedAttempt implements Witness {
 
   private void pause() {
     LockSupport.parkNanos(PAUSE.toNanos());
-    spark.killTaskIfInterrupted();
+    SparkCalls.endIfKilled(spark);
   }
 
   private Briefing awaitBriefing() {
     for (int pauses = 0; ; pauses++) {
-      byte[] answer = (byte[]) ask(new MapAttempts.Begins(id));
-      Briefing briefing = Utils.deserialize(answer, Briefing.class.getClassLoader());
+      Briefing briefing = ask(new MapAttempts.Begins(id));
       if (!briefing.waits() || pauses == MOST_PAUSES) {
         return briefing;
       }
@@ -131,20 +130,14 @@ final class SupervisedAttempt implements Witness {
     return range.to();
   }
 
-  private Object ask(Serializable message) {
-    try {
-      return driver.ask(message);
-    } catch (Exception e) {
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE,
-          "A task cannot reach the driver. Nothing was published; run again.",
-          e);
-    }
+  /** Returns once the driver has it. Only {@code Begins} has an answer. */
+  private Briefing ask(MapAttempts.Report report) {
+    return SparkCalls.ask(driver, report, Briefing.class);
   }
 
-  private void end(boolean succeeded) {
+  private void tell(Serializable end) {
     try {
-      driver.send(new MapAttempts.Ends(id, succeeded));
+      driver.send(end);
     } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(SupervisedAttempt.class).debug("The driver did not hear the end", e);
     }

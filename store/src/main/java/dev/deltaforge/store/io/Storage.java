@@ -46,7 +46,7 @@ public interface Storage extends FileSystem, AutoCloseable {
     }
     throw unusable(
         scheme.equals("hdfs")
-            ? "Cannot open %s without deltaforge-spark on the class path.".formatted(location)
+            ? "Cannot open %s without deltaforge-store-hdfs on the class path.".formatted(location)
             : "Cannot open %s. Name a folder or hdfs://… here.".formatted(location));
   }
 
@@ -138,17 +138,19 @@ public interface Storage extends FileSystem, AutoCloseable {
   default void expectReaders(List<String> paths, int machines) {}
 
   /**
-   * Asks for this process's next small uploads to be kept on these hosts, which will read them.
-   * Each host takes only a share, which every call renews. This is a hint, and never fails.
-   */
-  default void sendUploadsTo(Collection<String> hosts) {}
-
-  /**
    * Returns for each spot the names and addresses of the hosts that keep it, as far as known. This
    * is a hint.
    */
   default List<Set<String>> holders(List<Spot> spots) {
     return Collections.nCopies(spots.size(), Set.of());
+  }
+
+  /**
+   * Calls {@code listener} soon after any name appears in a folder, or in a folder directly in it,
+   * for as long as the result is live. It may also call for no reason. This never fails.
+   */
+  default Watch watch(String folder, Runnable listener) {
+    return Watch.NONE;
   }
 
   /** Returns the names in a folder, in no order. A missing folder has none. */
