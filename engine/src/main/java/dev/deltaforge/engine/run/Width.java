@@ -50,9 +50,9 @@ record Width(Runner runner, Lanes lanes, long expectedBytes) {
    */
   double bytesToWiden() {
     if (lanes.count() < runner.slots()
-        && runner.lanes(MOST_BYTES, lanes.partitions()) > lanes.count()) {
+        && runner.lanesOnOffer(MOST_BYTES, lanes.partitions()) > lanes.count()) {
       for (long bytes = SURPRISE * expectedBytes + 1; bytes < MOST_BYTES; bytes *= 2) {
-        if (runner.lanes(bytes, lanes.partitions()) > lanes.count()) {
+        if (runner.lanesOnOffer(bytes, lanes.partitions()) > lanes.count()) {
           return bytes;
         }
       }

@@ -45,6 +45,17 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
         usual.fanOut());
   }
 
+  static Thresholds of(Thresholds others, Thresholds.FanOut fanOut) {
+    return new Thresholds(
+        others.layout(),
+        others.skew(),
+        others.topK(),
+        others.spills(),
+        others.compaction(),
+        others.blobs(),
+        fanOut);
+  }
+
   @Override
   public Thresholds thresholds() {
     return source.get();
@@ -53,6 +64,11 @@ record WithThresholds(Runner runner, Supplier<Thresholds> source) implements Run
   @Override
   public int lanes(long inputBytes, int partitions) {
     return runner.lanes(inputBytes, partitions);
+  }
+
+  @Override
+  public int lanesOnOffer(long inputBytes, int partitions) {
+    return runner.lanesOnOffer(inputBytes, partitions);
   }
 
   @Override
