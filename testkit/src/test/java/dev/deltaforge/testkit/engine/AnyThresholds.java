@@ -19,13 +19,10 @@ final class AnyThresholds implements Supplier<Thresholds> {
   /** Apart, so that the seeds which are known to find old bugs keep their other thresholds. */
   private final Random forExchange;
 
-  private final Random forFanOut;
-
   AnyThresholds(long seed) {
     this.random = new Random(seed);
     this.forBlobs = new Random(~seed);
     this.forExchange = new Random(31 * ~seed);
-    this.forFanOut = new Random(37 * ~seed);
     this.layout = new Thresholds.Layout(upTo(256), upTo(32));
   }
 
@@ -63,11 +60,21 @@ final class AnyThresholds implements Supplier<Thresholds> {
             random.nextDouble() / 2,
             random.nextDouble()),
         blobs(),
-        new Thresholds.FanOut(
-            upTo(forFanOut, 64),
-            upTo(forFanOut, 1 << 12),
-            upTo(forFanOut, 3) - 1,
-            upTo(forFanOut, 4) - 1));
+        Thresholds.FanOut.DEFAULT);
+  }
+
+  /**
+   * Returns thresholds at which even tiny runs start again. A restart draws more lanes and
+   * thresholds, so these have tests of their own, and the other tests' seeds keep their paths.
+   */
+  static Supplier<Thresholds> withRestarts(long seed) {
+    AnyThresholds others = new AnyThresholds(seed);
+    Random random = new Random(37 * ~seed);
+    return () ->
+        WithThresholds.of(
+            others.get(),
+            new Thresholds.FanOut(
+                upTo(random, 64), upTo(random, 1 << 12), upTo(random, 3) - 1, upTo(random, 4) - 1));
   }
 
   Thresholds.Blobs blobs() {
