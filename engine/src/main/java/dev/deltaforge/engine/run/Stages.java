@@ -8,6 +8,8 @@ import dev.deltaforge.engine.report.Tracker;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.store.error.DeltaForgeException;
+import dev.deltaforge.store.error.ErrorCode;
 import dev.deltaforge.store.model.State;
 import java.util.BitSet;
 import java.util.List;
@@ -119,6 +121,13 @@ final class Stages implements AutoCloseable {
               : runTracked(
                   new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), limited(stage, busy)));
     } catch (FanOutException e) {
+      if (calls.hasWritten()) {
+        // An earlier stage's task was repeated for its lost output. A failed run keeps its answers.
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "A task's lost output could not be made again. Nothing was published; run again.",
+            e);
+      }
       tally.enterStopped(stage, busy.size(), System.nanoTime() - start);
       throw e;
     }

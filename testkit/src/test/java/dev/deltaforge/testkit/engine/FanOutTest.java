@@ -1,27 +1,41 @@
 package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.report.RunReport;
 import dev.deltaforge.engine.report.RunReport.StageReport;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.IntConsumer;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +56,9 @@ class FanOutTest {
   record Converted(long id, long value, long copies) {}
 
   @TempDir Path folder;
+  private UnaryOperator<Runner> wrap = same -> same;
+  private Thresholds others = Thresholds.DEFAULT;
+  private Store store;
   private JobDriver driver;
 
   @AfterEach
@@ -148,26 +165,102 @@ class FanOutTest {
     driver.checkAgainstRerun();
   }
 
+  /**
+   * Spark repeats a finished task whose output is lost, and that attempt may estimate otherwise.
+   */
+  @Test
+  void aStopThatComesAfterCostlyCallsFailsTheRunAndKeepsTheAnswers() {
+    AtomicInteger calls = new AtomicInteger();
+    CostlyMap<String, Long> audit =
+        CostlyMap.of("audit", String.class, Long.class, source -> (long) calls.incrementAndGet());
+    AtomicReference<RuntimeException> stop = new AtomicReference<>();
+    AtomicBoolean repeated = new AtomicBoolean();
+    MeddlingRunner.Meddler repeatsTheStop =
+        new MeddlingRunner.Meddler() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+            if (calls.get() == 1 + DAYS && !repeated.getAndSet(true)) {
+              throw stop.get();
+            }
+            try {
+              return task.run(context);
+            } catch (DeltaForgeException e) {
+              stop.set(e);
+              throw e;
+            }
+          }
+        };
+    wrap = runner -> new MeddlingRunner(runner, repeatsTheStop);
+    build(
+        id -> id % DAYS,
+        rates -> rates.costlyMap(audit, Rate::source, Rate.class, (rate, answer) -> rate));
+    assertThat(changeRates(Mode.AUTO, FanOutTest::everyFourthChanged).reason())
+        .contains("fans out");
+
+    driver.submit("rates", upserts(DAYS, day -> new Rate(day, 3, 1, "bank " + day)));
+    assertThatThrownBy(driver::run).hasMessageContaining("run again");
+    driver.run();
+
+    assertThat(calls).hasValue(1 + DAYS);
+    driver.checkAgainstRerun();
+  }
+
+  /** On a shared Spark cluster, background work borrows an executor for each lane that it takes. */
+  @Test
+  void aSmallRunTakesNoLanesForWorkThatItDoesNotHave() {
+    LongAccumulator mostTaken = new LongAccumulator(Math::max, 0);
+    wrap = runner -> new Lending(runner, mostTaken::accumulate);
+    build(id -> id % DAYS);
+    mostTaken.reset();
+
+    driver.submit("sales", upserts(300, id -> new Sale(id, (id + 1) % DAYS)));
+    driver.run(Mode.AUTO);
+
+    assertThat(mostTaken.get()).isOne();
+  }
+
+  @Test
+  void cleanUpDeletesTheFilesOfAnAbandonedStart() throws IOException {
+    others = WithThresholds.of(Thresholds.Skew.DEFAULT, Thresholds.TopK.DEFAULT);
+    build(id -> id % DAYS);
+    RunReport report = changeRates(Mode.AUTO, FanOutTest::everyFourthChanged);
+    assertThat(report.reason()).contains("fans out");
+    assertThat(unnamedFilesOf(report.version())).isNotEmpty();
+
+    store.clean(1);
+
+    assertThat(unnamedFilesOf(report.version())).isEmpty();
+    assertThat(driver.engine().verify(driver.job(), report.version()).ok()).isTrue();
+  }
+
+  private List<String> unnamedFilesOf(long version) throws IOException {
+    Path root = folder.resolve("store");
+    var named = store.state(version).files();
+    var folders = named.stream().map(file -> root.resolve(file).getParent()).toList();
+    try (Stream<Path> all = Files.walk(root)) {
+      return all.filter(file -> folders.contains(file.getParent()))
+          .map(file -> root.relativize(file).toString())
+          .filter(file -> !named.contains(file))
+          .toList();
+    }
+  }
+
   private void build(LongFunction<Long> dayOfSale) {
     build(dayOfSale, rates -> rates);
   }
 
   private void build(LongFunction<Long> dayOfSale, UnaryOperator<Rows<Rate>> onRates) {
-    Store store = Drivers.newStore(folder, 32);
-    Thresholds usual = Thresholds.DEFAULT;
-    Thresholds.FanOut fanOut = usual.fanOut();
+    store = Drivers.newStore(folder, 32);
+    Thresholds.FanOut usual = Thresholds.FanOut.DEFAULT;
     Thresholds early =
-        new Thresholds(
-            usual.layout(),
-            usual.skew(),
-            usual.topK(),
-            usual.spills(),
-            usual.compaction(),
-            usual.blobs(),
-            new Thresholds.FanOut(256, fanOut.rowBytes(), fanOut.deviations(), fanOut.leastGain()));
+        WithThresholds.of(
+            others,
+            new Thresholds.FanOut(256, usual.rowBytes(), usual.deviations(), usual.leastGain()));
     Runner lanes =
         new LanesBySize(new ThreadRunner(store.storage(), 4), bytes -> bytes > 1 << 18 ? WIDE : 1);
-    driver = new JobDriver(new Rates(onRates), store, new WithThresholds(lanes, () -> early));
+    driver =
+        new JobDriver(
+            new Rates(onRates), store, new WithThresholds(wrap.apply(lanes), () -> early));
     driver.submit("sales", upserts(SALES, id -> new Sale(id, dayOfSale.apply(id))));
     changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
   }
@@ -196,6 +289,30 @@ class FanOutTest {
         .filter(it -> it.name().equals(stage))
         .map(StageReport::tasks)
         .toList();
+  }
+
+  private record Lending(Runner runner, IntConsumer taken) implements Runner {
+    @Override
+    public int lanes(long inputBytes, int partitions) {
+      int lanes = runner.lanes(inputBytes, partitions);
+      taken.accept(lanes);
+      return lanes;
+    }
+
+    @Override
+    public int lanesOnOffer(long inputBytes, int partitions) {
+      return runner.lanes(inputBytes, partitions);
+    }
+
+    @Override
+    public Workflow open(JobCode job, int lanes) {
+      return runner.open(job, lanes);
+    }
+
+    @Override
+    public void close() {
+      runner.close();
+    }
   }
 
   private record Rates(UnaryOperator<Rows<Rate>> onRates) implements Job {
