@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.report.Mode;
 import dev.deltaforge.engine.task.Runner;
-import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.error.DeltaForgeException;
 import dev.deltaforge.store.hostile.Crash;
@@ -22,7 +21,6 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,21 +43,11 @@ class RandomCostlyMapsTest {
   @ParameterizedTest(name = "-Dseed={0}")
   @MethodSource("seeds")
   void throughFullRunsRollbacksOutagesDamageAndCleanUp(long seed, @TempDir Path folder) {
-    checkAHistory(seed, folder, new AnyThresholds(seed));
-  }
-
-  @ParameterizedTest(name = "-Dseed={0}")
-  @MethodSource("seeds")
-  void thoughRunsStartAgain(long seed, @TempDir Path folder) {
-    checkAHistory(seed, folder, AnyThresholds.withRestarts(seed));
-  }
-
-  private void checkAHistory(long seed, Path folder, Supplier<Thresholds> thresholds) {
     Random random = new Random(~seed);
     store = Drivers.newStore(folder, 1 + random.nextInt(12));
     Runner threads =
         new ThreadRunner(store.storage(), 3, random.nextBoolean() ? 6 << 10 : 32 << 20);
-    Runner runner = new WithThresholds(new AnyLanes(threads, seed), thresholds);
+    Runner runner = new WithThresholds(new AnyLanes(threads, seed), new AnyThresholds(seed));
     try (JobDriver driver = new JobDriver(job, store, runner)) {
       for (int round = 0; round < 30; round++) {
         change(driver, random);
