@@ -69,7 +69,7 @@ Widening trades cost for time. Against one lane, it takes 0.4 to 0.6 of the time
 The small change that follows a fan-out costs no more than it did. If the run before it was a full one, it reads 1.2 to 1.4 times the bytes, since the lookup cache has been emptied.
 It takes about 0.07 s, but three of those 33 runs took 0.3 to 0.4 s with no more CPU time, which makes the two ratios above 1.2. Two of the old code's 18 took 0.25 s or more in the same way. We did not find what they waited for.
 
-On three Spark workers with one home, such a change moves from one lane to three, with no task retried and no worker excluded (`HomesIT`). That was not timed.
+On three Spark workers with one home, such a change moves from one lane to three, with no task retried and no worker excluded (`HomesIT`). On Spark's local mode, `deep_rates` stopped a stage of four tasks and became a full run, and `verify` passed. Neither was timed.
 
 The first measurements were made on a machine with a load of 50 to 100, and are the file's rows for `3e5506b5`, `7e908ff4` and `7295fa0d`, against `e80d6dd2`. There `auto` cost 0.8 to 1.6 times the better mode, took up to 3.2 times
 as long, and the small change after a fan-out seemed to cost up to 1.8 times what it had.
