@@ -164,6 +164,21 @@ In the next campaign one backup of the cluster took three and a half minutes. A 
 copied the pending uploads. In a later backup those took about 25 s of each try's 30, and meanwhile the logs grew, so that the next try was likely to meet a rollback too. It now looks first, and copies the uploads
 only for logs that it can use. Rollbacks that come faster than one pass over the logs can still delay it.
 
+## With differences, and without the plug-in
+
+An independent review ran these at `4cc1cbe`, once each, on 10 cores of a machine whose load average reached 135. [Reliability](../docs/reliability.md#the-latest-campaigns) has their counts.
+
+| command | campaigns | longest wait for a version |
+| --- | --- | --- |
+| `long-run DIR 7105 12` | `blobs`, `stock-spark` and `local-blobs-repairs` | 51, 38 and 29 s |
+| `long-run DIR 7106 9` | `links` | 22 s |
+| `strike cluster` with `--seed 71072 --minutes 9` | the faults of `links`, with the settings of `stock-spark` | 20 s |
+
+The last was added because only two of the 36 faults of `stock-spark` struck a worker, and it retried no task. So it said little about Spark's own shuffle. The added one retried 34 tasks.
+
+The review also checked that the new code was reached. In one backup of `local-blobs-repairs`, exporting the 724 records applied 134 differences. The executors of `stock-spark` had none of the plug-in's threads.
+The first three campaigns restored 13 backups, and saw 20 new jobs go live.
+
 ## Fault tests that changed
 
 Each change was held against the old form by someone who had not made it.
@@ -188,3 +203,5 @@ Each change was held against the old form by someone who had not made it.
 | `StandaloneIT` | the slow call of a costly map waits until Spark has launched a speculative attempt, and all four tasks call at once | as strict. If attempts do not take turns, it fails with 394 calls for 301 values |
 | `fault-tests` | a deployed job lists 21 to 23 top terms, where it had listed 1 to 3 | stricter. Each domain of the first crawl has at least 62 terms, so the lists still differ, and all of the first 20 are checked |
 | `PlantedBugsIT` | the case of a missing sync gained a control without the bug | stricter. Its faults, length and assertion are unchanged |
+| `PlantedBugsIT` | the ignored deployment moved to `Deployer`, in `e4fb27e` | was wrong: `init` goes through that line too, so the store got no job and the test failed before its check. `a772027` plants it in `deploy` alone. That is as strict as before, and breaks `DEPLOYED` |
+| `fault-tests` | an unconfirmed rollback may not list a pending batch in its own answer (`7ab0fa2`) | stricter. The older check stays, but cannot see batches that a run under way publishes: that was so for 3 of a campaign's 37 confirmed rollbacks. The new one raises no false alarm, since the answer is made from a confirmed newest version. Both miss a run that commits between the rollback and its answer |
