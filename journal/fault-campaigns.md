@@ -171,13 +171,20 @@ An independent review ran these at `4cc1cbe`, once each, on 10 cores of a machin
 | command | campaigns | longest wait for a version |
 | --- | --- | --- |
 | `long-run DIR 7105 12` | `blobs`, `stock-spark` and `local-blobs-repairs` | 51, 38 and 29 s |
-| `long-run DIR 7106 9` | `links` | 22 s |
+| `long-run DIR 7106 9` | `links` and `local-blobs-errands` | 22 and 8 s |
 | `strike cluster` with `--seed 71072 --minutes 9` | the faults of `links`, with the settings of `stock-spark` | 20 s |
 
 The last was added because only two of the 36 faults of `stock-spark` struck a worker, and it retried no task. So it said little about Spark's own shuffle. The added one retried 34 tasks.
 
 The review also checked that the new code was reached. In one backup of `local-blobs-repairs`, exporting the 724 records applied 134 differences. The executors of `stock-spark` had none of the plug-in's threads.
-The first three campaigns restored 13 backups, and saw 20 new jobs go live.
+In all, 20 backups were restored, and 31 new jobs went live.
+
+`local-blobs-errands` showed two things that break no promise.
+
+- **Clean-up stood still.** The oldest kept version stayed at 493 for over four minutes, until the last clean-up that was recorded, and version 958 was still kept four minutes after that, at version 2,113.
+  It stopped in the second in which a backup began, and a second later the disk was filled. That backup succeeded. Our guess is that a lease of ten minutes outlived it, which the record does not prove.
+- **Damage that is met in the middle of an answer looks like a broken connection.** Bits had been flipped in a file of version 958, so every server rightly broke off that version's `changes`.
+  The client could not tell that the error would last, and asked over 7,000 times. Each time a server logged a stack trace from Javalin, and each server's log grew to 16 MB.
 
 ## Fault tests that changed
 
