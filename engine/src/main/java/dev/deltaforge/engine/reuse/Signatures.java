@@ -59,13 +59,11 @@ final class Signatures {
 
   private final Graph graph;
   private final Plan plan;
-  private final CodeHasher hasher;
   private final Map<Object, PlannedStep> steps = new IdentityHashMap<>();
 
-  private Signatures(JobCopy job) {
-    graph = job.graph();
-    hasher = new CodeHasher(job);
-    plan = Plan.of(job.graph());
+  private Signatures(Graph graph) {
+    this.graph = graph;
+    plan = Plan.of(graph);
     plan.steps().forEach(step -> steps.put(step.declaration(), step));
   }
 
@@ -75,7 +73,9 @@ final class Signatures {
 
   private static Found compute(JobCode job) {
     try {
-      return JobCopy.of(job).map(copy -> new Signatures(copy).all(job)).orElse(Found.NOTHING);
+      return JobCopy.of(job)
+          .map(copy -> new Signatures(copy.graph()).all(job, new CodeHasher(copy)))
+          .orElse(Found.NOTHING);
     } catch (DeltaForgeException e) {
       LoggerFactory.getLogger(Signatures.class)
           .warn("A change of this job will rebuild all of its steps. {}", e.getMessage());
@@ -83,9 +83,9 @@ final class Signatures {
     }
   }
 
-  private Found all(JobCode job) {
+  private Found all(JobCode job, CodeHasher hasher) {
     try (var unused = ContextLoader.set(graph.loader())) {
-      List<Hashed> hashes = hasher.hashEach(plan.steps().stream().map(this::partsOf).toList());
+      List<Hashed> hashes = hasher.hashEach(parts(), new Signatures(job.graph()).parts());
       List<StepSignature> signatures = new ArrayList<>();
       Map<Reading, List<String>> readers = new LinkedHashMap<>();
       for (int i = 0; i < hashes.size(); i++) {
@@ -101,12 +101,12 @@ final class Signatures {
               Drift.hashOf(reading, job.className(), graph.loader())
                   .ifPresent(
                       hash -> readings.add(new Drift.Recorded(reading, hash, names, false))));
-      return new Found(signatures, readings, functions(job));
+      return new Found(signatures, readings, functions(job, hasher));
     }
   }
 
   /** They are hashed apart from the steps, whose state does not depend on them. */
-  private List<CostlyFunctions.Signature> functions(JobCode job) {
+  private List<CostlyFunctions.Signature> functions(JobCode job, CodeHasher hasher) {
     long ofAllCode = Hashing.xxh3_64().hashCharsToLong(Identity.codeOf(job.identity()));
     List<CostlyFunctions.Signature> functions = new ArrayList<>();
     for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(graph)) {
@@ -115,9 +115,19 @@ final class Signatures {
           new CostlyFunctions.Signature(
               map.name(),
               AnswerSets.of(map.name(), CostlyVersions.of(map)),
-              hasher.hashEach(List.of(parts)).get(0).withoutDefaults().orElse(ofAllCode)));
+              hasher
+                  .hashEach(List.of(parts), List.of(parts))
+                  .get(0)
+                  .withoutDefaults()
+                  .orElse(ofAllCode)));
     }
     return functions;
+  }
+
+  private List<List<Object>> parts() {
+    try (var unused = ContextLoader.set(graph.loader())) {
+      return plan.steps().stream().map(this::partsOf).toList();
+    }
   }
 
   private List<Object> partsOf(PlannedStep step) {

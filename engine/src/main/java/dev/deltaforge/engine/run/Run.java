@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Computes the state that follows from a state and pending batches. Publishes nothing.
@@ -93,8 +94,9 @@ public record Run(
         wider = width.widenedFor(choice, bytes);
       }
       if (wider.isEmpty()) {
-        Outcome outcome = stages.apply(choice, costs);
-        return choice.isFull() ? new Rebuild(this, destination).recordSteps(outcome) : outcome;
+        UnaryOperator<Outcome> recorder =
+            choice.isFull() ? new Rebuild(this, destination).stepRecorder() : outcome -> outcome;
+        return recorder.apply(stages.apply(choice, costs));
       }
       givenUp = stages.givenUp();
     }

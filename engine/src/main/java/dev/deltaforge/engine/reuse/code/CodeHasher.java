@@ -4,9 +4,11 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.JobCopy;
+import dev.deltaforge.engine.job.ValueHasher;
 import java.lang.reflect.Field;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -15,8 +17,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,14 +26,17 @@ import java.util.stream.Stream;
  *
  * <p>A static field counts in one of two ways. If {@code define} did not load its class, only the
  * class's initializer can have set it, and that is among the reachable code. Otherwise {@code
- * define} may have changed it, so its present value is hashed as well.
+ * define} may have changed it, so its present value is hashed. If the initializer has run by then,
+ * that value is all that counts: a step does not depend on a logger or a start time merely because
+ * it is declared in the same class.
  */
 public final class CodeHasher {
   private final JobCopy job;
   private final ClassLoader loader;
   private final Set<String> loadedByDefine;
+  private final Set<String> initializedByDefine = new HashSet<>();
+  private final boolean defineUsedJackson;
   private final Jars jars;
-  private final Predicate<String> isOwn;
   private final Initializers initializers;
 
   /**
@@ -51,30 +56,75 @@ public final class CodeHasher {
     loadedByDefine =
         job.loadedClasses().stream()
             .map(name -> name.replace('.', '/'))
+            .filter(name -> !Libraries.isClosed(name))
             .collect(Collectors.toCollection(TreeSet::new));
-    jars = new Jars(job.jars());
-    isOwn = JvmSettings.ownedLike(job.className().replace('.', '/'));
+    for (String name : loadedByDefine) {
+      try {
+        if (JdkInternals.isInitialized(Class.forName(name.replace('/', '.'), false, loader))) {
+          initializedByDefine.add(name);
+        }
+      } catch (ClassNotFoundException | LinkageError failedInDefineToo) {
+        // Its initializer is followed, like that of a class which define did not use.
+      }
+    }
+    defineUsedJackson =
+        job.loadedClasses().stream().anyMatch(name -> name.startsWith(Libraries.DATABIND));
+    jars = new Jars(job.jars(), job.className());
     initializers = new Initializers(jars);
   }
 
-  /** Returns a hash for each list of objects, such as the functions and codecs of each step. */
-  public List<Hashed> hashEach(List<? extends List<?>> roots) {
+  /**
+   * Returns a hash for each list of objects, such as the functions and codecs of each step.
+   *
+   * @param running the same lists from the job that makes the state
+   */
+  public List<Hashed> hashEach(List<? extends List<?>> roots, List<? extends List<?>> running) {
     StaticWrites writes = new StaticWrites();
     try (var unused = ContextLoader.set(loader)) {
-      List<Group> groups = roots.stream().map(own -> new Group(own, writes)).toList();
-      groups.forEach(group -> group.attempt(group::addRoots));
+      List<Group> groups =
+          IntStream.range(0, roots.size())
+              .mapToObj(i -> new Group(roots.get(i), running.get(i), writes))
+              .toList();
+      DefineCalls defineCalls = defineCalls();
+      groups.forEach(group -> group.attempt(() -> group.addRoots(defineCalls)));
       Set<String> initialized = new TreeSet<>();
       groups.forEach(group -> initialized.addAll(group.reach.initialized()));
       groups.forEach(group -> group.attempt(() -> group.addInitializersAmong(initialized)));
-      List<String> defineCalls =
-          loadedByDefine.stream()
-              .flatMap(name -> jars.find(name).stream())
-              .flatMap(file -> file.callsInto("java/").stream())
-              .distinct()
-              .toList();
       groups.forEach(group -> group.attempt(() -> group.checkWhatDefineLeft(defineCalls)));
       return groups.stream().map(Group::hash).toList();
     }
+  }
+
+  /** The calls that matter, among those in the classes that {@code define} has loaded. */
+  private record DefineCalls(List<String> all, boolean mayReadOutside) {}
+
+  private DefineCalls defineCalls() {
+    List<String> calls =
+        loadedByDefine.stream()
+            .flatMap(name -> jars.find(name).stream())
+            .flatMap(file -> file.callsInto("").stream())
+            .filter(call -> call.startsWith("java") || Libraries.isBinder(call))
+            .distinct()
+            .toList();
+    return new DefineCalls(calls, calls.stream().anyMatch(JdkCalls::mayLeadOutside));
+  }
+
+  private boolean agreesWithRunningJob(Member field) throws ReflectiveOperationException {
+    return ValueHasher.hashOfStatic(fieldOf(field, loader), job.className())
+        == ValueHasher.hashOfStatic(fieldOf(field, job.runningLoader()), job.className());
+  }
+
+  private long exactHash(Member field, ClassLoader of) throws ReflectiveOperationException {
+    try (var unused = ContextLoader.set(of)) {
+      Object value = JdkInternals.valueOf(fieldOf(field, of), null);
+      return exactHash(Collections.singletonList(value), of);
+    }
+  }
+
+  private long exactHash(List<?> objects, ClassLoader of) {
+    ObjectWalk walk = new ObjectWalk(of, new Reach(jars, new StaticWrites(), Set.of()));
+    objects.forEach(walk::add);
+    return walk.hash();
   }
 
   private interface Inspection {
@@ -84,6 +134,7 @@ public final class CodeHasher {
   /** One list of objects, and all that it is so far known to depend on. */
   private final class Group {
     private final List<?> roots;
+    private final List<?> running;
     private final StaticWrites writes;
     private final Reach reach;
     private final ObjectWalk objects;
@@ -91,10 +142,11 @@ public final class CodeHasher {
     private final List<Reading> readings = new ArrayList<>();
     private long values;
 
-    Group(List<?> roots, StaticWrites writes) {
+    Group(List<?> roots, List<?> running, StaticWrites writes) {
+      this.running = running;
       this.roots = roots;
       this.writes = writes;
-      reach = new Reach(jars, writes);
+      reach = new Reach(jars, writes, initializedByDefine);
       objects = new ObjectWalk(loader, reach);
     }
 
@@ -109,10 +161,19 @@ public final class CodeHasher {
       }
     }
 
-    void addRoots() throws ReflectiveOperationException {
+    void addRoots(DefineCalls defineCalls) throws ReflectiveOperationException {
       roots.forEach(objects::add);
       values = objects.hash();
       addStatics();
+      if (reach.binds() && defineUsedJackson) {
+        if (defineCalls.all.stream().anyMatch(Libraries::choosesAccessors)) {
+          reach.reflect("Jackson with accessors of the job's own choice");
+        }
+        // A new mapper shows what all of them share, such as the default date format.
+        objects.add(
+            loader.loadClass(Libraries.DATABIND + "ObjectMapper").getConstructor().newInstance());
+        addStatics();
+      }
     }
 
     /** Adds the classes that only other steps use, but whose initializers affect this one. */
@@ -130,30 +191,55 @@ public final class CodeHasher {
     }
 
     /** Doubts what {@code define} may have left in the JDK, or in only one copy of the job. */
-    void checkWhatDefineLeft(List<String> defineCalls) throws ReflectiveOperationException {
-      for (String call : defineCalls) {
+    void checkWhatDefineLeft(DefineCalls defineCalls) throws ReflectiveOperationException {
+      for (String call : defineCalls.all) {
         if (JdkCalls.INSTALLS_PROVIDER.matcher(call).matches()) {
           reach.doubt("define() may install code in the JDK with " + call.replace('/', '.'));
         } else if (reach.reflection().isPresent()
             && JdkCalls.SETS_PROPERTY.matcher(call).matches()) {
           reach.doubt("define() may set a system property, and the step uses reflection");
+        } else if (reach.binds() && Libraries.setsBinderDefault(call)) {
+          reach.doubt("define() may change Jackson's defaults; set them on the mapper's factory");
+        }
+      }
+      if (defineCalls.mayReadOutside && values != exactHash(running, job.runningLoader())) {
+        reach.doubt("its functions hold other values each time that the job is loaded");
+      }
+      // A file that define reads may have changed since the running job read it. Only then are
+      // caches and libraries' objects compared too, since the running job may have filled them.
+      Set<Member> differing = new HashSet<>();
+      for (Member field : defineCalls.mayReadOutside ? sorted(hashedStatics) : List.<Member>of()) {
+        if (isComparable(field)
+            && exactHash(field, loader) != exactHash(field, job.runningLoader())) {
+          differing.add(field);
+          doubtValueOf(field);
         }
       }
       for (Member field : sorted(reach.staticsRead())) {
         // What looks like a cache may be a block list, but in a library it is the library's own
         // state.
         boolean mayBeCache = writes.isChangedBySteps(field);
-        if (!hashedStatics.contains(field) || (mayBeCache && !isOwn.test(field.owner()))) {
+        if (!hashedStatics.contains(field) || (mayBeCache && !jars.isOwn(field.owner()))) {
           continue;
-        } else if (mayBeCache || job.agreesWithRunningJob(fieldOf(field))) {
+        } else if (mayBeCache || (!differing.contains(field) && agreesWithRunningJob(field))) {
           readings.add(
               new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name()));
         } else {
-          reach.doubt(
-              "the static field %s has another value each time that the job is loaded"
-                  .formatted(field.shortName()));
+          doubtValueOf(field);
         }
       }
+    }
+
+    /** Reflection alone is no reason to run a class's initializer early in the running job. */
+    private boolean isComparable(Member field) {
+      return initializedByDefine.contains(field.owner())
+          || (reach.staticsRead().contains(field) && !writes.isChangedBySteps(field));
+    }
+
+    private void doubtValueOf(Member field) {
+      reach.doubt(
+          "the static field %s has another value each time that the job is loaded; only log it, or pass it as a parameter"
+              .formatted(field.shortName()));
     }
 
     Hashed hash() {
@@ -183,7 +269,7 @@ public final class CodeHasher {
     private void addStatics() throws ReflectiveOperationException {
       for (int before = -1; hashedStatics.size() > before; ) {
         before = hashedStatics.size();
-        reach.finish();
+        reach.finishWithBoundClasses();
         Set<Member> fields = new HashSet<>(reach.staticsRead());
         if (reach.reflection().isPresent()) {
           loadedByDefine.forEach(
@@ -193,16 +279,15 @@ public final class CodeHasher {
         for (Member field : sorted(fields)) {
           if (hashedStatics.add(field)) {
             reach.initialize(field.owner());
-            objects.addStatic(fieldOf(field));
+            objects.addStatic(fieldOf(field, loader));
           }
         }
       }
     }
   }
 
-  private Field fieldOf(Member field) throws ReflectiveOperationException {
-    return Class.forName(field.owner().replace('/', '.'), false, loader)
-        .getDeclaredField(field.name());
+  private static Field fieldOf(Member field, ClassLoader of) throws ReflectiveOperationException {
+    return Class.forName(field.owner().replace('/', '.'), false, of).getDeclaredField(field.name());
   }
 
   private static List<Member> sorted(Set<Member> fields) {
