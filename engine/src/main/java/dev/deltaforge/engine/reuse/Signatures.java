@@ -29,6 +29,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
@@ -41,6 +42,8 @@ final class Signatures {
   private static final Map<ClassLoader, Found> KNOWN =
       Collections.synchronizedMap(new WeakHashMap<>());
 
+  private static final String UNSTABLE = "it holds other values each time that the job is loaded";
+
   /**
    * All that an inspection finds. It is empty if the job cannot be inspected.
    *
@@ -49,8 +52,9 @@ final class Signatures {
   record Found(
       List<StepSignature> steps,
       List<Drift.Recorded> readings,
+      List<HeldValues> held,
       List<CostlyFunctions.Signature> functions) {
-    static final Found NOTHING = new Found(List.of(), List.of(), List.of());
+    static final Found NOTHING = new Found(List.of(), List.of(), List.of(), List.of());
 
     boolean hasDoubt() {
       return steps.isEmpty() || steps.stream().anyMatch(step -> !step.hash().doubt().isEmpty());
@@ -85,12 +89,25 @@ final class Signatures {
 
   private Found all(JobCode job, CodeHasher hasher) {
     try (var unused = ContextLoader.set(graph.loader())) {
-      List<Hashed> hashes = hasher.hashEach(parts(), new Signatures(job.graph()).parts());
+      List<Hashed> hashes = hasher.hashEach(parts());
+      boolean readsOutside = hasher.defineMayReadOutside();
+      List<HeldValues> held = new ArrayList<>();
       List<StepSignature> signatures = new ArrayList<>();
       Map<Reading, List<String>> readers = new LinkedHashMap<>();
       for (int i = 0; i < hashes.size(); i++) {
         PlannedStep step = plan.steps().get(i);
-        signatures.add(signatureOf(step, hashes.get(i).hash()));
+        CodeHash hash = hashes.get(i).hash();
+        if (hash.doubt().isEmpty()) {
+          Optional<HeldValues> values =
+              HeldValues.of(step.name(), hashes.get(i).leftByDefine(), graph, readsOutside)
+                  .filter(it -> it.areThoseOf(job));
+          values.ifPresent(held::add);
+          hash =
+              values.isPresent()
+                  ? hash
+                  : new CodeHash(hash.values(), hash.code(), hash.reflection(), UNSTABLE);
+        }
+        signatures.add(signatureOf(step, hash));
         for (Reading reading : hashes.get(i).readings()) {
           readers.computeIfAbsent(reading, first -> new ArrayList<>()).add(step.name());
         }
@@ -101,7 +118,7 @@ final class Signatures {
               Drift.hashOf(reading, job.className(), graph.loader())
                   .ifPresent(
                       hash -> readings.add(new Drift.Recorded(reading, hash, names, false))));
-      return new Found(signatures, readings, functions(job, hasher));
+      return new Found(signatures, readings, held, functions(job, hasher));
     }
   }
 
@@ -115,13 +132,18 @@ final class Signatures {
           new CostlyFunctions.Signature(
               map.name(),
               AnswerSets.of(map.name(), CostlyVersions.of(map)),
-              hasher
-                  .hashEach(List.of(parts), List.of(parts))
-                  .get(0)
-                  .withoutDefaults()
-                  .orElse(ofAllCode)));
+              hasher.hashWithInitializers(parts).withoutDefaults().orElse(ofAllCode)));
     }
     return functions;
+  }
+
+  /** Returns the functions, codecs and settings of the step with this name. */
+  static List<Object> partsOf(Graph graph, String name) {
+    try (var unused = ContextLoader.set(graph.loader())) {
+      Signatures all = new Signatures(graph);
+      return all.partsOf(
+          all.plan.steps().stream().filter(it -> it.name().equals(name)).findAny().orElseThrow());
+    }
   }
 
   private List<List<Object>> parts() {

@@ -9,6 +9,7 @@ import dev.deltaforge.engine.operator.Findings;
 import dev.deltaforge.engine.operator.join.ShardJoin;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.report.Tracker;
+import dev.deltaforge.engine.reuse.Drift;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.Addition;
 import dev.deltaforge.engine.state.Destination;
@@ -53,6 +54,7 @@ public record Run(
     if (wish.jobChanged()) {
       return new Rebuild(this, destination).compute(base, pending, wish);
     }
+    Drift.lookAt(job, base);
     boolean readsAll = wish.isFull() || !pending.replaced().isEmpty();
     long bytes =
         readsAll

@@ -72,6 +72,10 @@ class OrdinaryJavaTest {
   private static final String MAPPER = "static final ObjectMapper JSON = new ObjectMapper();";
   private static final String TEXT = "\"{\\\"a\\\":1,\\\"b\\\":2}\"";
   private static final String LENIENT = "@JsonIgnoreProperties(ignoreUnknown = true) ";
+  private static final String READ = "return JSON.readValue(" + TEXT + ", Doc.class).n;";
+  private static final String DOC = LENIENT + "static class Doc { public long n; }";
+  private static final String READER =
+      "public static class Own extends com.fasterxml.jackson.databind.JsonDeserializer<Long> { public Long deserialize(com.fasterxml.jackson.core.JsonParser in, DeserializationContext c) { return Weights.of(); } } static class Weights { static long of() { return «1|2»; } }";
 
   @TempDir Path folder;
   private Store store;
@@ -121,15 +125,10 @@ class OrdinaryJavaTest {
         Case.calling("SLF4J", SLF4J, LOG, "LOG.debug(\"row {}\", row); return «1|2»;")
             .after("LOG.debug(\"defining\");"),
         Case.calling(
-            "a logger that define does not use, and a guard",
+            "a logger that define does not use",
             SLF4J,
             "static class Logs { " + LOG + " }",
-            "if (Logs.LOG.isDebugEnabled() && row.a() > 1) { Logs.LOG.debug(\"{} {} {}\", row.id(), row.a(), \"a\" + row); } return «1|2»;"),
-        Case.calling(
-            "guards at the end of a loop and of a branch",
-            SLF4J,
-            LOG,
-            "long a = «1|2»; while (a < 3) { a += 2; if (LOG.isTraceEnabled()) LOG.trace(\"{}\", a); } if (a > 0) { if (LOG.isDebugEnabled()) LOG.debug(\"a\"); } else { a = 0; } return a;"),
+            "Logs.LOG.debug(\"{} {} {}\", row.id(), row.a(), \"a\" + row); return «1|2»;"),
         Case.calling(
             "the JDK's own logger",
             List.of(),
@@ -170,41 +169,17 @@ class OrdinaryJavaTest {
   }
 
   static List<Case> binding() {
-    String read = "return JSON.readValue(" + TEXT + ", Doc.class).n;";
-    String doc = LENIENT + "static class Doc { public long n; }";
-    String reader =
-        "public static class Own extends com.fasterxml.jackson.databind.JsonDeserializer<Long> { public Long deserialize(com.fasterxml.jackson.core.JsonParser in, DeserializationContext c) { return Weights.of(); } } static class Weights { static long of() { return «1|2»; } }";
     return List.of(
         Case.calling(
             "a Jackson annotation",
             JACKSON,
             MAPPER + LENIENT + "static class Doc { @JsonProperty(\"«a|b»\") long n; }",
-            read),
-        Case.calling(
-                "the same, with a mapper that define has used",
-                JACKSON,
-                MAPPER + LENIENT + "static class Doc { @JsonProperty(\"«a|b»\") long n; }",
-                read)
-            .after("JSON.readValue(\"{}\", Doc.class);"),
+            READ),
         Case.calling(
             "a setter of a field's element, behind a type reference",
             JACKSON,
             "static class Outer { public List<Inner> all; public String toString() { return \"\" + all; } } static class Inner { long n; public void setA(long a) { n = a + «1|2»; } public String toString() { return \"\" + n; } }",
             "return new ObjectMapper().readValue(\"[{\\\"all\\\":[{\\\"a\\\":1}]}]\", new com.fasterxml.jackson.core.type.TypeReference<List<Outer>>() {}).toString().hashCode();"),
-        Case.calling(
-                "an annotation of a mix-in",
-                JACKSON,
-                MAPPER + doc + "static class Mix { @JsonProperty(\"«a|b»\") long n; }",
-                read)
-            .after("JSON.addMixIn(Doc.class, Mix.class);"),
-        Case.calling(
-                "which mix-in define adds",
-                JACKSON,
-                MAPPER
-                    + doc
-                    + "static class A { @JsonProperty(\"a\") long n; } static class B { @JsonProperty(\"b\") long n; }",
-                read)
-            .after("JSON.addMixIn(Doc.class, «A|B».class);"),
         Case.calling(
                 "a feature that define turns on",
                 JACKSON,
@@ -215,19 +190,10 @@ class OrdinaryJavaTest {
             "a deserializer that an annotation names",
             JACKSON,
             MAPPER
-                + reader
+                + READER
                 + LENIENT
                 + "static class Doc { @com.fasterxml.jackson.databind.annotation.JsonDeserialize(using = Own.class) @JsonProperty(\"a\") Long n; }",
-            read),
-        Case.calling(
-                "a module that define finds as a service",
-                JACKSON,
-                MAPPER
-                    + reader
-                    + "public static class Provider extends com.fasterxml.jackson.databind.module.SimpleModule { public Provider() { super(\"own\"); addDeserializer(Long.class, new Own()); } }",
-                "return JSON.readValue(\"7\", Long.class);")
-            .after("JSON.findAndRegisterModules();")
-            .with("META-INF/services/com.fasterxml.jackson.databind.Module", "Mine$Provider"),
+            READ),
         Case.calling(
             "a subtype that an annotation names",
             JACKSON,
@@ -248,10 +214,6 @@ class OrdinaryJavaTest {
             .with(
                 "Doc.java",
                 "package lib; import com.fasterxml.jackson.databind.annotation.*; @JsonDeserialize(builder = Doc.Builder.class) public class Doc { public long n; public static class Units { public static long scale; } @JsonPOJOBuilder(withPrefix = \"\") public static class Builder { Doc doc = new Doc(); public Builder a(long a) { doc.n = a * Units.scale; return this; } public Doc build() { return doc; } } }"),
-        mixedIn("interface Mix { @JsonProperty long total(); }"),
-        mixedIn("interface Mix { @JsonProperty Object total(); }"),
-        mixedIn(
-            "interface Mix { @Shown long total(); } @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @JacksonAnnotationsInside @JsonProperty @interface Shown {}"),
         Case.calling(
                 "a library's getter in lower case",
                 JACKSON,
@@ -271,32 +233,18 @@ class OrdinaryJavaTest {
                 "Doc.java",
                 "package lib; public class Doc { public static long scale; public long getGr\\u00f6sse() { return scale; } }"),
         Case.calling(
-                "a subtype that define registers",
-                JACKSON,
-                MAPPER
-                    + "@JsonTypeInfo(use = JsonTypeInfo.Id.NAME) static class Doc { long n; } @JsonTypeName(\"s\") static class Sub extends Doc { Sub() { n = «1|2»; } }",
-                "return JSON.readValue(\"{\\\"@type\\\":\\\"s\\\"}\", Doc.class).n;")
-            .after("JSON.registerSubtypes(Sub.class);"),
-        Case.calling(
             "an annotation inside the job's own annotation",
             JACKSON,
             MAPPER
                 + "@java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @JacksonAnnotationsInside @JsonProperty(\"«a|b»\") @interface Named {}"
                 + LENIENT
                 + "static class Doc { @Named long n; }",
-            read),
+            READ),
         Case.calling(
             "the name that Gson gives to a constant of a field's enum",
             List.of(Gson.class),
             "enum Kind { @com.google.gson.annotations.SerializedName(\"«1|2»\") ONE } static class Doc { Kind a; }",
             "return new Gson().fromJson(" + TEXT + ", Doc.class).a == null ? 1 : 2;"),
-        Case.calling(
-                "the date format that all mappers share",
-                JACKSON,
-                "",
-                "return new ObjectMapper().readValue(\"\\\"2020-01-02\\\"\", Date.class).getTime() + new ObjectMapper().getDateFormat().getTimeZone().getRawOffset() * 2L;")
-            .after(
-                "new ObjectMapper().getDateFormat().setTimeZone(TimeZone.getTimeZone(\"GMT+«1|2»\"));"),
         Case.calling(
             "a Gson annotation",
             List.of(Gson.class),
@@ -328,12 +276,6 @@ class OrdinaryJavaTest {
         Case.calling(
                 "the same, by a computed name", List.of(), words, "return words(\"stop.txt\");")
             .with("stop.txt", "the «|a»"),
-        Case.calling(
-                "the code of an enum in an annotation that define has read",
-                List.of(),
-                "enum Op { ONE; long of() { return «1|2»; } } @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @interface Rule { Op value(); } @Rule(Op.ONE) static class Doc {} static Rule rule;",
-                "return rule.value().of();")
-            .after("rule = Doc.class.getAnnotation(Rule.class);"),
         Case.holding(
             "an unmodifiable set",
             List.of(),
@@ -397,6 +339,74 @@ class OrdinaryJavaTest {
             "return Lazy.CACHE.get(row.a());"));
   }
 
+  /** Rarer uses of a logger or a mapper, which have no rules of their own. */
+  static List<Case> unreviewed() {
+    return List.of(
+        Case.calling(
+            "a logger that define does not use, and a guard",
+            SLF4J,
+            "static class Logs { " + LOG + " }",
+            "if (Logs.LOG.isDebugEnabled() && row.a() > 1) { Logs.LOG.debug(\"{} {} {}\", row.id(), row.a(), \"a\" + row); } return «1|2»;"),
+        Case.calling(
+            "guards at the end of a loop and of a branch",
+            SLF4J,
+            LOG,
+            "long a = «1|2»; while (a < 3) { a += 2; if (LOG.isTraceEnabled()) LOG.trace(\"{}\", a); } if (a > 0) { if (LOG.isDebugEnabled()) LOG.debug(\"a\"); } else { a = 0; } return a;"),
+        Case.calling(
+                "the same, with a mapper that define has used",
+                JACKSON,
+                MAPPER + LENIENT + "static class Doc { @JsonProperty(\"«a|b»\") long n; }",
+                READ)
+            .after("JSON.readValue(\"{}\", Doc.class);"),
+        Case.calling(
+                "an annotation of a mix-in",
+                JACKSON,
+                MAPPER + DOC + "static class Mix { @JsonProperty(\"«a|b»\") long n; }",
+                READ)
+            .after("JSON.addMixIn(Doc.class, Mix.class);"),
+        Case.calling(
+                "which mix-in define adds",
+                JACKSON,
+                MAPPER
+                    + DOC
+                    + "static class A { @JsonProperty(\"a\") long n; } static class B { @JsonProperty(\"b\") long n; }",
+                READ)
+            .after("JSON.addMixIn(Doc.class, «A|B».class);"),
+        Case.calling(
+                "a module that define finds as a service",
+                JACKSON,
+                MAPPER
+                    + READER
+                    + "public static class Provider extends com.fasterxml.jackson.databind.module.SimpleModule { public Provider() { super(\"own\"); addDeserializer(Long.class, new Own()); } }",
+                "return JSON.readValue(\"7\", Long.class);")
+            .after("JSON.findAndRegisterModules();")
+            .with("META-INF/services/com.fasterxml.jackson.databind.Module", "Mine$Provider"),
+        Case.calling(
+                "a subtype that define registers",
+                JACKSON,
+                MAPPER
+                    + "@JsonTypeInfo(use = JsonTypeInfo.Id.NAME) static class Doc { long n; } @JsonTypeName(\"s\") static class Sub extends Doc { Sub() { n = «1|2»; } }",
+                "return JSON.readValue(\"{\\\"@type\\\":\\\"s\\\"}\", Doc.class).n;")
+            .after("JSON.registerSubtypes(Sub.class);"),
+        Case.calling(
+                "the date format that all mappers share",
+                JACKSON,
+                "",
+                "return new ObjectMapper().readValue(\"\\\"2020-01-02\\\"\", Date.class).getTime() + new ObjectMapper().getDateFormat().getTimeZone().getRawOffset() * 2L;")
+            .after(
+                "new ObjectMapper().getDateFormat().setTimeZone(TimeZone.getTimeZone(\"GMT+«1|2»\"));"),
+        Case.calling(
+                "the code of an enum in an annotation that define has read",
+                List.of(),
+                "enum Op { ONE; long of() { return «1|2»; } } @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @interface Rule { Op value(); } @Rule(Op.ONE) static class Doc {} static Rule rule;",
+                "return rule.value().of();")
+            .after("rule = Doc.class.getAnnotation(Rule.class);"),
+        mixedIn("interface Mix { @JsonProperty long total(); }"),
+        mixedIn("interface Mix { @JsonProperty Object total(); }"),
+        mixedIn(
+            "interface Mix { @Shown long total(); } @java.lang.annotation.Retention(java.lang.annotation.RetentionPolicy.RUNTIME) @JacksonAnnotationsInside @JsonProperty @interface Shown {}"));
+  }
+
   /** These cannot keep their state when a class is added, or at all. */
   static List<Case> doubtful() {
     String level = "org.slf4j.simpleLogger.defaultLogLevel=«info|debug»";
@@ -404,6 +414,8 @@ class OrdinaryJavaTest {
     Stream<Case> levels =
         Stream.of(
                 "return LOG.isDebugEnabled() ? 1 : 2;",
+                "try { if (LOG.isDebugEnabled()) { LOG.debug(\"{}\", 1 / (row.a() - 5)); } return 1; } catch (ArithmeticException e) { return 2; }",
+                "long[] n = {1}; LOG.atDebug().log(() -> \"\" + count(n)); return n[0];",
                 "if (LOG.isDebugEnabled()) { LOG.debug(\"a\"); return 1; } return 2;",
                 "long a = 1; if (LOG.isDebugEnabled()) { LOG.debug(\"a\"); } else { a = 2; } return a;",
                 "long a = 1; if (LOG.isDebugEnabled()) { LOG.debug(\"a\"); a = 2; } return a;",
@@ -526,7 +538,7 @@ class OrdinaryJavaTest {
   }
 
   @ParameterizedTest
-  @MethodSource("doubtful")
+  @MethodSource({"doubtful", "unreviewed"})
   void soDoesAnEditBehindALevelOrAClassName(Case job) throws IOException {
     build(deploy(job, 1, 1));
 
@@ -786,17 +798,11 @@ class OrdinaryJavaTest {
     files.replaceAll((name, text) -> EDIT.matcher(text).replaceAll("$" + side));
     files.replaceAll((name, text) -> ELSEWHERE.matcher(text).replaceAll("$" + elsewhere));
     List<Path> all =
-        jarsOf(
+        JobJars.holding(
             Stream.of(job.libraries, JACKSON, GUAVA, List.<Class<?>>of(Gson.class))
                 .flatMap(List::stream));
-    List<Path> jars = new ArrayList<>(jarsOf(job.libraries.stream()));
+    List<Path> jars = new ArrayList<>(JobJars.holding(job.libraries.stream()));
     jars.add(0, JobJars.of(folder, "mine.jar", files, all));
     return Jobs.deploy(store, "Mine", jars, Map.of());
-  }
-
-  private static List<Path> jarsOf(Stream<Class<?>> classes) {
-    return classes
-        .map(type -> Path.of(type.getProtectionDomain().getCodeSource().getLocation().getPath()))
-        .toList();
   }
 }

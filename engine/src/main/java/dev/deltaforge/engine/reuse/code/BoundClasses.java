@@ -3,7 +3,6 @@ package dev.deltaforge.engine.reuse.code;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -13,9 +12,12 @@ import java.util.regex.Pattern;
  * <p>In {@code mapper.readValue(text, Order.class)}, those are {@code Order}, the types of its
  * fields, the deserializers that its annotations name, and so on. We do not track which classes
  * reach the mapper, so every class literal and object of the step is a starting point. A class of
- * the job's own counts whole, as does one with a binder's annotations. Other libraries' bytes are
- * all hashed anyway, and only the methods that a binder calls by convention are followed, so that a
- * parser's unused {@code connect} is no doubt.
+ * the job's own counts whole, with its supertypes, as does one with a binder's annotations.
+ *
+ * <p>All other classes count by their bytes and by the static fields that {@code define} left, so
+ * what they compute is covered whichever of their methods a binder calls. Their accessors and
+ * annotated methods are followed only to find files and settings. To follow the others too would
+ * make a doubt of a parser's unused {@code connect}.
  */
 final class BoundClasses {
   private static final Pattern BY_CONVENTION =
@@ -24,11 +26,7 @@ final class BoundClasses {
   private final Jars jars;
   private final Reach reach;
   private final Set<String> seen = new HashSet<>();
-  private final Set<ClassFile> bound = new LinkedHashSet<>();
   private final Deque<String> unread = new ArrayDeque<>();
-
-  /** A mix-in lends its annotations to the methods with the same names and parameters. */
-  private final Set<String> mixedIn = new HashSet<>();
 
   private boolean namesClasses;
 
@@ -56,46 +54,37 @@ final class BoundClasses {
     }
     boolean found = !unread.isEmpty();
     while (!unread.isEmpty()) {
-      String name = unread.remove();
-      jars.hierarchyOf(name).own().stream().filter(bound::add).forEach(this::bind);
-    }
-    for (ClassFile file : bound) {
-      file.selectors().stream()
-          .filter(selector -> mixedIn.contains(withoutResult(selector)))
-          .filter(selector -> !jars.isOwn(file.name()))
-          .forEach(selector -> reach.reach(file, selector));
+      Set<ClassFile> hierarchy = jars.hierarchyOf(unread.remove()).own();
+      boolean isWhole = hierarchy.stream().anyMatch(this::isOwnOrAnnotated);
+      hierarchy.forEach(file -> bind(file, isWhole));
     }
     return found;
   }
 
-  private static String withoutResult(String selector) {
-    return selector.substring(0, selector.indexOf(')'));
+  private boolean isOwnOrAnnotated(ClassFile file) {
+    return jars.isOwn(file.name()) || Libraries.BINDER_ANNOTATIONS.stream().anyMatch(file::hasText);
   }
 
-  private boolean bundlesAnnotations(String name) {
-    return jars.find(name).filter(file -> file.hasText("/JacksonAnnotationsInside;")).isPresent();
-  }
-
-  private void bind(ClassFile file) {
-    boolean isOwn = jars.isOwn(file.name());
-    boolean isAnnotated = Libraries.BINDER_ANNOTATIONS.stream().anyMatch(file::hasText);
-    boolean isWhole = isOwn || isAnnotated;
+  private void bind(ClassFile file, boolean isWhole) {
     ClassFile.Outline outline =
-        file.outline(method -> isWhole || BY_CONVENTION.matcher(method.name).matches());
+        file.outline(
+            method ->
+                isWhole
+                    || method.visibleAnnotations != null
+                    || BY_CONVENTION.matcher(method.name).matches());
     reach.instantiate(file.name());
     reach.note("bound " + file.name(), outline.hash());
     outline.selectors().forEach(selector -> reach.reach(file, selector));
     outline.classes().forEach(this::add);
-    if (isAnnotated || outline.classes().stream().anyMatch(this::bundlesAnnotations)) {
-      outline.selectors().forEach(selector -> mixedIn.add(withoutResult(selector)));
-    }
-    if (isOwn) {
+    if (jars.isOwn(file.name())) {
       // Gson can be told to write these too.
       file.staticFields().forEach(field -> reach.useStatic(field.owner(), field.name(), true));
     }
     // Libraries have final fields and arguments of type Class for their own ends.
     namesClasses |=
-        isWhole ? outline.classes().contains("java/lang/Class") : file.hasSettableClassField();
+        isOwnOrAnnotated(file)
+            ? outline.classes().contains("java/lang/Class")
+            : file.hasSettableClassField();
     if (file.hasText("/JsonTypeInfo$Id;") && (file.hasText("CLASS") || file.hasText("CUSTOM"))) {
       reach.reflect("@JsonTypeInfo on " + file.name().replace('/', '.'));
     }

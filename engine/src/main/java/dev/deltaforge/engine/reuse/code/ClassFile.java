@@ -33,6 +33,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LineNumberNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -83,6 +84,11 @@ final class ClassFile {
   List<String> supertypes() {
     return Stream.concat(outline.interfaces.stream(), Stream.ofNullable(outline.superName))
         .toList();
+  }
+
+  /** Names its supertypes like calls, as in {@code a/B.<extends>}. */
+  List<String> extensions() {
+    return supertypes().stream().map(supertype -> supertype + ".<extends>").toList();
   }
 
   Set<String> selectors() {
@@ -177,6 +183,28 @@ final class ClassFile {
     HashStream64 out = Hashing.xxh3_64().hashStream().putLong(hash(rest));
     rest.methods.forEach(method -> out.putLong(body(method.name + method.desc).hash));
     return out.getAsLong();
+  }
+
+  /** Returns the methods that it calls or refers to, outside of the methods that declare steps. */
+  List<Member> callsWithoutDeclarations() {
+    ClassNode all = new ClassNode();
+    reader.accept(all, SKIP_DEBUG | SKIP_FRAMES);
+    all.methods.removeIf(this::declaresSteps);
+    List<Member> calls = new ArrayList<>();
+    for (MethodNode method : all.methods) {
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction instanceof MethodInsnNode call) {
+          calls.add(Member.of(call));
+        } else if (instruction instanceof InvokeDynamicInsnNode site) {
+          for (Object argument : site.bsmArgs) {
+            if (argument instanceof Handle it) {
+              calls.add(new Member(it.getOwner(), it.getName(), it.getDesc()));
+            }
+          }
+        }
+      }
+    }
+    return calls;
   }
 
   /** Leaves out the other methods, those that declare steps, and the classes nested with it. */

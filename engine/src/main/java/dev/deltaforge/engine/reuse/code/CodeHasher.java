@@ -8,7 +8,6 @@ import dev.deltaforge.engine.job.ValueHasher;
 import java.lang.reflect.Field;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.Set;
 import java.util.TimeZone;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +33,6 @@ public final class CodeHasher {
   private final ClassLoader loader;
   private final Set<String> loadedByDefine;
   private final Set<String> initializedByDefine = new HashSet<>();
-  private final boolean defineUsedJackson;
   private final Jars jars;
   private final Initializers initializers;
 
@@ -46,8 +43,13 @@ public final class CodeHasher {
    *     character set. Empty if the objects hold a function whose code cannot be found
    * @param readings the settings that it reads, and the static fields that {@code define} may have
    *     set
+   * @param leftByDefine the static fields whose values no followed code accounts for
    */
-  public record Hashed(CodeHash hash, OptionalLong withoutDefaults, List<Reading> readings) {}
+  public record Hashed(
+      CodeHash hash,
+      OptionalLong withoutDefaults,
+      List<Reading> readings,
+      List<Reading> leftByDefine) {}
 
   /** Must be given a copy on which nothing but {@code define} has run. */
   public CodeHasher(JobCopy job) {
@@ -67,26 +69,48 @@ public final class CodeHasher {
         // Its initializer is followed, like that of a class which define did not use.
       }
     }
-    defineUsedJackson =
-        job.loadedClasses().stream().anyMatch(name -> name.startsWith(Libraries.DATABIND));
     jars = new Jars(job.jars(), job.className());
     initializers = new Initializers(jars);
   }
 
+  /** Returns a hash for each list of objects, such as the functions and codecs of each step. */
+  public List<Hashed> hashEach(List<? extends List<?>> roots) {
+    return hashEach(roots, initializedByDefine);
+  }
+
   /**
-   * Returns a hash for each list of objects, such as the functions and codecs of each step.
-   *
-   * @param running the same lists from the job that makes the state
+   * For a hash whose doubts nobody heeds. All initializers are followed, since the objects that
+   * they left may be closed.
    */
-  public List<Hashed> hashEach(List<? extends List<?>> roots, List<? extends List<?>> running) {
+  public Hashed hashWithInitializers(List<?> roots) {
+    return hashEach(List.of(roots), Set.of()).get(0);
+  }
+
+  /** Returns whether a class that {@code define} has loaded plainly reads a file or a setting. */
+  public boolean defineMayReadOutside() {
+    return defineCalls().stream().anyMatch(JdkCalls::mayLeadOutside);
+  }
+
+  /** Hashes objects and static fields to their last field, but not their code. */
+  public static long hashOfValues(List<?> roots, List<Reading> fields, ClassLoader job)
+      throws ReflectiveOperationException {
+    try (var unused = ContextLoader.set(job)) {
+      Reach unread = new Reach(new Jars(List.of(), ""), new StaticWrites(), Set.of());
+      ObjectWalk walk = new ObjectWalk(job, unread);
+      roots.forEach(walk::add);
+      for (Reading field : fields) {
+        walk.addStatic(job.loadClass(field.owner()).getDeclaredField(field.name()));
+      }
+      return walk.hash();
+    }
+  }
+
+  private List<Hashed> hashEach(List<? extends List<?>> roots, Set<String> notFollowed) {
     StaticWrites writes = new StaticWrites();
     try (var unused = ContextLoader.set(loader)) {
-      List<Group> groups =
-          IntStream.range(0, roots.size())
-              .mapToObj(i -> new Group(roots.get(i), running.get(i), writes))
-              .toList();
-      DefineCalls defineCalls = defineCalls();
-      groups.forEach(group -> group.attempt(() -> group.addRoots(defineCalls)));
+      List<Group> groups = roots.stream().map(it -> new Group(it, writes, notFollowed)).toList();
+      List<String> defineCalls = defineCalls();
+      groups.forEach(group -> group.attempt(group::addRoots));
       Set<String> initialized = new TreeSet<>();
       groups.forEach(group -> initialized.addAll(group.reach.initialized()));
       groups.forEach(group -> group.attempt(() -> group.addInitializersAmong(initialized)));
@@ -96,35 +120,18 @@ public final class CodeHasher {
   }
 
   /** The calls that matter, among those in the classes that {@code define} has loaded. */
-  private record DefineCalls(List<String> all, boolean mayReadOutside) {}
-
-  private DefineCalls defineCalls() {
-    List<String> calls =
-        loadedByDefine.stream()
-            .flatMap(name -> jars.find(name).stream())
-            .flatMap(file -> file.callsInto("").stream())
-            .filter(call -> call.startsWith("java") || Libraries.isBinder(call))
-            .distinct()
-            .toList();
-    return new DefineCalls(calls, calls.stream().anyMatch(JdkCalls::mayLeadOutside));
+  private List<String> defineCalls() {
+    return loadedByDefine.stream()
+        .flatMap(name -> jars.find(name).stream())
+        .flatMap(file -> Stream.concat(file.callsInto("").stream(), file.extensions().stream()))
+        .filter(call -> call.startsWith("java") || Libraries.isBinder(call))
+        .distinct()
+        .toList();
   }
 
   private boolean agreesWithRunningJob(Member field) throws ReflectiveOperationException {
     return ValueHasher.hashOfStatic(fieldOf(field, loader), job.className())
         == ValueHasher.hashOfStatic(fieldOf(field, job.runningLoader()), job.className());
-  }
-
-  private long exactHash(Member field, ClassLoader of) throws ReflectiveOperationException {
-    try (var unused = ContextLoader.set(of)) {
-      Object value = JdkInternals.valueOf(fieldOf(field, of), null);
-      return exactHash(Collections.singletonList(value), of);
-    }
-  }
-
-  private long exactHash(List<?> objects, ClassLoader of) {
-    ObjectWalk walk = new ObjectWalk(of, new Reach(jars, new StaticWrites(), Set.of()));
-    objects.forEach(walk::add);
-    return walk.hash();
   }
 
   private interface Inspection {
@@ -134,7 +141,6 @@ public final class CodeHasher {
   /** One list of objects, and all that it is so far known to depend on. */
   private final class Group {
     private final List<?> roots;
-    private final List<?> running;
     private final StaticWrites writes;
     private final Reach reach;
     private final ObjectWalk objects;
@@ -142,11 +148,10 @@ public final class CodeHasher {
     private final List<Reading> readings = new ArrayList<>();
     private long values;
 
-    Group(List<?> roots, List<?> running, StaticWrites writes) {
-      this.running = running;
+    Group(List<?> roots, StaticWrites writes, Set<String> notFollowed) {
       this.roots = roots;
       this.writes = writes;
-      reach = new Reach(jars, writes, initializedByDefine);
+      reach = new Reach(jars, writes, notFollowed);
       objects = new ObjectWalk(loader, reach);
     }
 
@@ -161,19 +166,10 @@ public final class CodeHasher {
       }
     }
 
-    void addRoots(DefineCalls defineCalls) throws ReflectiveOperationException {
+    void addRoots() throws ReflectiveOperationException {
       roots.forEach(objects::add);
       values = objects.hash();
       addStatics();
-      if (reach.binds() && defineUsedJackson) {
-        if (defineCalls.all.stream().anyMatch(Libraries::choosesAccessors)) {
-          reach.reflect("Jackson with accessors of the job's own choice");
-        }
-        // A new mapper shows what all of them share, such as the default date format.
-        objects.add(
-            loader.loadClass(Libraries.DATABIND + "ObjectMapper").getConstructor().newInstance());
-        addStatics();
-      }
     }
 
     /** Adds the classes that only other steps use, but whose initializers affect this one. */
@@ -191,41 +187,39 @@ public final class CodeHasher {
     }
 
     /** Doubts what {@code define} may have left in the JDK, or in only one copy of the job. */
-    void checkWhatDefineLeft(DefineCalls defineCalls) throws ReflectiveOperationException {
-      for (String call : defineCalls.all) {
+    void checkWhatDefineLeft(List<String> defineCalls) throws ReflectiveOperationException {
+      for (String call : defineCalls) {
         if (JdkCalls.INSTALLS_PROVIDER.matcher(call).matches()) {
           reach.doubt("define() may install code in the JDK with " + call.replace('/', '.'));
         } else if (reach.reflection().isPresent()
             && JdkCalls.SETS_PROPERTY.matcher(call).matches()) {
           reach.doubt("define() may set a system property, and the step uses reflection");
-        } else if (reach.binds() && Libraries.setsBinderDefault(call)) {
-          reach.doubt("define() may change Jackson's defaults; set them on the mapper's factory");
+        } else if (reach.binds() && Libraries.isUnreviewedBinding(call)) {
+          reach.doubt("a class that define() loads " + Reach.unreviewed(call));
         }
       }
-      if (defineCalls.mayReadOutside && values != exactHash(running, job.runningLoader())) {
-        reach.doubt("its functions hold other values each time that the job is loaded");
-      }
-      // A file that define reads may have changed since the running job read it. Only then are
-      // caches and libraries' objects compared too, since the running job may have filled them.
-      Set<Member> differing = new HashSet<>();
-      for (Member field : defineCalls.mayReadOutside ? sorted(hashedStatics) : List.<Member>of()) {
-        if (isComparable(field)
-            && exactHash(field, loader) != exactHash(field, job.runningLoader())) {
-          differing.add(field);
-          doubtValueOf(field);
-        }
-      }
+      reach
+          .reflection()
+          .flatMap(
+              how ->
+                  jars.anyOutsideRead()
+                      .map(
+                          call ->
+                              "through %s it can reach %s, which reads from outside the jars; look the class up in define(), and capture the object"
+                                  .formatted(how, call)))
+          .ifPresent(reach::doubt);
       for (Member field : sorted(reach.staticsRead())) {
         // What looks like a cache may be a block list, but in a library it is the library's own
         // state.
         boolean mayBeCache = writes.isChangedBySteps(field);
         if (!hashedStatics.contains(field) || (mayBeCache && !jars.isOwn(field.owner()))) {
           continue;
-        } else if (mayBeCache || (!differing.contains(field) && agreesWithRunningJob(field))) {
-          readings.add(
-              new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name()));
+        } else if (mayBeCache || agreesWithRunningJob(field)) {
+          readings.add(readingOf(field));
         } else {
-          doubtValueOf(field);
+          reach.doubt(
+              "the static field %s has another value each time that the job is loaded; only log it, or pass it as a parameter"
+                  .formatted(field.shortName()));
         }
       }
     }
@@ -234,12 +228,6 @@ public final class CodeHasher {
     private boolean isComparable(Member field) {
       return initializedByDefine.contains(field.owner())
           || (reach.staticsRead().contains(field) && !writes.isChangedBySteps(field));
-    }
-
-    private void doubtValueOf(Member field) {
-      reach.doubt(
-          "the static field %s has another value each time that the job is loaded; only log it, or pass it as a parameter"
-              .formatted(field.shortName()));
     }
 
     Hashed hash() {
@@ -262,7 +250,11 @@ public final class CodeHasher {
           objects.metClosedFunction()
               ? OptionalLong.empty()
               : OptionalLong.of(portable.getAsLong()),
-          List.copyOf(readings));
+          List.copyOf(readings),
+          sorted(hashedStatics).stream()
+              .filter(this::isComparable)
+              .map(CodeHasher::readingOf)
+              .toList());
     }
 
     /** A static field can hold objects, whose code reads further static fields. */
@@ -271,9 +263,10 @@ public final class CodeHasher {
         before = hashedStatics.size();
         reach.finishWithBoundClasses();
         Set<Member> fields = new HashSet<>(reach.staticsRead());
-        if (reach.reflection().isPresent()) {
-          loadedByDefine.forEach(
-              name -> fields.addAll(jars.find(name).orElseThrow().staticFields()));
+        for (String name : loadedByDefine) {
+          if (reach.reflection().isPresent() || (reach.binds() && !jars.isOwn(name))) {
+            fields.addAll(jars.find(name).orElseThrow().staticFields());
+          }
         }
         fields.removeIf(field -> !loadedByDefine.contains(field.owner()));
         for (Member field : sorted(fields)) {
@@ -284,6 +277,10 @@ public final class CodeHasher {
         }
       }
     }
+  }
+
+  private static Reading readingOf(Member field) {
+    return new Reading(Reading.Kind.FIELD, field.owner().replace('/', '.'), field.name());
   }
 
   private static Field fieldOf(Member field, ClassLoader of) throws ReflectiveOperationException {

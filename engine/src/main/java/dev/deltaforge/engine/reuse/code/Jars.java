@@ -42,6 +42,7 @@ final class Jars {
   private final Map<String, Set<String>> callbacks = new HashMap<>();
   private final Map<String, Long> hashes = new HashMap<>();
   private final Predicate<String> isOwn;
+  private List<String> outsideReads;
 
   /**
    * A class and all of its supertypes.
@@ -56,10 +57,6 @@ final class Jars {
       return callbacks.contains(selector)
           ? closed.stream().filter(Libraries::isLogging).sorted().findFirst()
           : Optional.empty();
-    }
-
-    boolean isBinder() {
-      return closed.stream().anyMatch(Libraries::isBinder);
     }
   }
 
@@ -114,6 +111,32 @@ final class Jars {
    */
   long hashOfAll(Set<String> loadedByDefine) {
     return hashes.computeIfAbsent("all", first -> hash(entry -> true, loadedByDefine));
+  }
+
+  /**
+   * Describes a call by which code that {@link #hashOfAll} covers reads something that it does not.
+   */
+  Optional<String> anyOutsideRead() {
+    if (outsideReads == null) {
+      outsideReads =
+          files.stream()
+              .flatMap(
+                  jar ->
+                      jar.versionedStream()
+                          .filter(it -> it.getName().endsWith(CLASS))
+                          .map(it -> new ClassFile(read(jar, it))))
+              .flatMap(
+                  file ->
+                      file.callsWithoutDeclarations().stream()
+                          .filter(JdkCalls::readsOutsideOrSetting)
+                          .map(
+                              call ->
+                                  "%s in %s"
+                                      .formatted(call.shortName(), file.name().replace('/', '.'))))
+              .limit(1)
+              .toList();
+    }
+    return outsideReads.stream().findFirst();
   }
 
   /** Hashes every resource, and every class that is not the job's own. */

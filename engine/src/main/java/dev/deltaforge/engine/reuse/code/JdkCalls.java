@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -112,13 +113,20 @@ final class JdkCalls {
     return KNOWN.computeIfAbsent(method, JdkCalls::classify);
   }
 
+  static boolean readsOutsideOrSetting(Member method) {
+    Effect effect = classify(method);
+    return effect == Effect.READS_OUTSIDE
+        || effect == Effect.READS_SETTING
+        || Libraries.readsLogSettings(method);
+  }
+
   static boolean isGivenAPlace(Member method) {
     return GIVEN_A_PLACE.matcher(method.owner() + "." + method.selector()).matches();
   }
 
   /** Takes a method's name, as in {@code java/io/File.exists}. */
   static boolean mayLeadOutside(String call) {
-    return OUTSIDE.matcher(call).matches() || NAMES_A_PLACE.matcher(call).matches();
+    return Stream.of(OUTSIDE, NAMES_A_PLACE, SETTING).anyMatch(it -> it.matcher(call).matches());
   }
 
   static List<Reading> defaultsReadBy(Member method) {

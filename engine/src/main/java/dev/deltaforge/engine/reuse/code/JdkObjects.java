@@ -1,15 +1,11 @@
 package dev.deltaforge.engine.reuse.code;
 
-import dev.deltaforge.engine.job.ObjectFields;
 import dev.deltaforge.engine.job.SerialForm;
 import dev.deltaforge.engine.job.ValueHasher;
 import java.io.Serializable;
-import java.lang.annotation.Annotation;
 import java.lang.invoke.SerializedLambda;
 import java.lang.ref.ReferenceQueue;
 import java.lang.reflect.Proxy;
-import java.lang.reflect.TypeVariable;
-import java.lang.reflect.WildcardType;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
@@ -61,13 +57,16 @@ final class JdkObjects {
       Pattern.compile(
           "java\\.(sql\\.Timestamp|util\\.(regex\\.Pattern|Locale|LinkedHashMap|concurrent\\.atomic\\.\\w+Accumulator))");
 
-  /** Their fields say all about them. A calendar or a random generator starts from the clock. */
+  /**
+   * Their fields say all about them. A calendar, a date format or a random generator starts from
+   * the clock.
+   */
   private static final Pattern PLAIN_FIELDS =
       Pattern.compile(
           "java\\.lang\\.(Object|Record|Number|\\w*ThreadLocal(\\$Supplied\\w+)?|String\\$CaseInsensitiveComparator)"
               + "|java\\.util\\.(?!\\w*(Calendar|Random))[\\w$]+"
               + "|java\\.util\\.concurrent\\.(atomic\\.|locks\\.|Concurrent|CopyOnWrite).*"
-              + "|java\\.(text|time)\\..*|sun\\.util\\.calendar\\.ZoneInfo"
+              + "|java\\.(text|time)\\.(?!SimpleDateFormat).*|sun\\.util\\.calendar\\.ZoneInfo"
               + "|sun\\.reflect\\.generics\\.reflectiveObjects\\.(Parameterized|GenericArray)TypeImpl");
 
   /** Nothing but an example tells the class of {@code a.and(b)} from that of {@code a.or(b)}. */
@@ -119,21 +118,8 @@ final class JdkObjects {
       return Optional.of(elementsOf(value));
     } else if (value instanceof ReferenceQueue) {
       return Optional.of(List.of());
-    } else if (value instanceof java.lang.reflect.Member member) {
-      return Optional.of(List.of(member.toString(), member.getDeclaringClass()));
-    } else if (value instanceof TypeVariable<?> variable) {
-      return Optional.of(List.of(variable.getName(), variable.getGenericDeclaration()));
-    } else if (value instanceof WildcardType wildcard) {
-      return Optional.of(List.of(wildcard.getLowerBounds(), wildcard.getUpperBounds()));
     }
     return ValueHasher.textOf(value).map(List::of);
-  }
-
-  /** Returns whether it is an annotation that the JDK has read from a class file. */
-  static boolean isParsedAnnotation(Object value) {
-    return value instanceof Annotation
-        && Proxy.isProxyClass(value.getClass())
-        && ObjectFields.isJdk(Proxy.getInvocationHandler(value).getClass());
   }
 
   private static List<Class<?>> combinators() {

@@ -2,8 +2,6 @@ package dev.deltaforge.engine.reuse.code;
 
 import java.lang.reflect.Field;
 import java.util.List;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentMap;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 
@@ -13,7 +11,7 @@ import org.objectweb.asm.Type;
  */
 final class Libraries {
   private static final String LOGGING_PACKAGES =
-      "(org/slf4j/|ch/qos/logback/|org/apache/(logging|log4j|commons/logging)/"
+      "(org/slf4j/|ch/qos/logback/|org/apache/(logging|log4j)/"
           + "|java/util/logging/|java/lang/System\\$Logger)";
 
   private static final Pattern LOGGING = Pattern.compile(LOGGING_PACKAGES);
@@ -28,14 +26,12 @@ final class Libraries {
               + "|org/slf4j/.*\\)Lorg/slf4j/spi/LoggingEventBuilder;");
 
   private static final Pattern FINDS_LOGGER =
-      Pattern.compile("[^.]*(\\.(getLog|getLogger|getMarker)\\(.*|Logger\\.getName\\(.*)");
+      Pattern.compile("[^.]*(\\.(getLogger|getMarker)\\(.*|Logger\\.getName\\(.*)");
 
   private static final Pattern BINDER =
       Pattern.compile(
           "com/fasterxml/jackson/(core|annotation|databind|datatype/(jsr310|jdk8))/"
               + "|com/google/gson/");
-
-  static final String DATABIND = "com.fasterxml.jackson.databind.";
 
   static final List<String> BINDER_ANNOTATIONS =
       List.of(
@@ -43,27 +39,28 @@ final class Libraries {
           "Lcom/fasterxml/jackson/databind/annotation/",
           "Lcom/google/gson/annotations/");
 
+  /**
+   * The uses of a binder that have been reviewed. None changes what other mappers share, lets the
+   * data name a class, or changes which methods count as accessors.
+   */
+  private static final Pattern PLAIN_BINDING =
+      Pattern.compile(
+          "(ObjectMapper|JsonMapper|JavaTimeModule|Jdk8Module|Gson|GsonBuilder)\\.<init>"
+              + "|(Object(Mapper|Reader|Writer)|JsonMapper|(Json)?Mapper(\\$)?Builder)\\."
+              + "((read|write)\\w*|convertValue|treeToValue|valueToTree|create\\w+Node|builder|build"
+              + "|configure|enable|disable|(register|add)Module|setSerializationInclusion)"
+              + "|Gson\\.(fromJson|toJson\\w*)"
+              + "|GsonBuilder\\.(create|setPrettyPrinting|serializeNulls|disableHtmlEscaping)"
+              + "|(TypeReference|TypeToken|Json(Des|S)erializer)\\.(<extends>|<init>|getType)"
+              + "|(\\w+Node|\\w+Exception|MappingIterator|Json(Element|Object|Array|Primitive))\\.\\w+"
+              + "|Json(Parser|Reader)\\.(parse\\w*|next\\w+|get\\w*(Text|Value\\w*|Name|Token)|current\\w+)");
+
   /** Calls that change a mapper, a cache or a collection of Guava's. */
   private static final Pattern CHANGES_ITS_OBJECT =
       Pattern.compile(
-          "com/fasterxml/jackson/.*Mapper\\.(configure|enable|disable|set|add|register|findAnd|(de)?activate)\\w*"
+          "com/fasterxml/jackson/.*Mapper\\.(configure|enable|disable|set|register)\\w*"
               + "|com/(google/common/(cache|collect)|github/benmanes/caffeine/cache)/\\w+"
               + "\\.(put|add|set|remove|clear|replace|invalidate)\\w*");
-
-  /** The classes and methods with which Jackson loads a class that the data or a service names. */
-  private static final Pattern BINDS_BY_NAME =
-      Pattern.compile(
-          "TypeResolverBuilder|ClassNameIdResolver|\\.(\\w+DefaultTyping\\w*|find\\w*Modules"
-              + "|constructFromCanonical|findClass|resolve\\w*SubType|findConstructor)$");
-
-  /** After such a call, Jackson may take any method for a getter or a setter. */
-  private static final Pattern CHOOSES_ACCESSORS =
-      Pattern.compile(
-          "com/fasterxml/jackson/.*\\.\\w*([aA]ccessorNaming|(set|insert|append)AnnotationIntrospectors?"
-              + "|annotationIntrospector)");
-
-  private static final Pattern SETS_BINDER_DEFAULT =
-      Pattern.compile("com/fasterxml/jackson/.*\\.overrideDefault\\w+");
 
   /** A binder's fields that follow from its others, or that only make it faster. */
   private static final Pattern DERIVED_FIELD =
@@ -87,8 +84,12 @@ final class Libraries {
     return LOGGING.matcher(className).lookingAt();
   }
 
+  /**
+   * A supplier runs only at some levels, so a call that takes one can tell its caller the level.
+   */
   static boolean writesLog(Member method) {
     return isLogging(method.owner())
+        && !method.descriptor().contains("Supplier;")
         && WRITES_LOG.matcher(method.owner() + "." + method.selector()).matches();
   }
 
@@ -108,9 +109,10 @@ final class Libraries {
     return BINDER.matcher(className).lookingAt();
   }
 
-  /** Takes the name of a binder's class, or of a method as in {@code a/B.call}. */
-  static boolean bindsByName(String name) {
-    return BINDS_BY_NAME.matcher(name).find();
+  /** Takes the name of a method, as in {@code a/B.call}, or {@code a/B.<extends>}. */
+  static boolean isUnreviewedBinding(String use) {
+    return isBinder(use)
+        && !PLAIN_BINDING.matcher(use.substring(use.lastIndexOf('/') + 1)).matches();
   }
 
   /** Takes the name of a method, as in {@code a/B.call}. */
@@ -118,28 +120,10 @@ final class Libraries {
     return CHANGES_ITS_OBJECT.matcher(call).matches();
   }
 
-  static boolean choosesAccessors(String call) {
-    return CHOOSES_ACCESSORS.matcher(call).matches();
-  }
-
-  static boolean setsBinderDefault(String call) {
-    return SETS_BINDER_DEFAULT.matcher(call).matches();
-  }
-
   /** Such fields hold random seeds and identity hashes, and so differ between equal mappers. */
   static boolean isDerived(Field field) {
     return isBinder(Type.getInternalName(field.getDeclaringClass()))
         && DERIVED_FIELD.matcher(field.getName()).matches();
-  }
-
-  /** Jackson's caches are in the order of their keys' identity hashes, which decides nothing. */
-  static boolean isBinderCache(Object value) {
-    return value instanceof ConcurrentMap<?, ?> map
-        && (value.getClass().getName().endsWith(".databind.util.internal.PrivateMaxEntriesMap")
-            || (map instanceof ConcurrentHashMap
-                && !map.isEmpty()
-                && map.keySet().stream()
-                    .allMatch(key -> isBinder(Type.getInternalName(key.getClass())))));
   }
 
   static boolean reflectsOnlyOnItself(String className) {

@@ -24,11 +24,11 @@ import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
 /**
- * Finds the values in one method that can reach a log and nothing else, and so no row.
+ * Finds the times in one method that can reach a log and nothing else, and so no row.
  *
  * <p>Examples are the start in {@code log.debug("took {}", Duration.between(start, now))}, and the
- * condition of {@code if (log.isDebugEnabled()) log.debug(...)}. A value that leaves the method in
- * any other way, or decides anything but whether to log, is not one of them.
+ * condition of {@code if (millis > 9000) log.warn(...)}. A value that leaves the method in any
+ * other way, or decides anything but whether to log, is not one of them.
  */
 final class LoggedValues {
   /** Calls that change nothing, and give their arguments to no other code. */

@@ -5,7 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.job.Lambdas;
 import dev.deltaforge.engine.job.ObjectFields;
-import java.lang.annotation.Annotation;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.ref.Reference;
@@ -16,7 +15,6 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -103,14 +101,6 @@ final class ObjectWalk {
     } else if (Libraries.isLogging(Type.getInternalName(type))
         || (value instanceof System.Logger && ObjectFields.isJdk(type))) {
       readLogging(value);
-    } else if (Libraries.isBinderCache(value)) {
-      out.putInt(((Map<?, ?>) value).size());
-      ((Map<?, ?>) value)
-          .entrySet().stream()
-              .sorted(Comparator.comparing(entry -> entry.getKey().toString()))
-              .forEach(entry -> refer(new Object[] {entry.getKey(), entry.getValue()}));
-    } else if (JdkObjects.isParsedAnnotation(value)) {
-      readAnnotation((Annotation) value);
     } else if (ObjectFields.isJdk(type)) {
       readJdk(value);
     } else {
@@ -128,28 +118,7 @@ final class ObjectWalk {
       Method name = value.getClass().getMethod("getName");
       out.putString("logger").putString(String.valueOf(JdkInternals.call(name, value)));
     } catch (ReflectiveOperationException e) {
-      // The logs of Commons Logging do not tell their names.
-      if (!value.getClass().getName().startsWith("org.apache.commons.logging.impl.")) {
-        doubt(value.getClass());
-      }
-    }
-  }
-
-  /** Its members can lead to code, as an enum's constant does. */
-  private void readAnnotation(Annotation annotation) {
-    refer(annotation.annotationType());
-    Method[] members = annotation.annotationType().getDeclaredMethods();
-    Arrays.sort(members, Comparator.comparing(Method::getName));
-    for (Method member : members) {
-      if (!member.isSynthetic()) {
-        try {
-          member.setAccessible(true);
-          out.putString(member.getName());
-          refer(member.invoke(annotation));
-        } catch (ReflectiveOperationException e) {
-          doubt(annotation.annotationType());
-        }
-      }
+      doubt(value.getClass());
     }
   }
 

@@ -38,10 +38,6 @@ final class Reach {
   private static final String CAPTURE_IT = "read it in define(), and capture the value";
   private static final String READS_OUTSIDE = "reads from outside the jars; " + CAPTURE_IT;
 
-  /** Stands for the static defaults of Jackson, which every new mapper starts from. */
-  private static final Member BINDER_DEFAULTS =
-      new Member("com/fasterxml/jackson/core/StreamReadConstraints", "DEFAULT", "I");
-
   private final Jars jars;
   private final StaticWrites writes;
   private final Set<MethodNode> reached = new HashSet<>();
@@ -165,10 +161,9 @@ final class Reach {
     initialize(name);
     bound.add(name);
     Jars.Hierarchy hierarchy = jars.hierarchyOf(name);
-    if (hierarchy.isBinder()) {
-      useBinder(name);
-    }
+    useBinder(name);
     for (ClassFile file : hierarchy.own()) {
+      file.extensions().forEach(this::callBinder);
       for (String selector : file.selectors()) {
         if (called.contains(selector) || hierarchy.callbacks().contains(selector)) {
           reach(file, selector);
@@ -286,10 +281,7 @@ final class Reach {
   private void call(Member method, boolean isVirtual, Optional<String> key) {
     String selector = method.selector();
     Optional<ClassFile> owner = jars.find(method.owner());
-    if (Libraries.isBinder(method.owner())
-        || (owner.isPresent() && jars.hierarchyOf(method.owner()).isBinder())) {
-      callBinder(method);
-    }
+    callBinder(method.owner() + "." + method.name());
     if (owner.isPresent()) {
       jars.hierarchyOf(method.owner())
           .loggerThatMayDeclare(selector)
@@ -318,8 +310,9 @@ final class Reach {
 
   private void callOutside(Member method, Optional<String> key) {
     if (Libraries.readsLogSettings(method)) {
-      doubtUnlessLogged(
-          method, "depends on how logging is set up; let it decide only what is logged");
+      doubtCall(method, "depends on how logging is set up; log with placeholders, and no guard");
+    } else if (Libraries.isBinder(method.owner()) && JdkCalls.isGivenAPlace(method)) {
+      doubtCall(method, READS_OUTSIDE);
     }
     settingsRead.addAll(JdkCalls.defaultsReadBy(method));
     switch (JdkCalls.effectOf(method)) {
@@ -336,33 +329,34 @@ final class Reach {
               this::readSetting,
               () -> doubtCall(method, "is given a computed name; " + CAPTURE_IT));
       case READS_OUTSIDE -> {
-        if (method.owner().startsWith("java/time/")) {
-          doubtUnlessLogged(
-              method, "reads the clock; only log the time, or pass it as a parameter");
-        } else {
+        if (!method.owner().startsWith("java/time/")) {
           doubtCall(method, READS_OUTSIDE);
+        } else if (current == null
+            || !(current.instruction() instanceof MethodInsnNode)
+            || !isOnlyLogged()) {
+          doubtCall(method, "reads the clock; only log the time, or pass it as a parameter");
         }
       }
       case NONE -> {}
     }
   }
 
-  private void callBinder(Member method) {
-    String name = method.owner() + "." + method.name();
-    useBinder(name);
-    if (JdkCalls.isGivenAPlace(method)) {
-      doubtCall(method, READS_OUTSIDE);
-    } else if (Libraries.setsBinderDefault(name) && current != null) {
-      writes.note(BINDER_DEFAULTS, codeOf(current), true);
+  private void callBinder(String use) {
+    useBinder(use);
+    if (Libraries.isUnreviewedBinding(use)) {
+      doubt("%s %s".formatted(place(), unreviewed(use)));
     }
   }
 
+  static String unreviewed(String use) {
+    return "uses %s, after which Jackson or Gson may call any code; use annotations on your own classes"
+        .formatted(use.substring(use.lastIndexOf('/') + 1));
+  }
+
   private void useBinder(String classOrMethod) {
-    binds = true;
-    staticsRead.add(BINDER_DEFAULTS);
-    useLibrariesAndResources();
-    if (Libraries.bindsByName(classOrMethod) || Libraries.choosesAccessors(classOrMethod)) {
-      reflect(classOrMethod.substring(classOrMethod.lastIndexOf('/') + 1));
+    if (Libraries.isBinder(classOrMethod)) {
+      binds = true;
+      useLibrariesAndResources();
     }
   }
 
@@ -378,14 +372,6 @@ final class Reach {
 
   private void useLibrariesAndResources() {
     note("libraries and resources", jars.hashOfLibrariesAndResources());
-  }
-
-  private void doubtUnlessLogged(Member method, String which) {
-    if (!(current != null && current.instruction() instanceof MethodInsnNode)
-        || method.descriptor().endsWith(")V")
-        || !isOnlyLogged()) {
-      doubtCall(method, which);
-    }
   }
 
   private void doubtCall(Member method, String which) {
@@ -416,9 +402,7 @@ final class Reach {
 
   void useStatic(String owner, String name, boolean reads) {
     initialize(owner);
-    if (Libraries.isBinder(owner)) {
-      useBinder(owner);
-    }
+    useBinder(owner);
     for (ClassFile file : jars.hierarchyOf(owner).own()) {
       Optional<FieldNode> field = file.field(name).filter(it -> Modifier.isStatic(it.access));
       if (field.isPresent()) {
