@@ -4,7 +4,7 @@ An independent review gave `webindex` one common thing at a time, and changed it
 A Guava cache, `Instant.now()`, a `ThreadLocal`, `Predicate.not` and an unmodifiable set each rebuilt every step too. With Gson or a resource, a new column did.
 
 The rule now is that a deployment may assume what every incremental run assumes: the same code and the same captured values give the same rows.
-There were four separate causes. Options without a number were rejected by argument, and not built.
+There were four separate causes. The first sections tell how they were first met; [the last](#closing-classes-of-holes) takes some of that back, and lists what is trusted now. Options without a number were rejected by argument, and not built.
 
 ## Every lambda reached its class's initializer
 
@@ -85,7 +85,49 @@ and stops at a depth of 200. A signature must do none of those, so one walker wo
 
 `OrdinaryJavaTest` compiles jobs against the real SLF4J, Jackson, Gson, Guava and MaxMind libraries. An edit elsewhere, with a new limit, column and class, must keep the first step,
 and then an edit behind the library must change the table to what a full run gives. `OrdinaryJobIT` runs a job with a start time and a logger on Spark.
-With the bound classes, the rule for logged values and the comparison with the running job switched off, 19 of the first test's 56 cases fail.
 
 On 500,000 pages, the top 20 costs 0.167 of a full run with SLF4J, Jackson and a stop list, and 0.165 without ([the benchmarks](../docs/benchmarks.md#a-changed-job)). Nearly all of that is fixed cost, to which these rules add nothing measurable:
 deploying and running a repacked `webindex` on 200 pages took a median of 11.2 core-seconds, against 11.4 before (five alternating runs).
+
+## Closing classes of holes
+
+After sixteen findings the feature was held back, since each fix had added a case to a list of dangers. We then turned the lists around, so that what is not known to be safe is a doubt. The earlier rules are at f7d5f3e5.
+
+**A library's methods that a mapper calls.** Four findings came from following only some of them.
+
+| option | verdict |
+| --- | --- |
+| Follow every method of every class that a mapper may see | Built, as a change of one line. `webindex` with an `ObjectMapper` then parses again, because jsoup's `Document` leads to `URL.openConnection`. |
+| **Hash all static fields of the libraries that `define` has loaded, and allow only reviewed calls of the mapper** | Chosen. Bytes and static fields cover what any method computes. Accessors are still followed, but only to find files, settings and calls back into the job. |
+
+That removed the rules for mix-ins, bundles of annotations, accessor naming, default typing, Jackson's shared defaults and its caches, and for annotations and reflective objects on the heap. All of those are doubts now.
+
+**Values that `define` reads from outside.** A file that went into `Predicate.not` or a library's object, changed for some runs and changed back, left mixed rows that the next deployment kept.
+Two comparisons had each seen too little: the one with the running job needed a list of the ways to read a file, and the one between processes could not see into objects.
+`HeldValues` is one comparison for both. It hashes all that a step holds, as deeply as a signature does, in every loaded job before its first run. The list now decides only whether to warn.
+
+**A guard around a log.** `if (LOG.isDebugEnabled()) LOG.debug("{}", 1 / n)` throws only at one level, and a caller may catch that. A guard exists for arguments that compute something, so no safe kind was worth a rule.
+Every level is now a doubt, as is a `Supplier` that a logger may call. That is a real loss: a parser with one guard, or with a library that has one, is rebuilt at every change.
+
+**Reflection that leads to a file** was a documented gap, and the random test hit it with its sixth job. Reflection is now a doubt if any code in the jars, apart from the declarations of steps, reads a file or a setting.
+So a reflective step in a job with a large library no longer survives a new parameter.
+
+**A costly map's warning** ignores doubts, so it missed an edit to a closed object in a static field, and a `SimpleDateFormat`, which holds the time at which it was made, gave false alarms. Its hash follows initializers again.
+
+### What is trusted now that e80d6dd2 doubted
+
+| trusted | because |
+| --- | --- |
+| An initializer that `define` has run is not followed. | It can affect a step only through what it left: static fields, which are hashed and compared in every process, or the JDK's settings, which are hashed, doubted or refused. |
+| The JDK's views, combinators, formats and `ThreadLocal`s are read by their fields. | Those packages keep all of an object on the heap, and any field that leads elsewhere is a doubt. |
+| Writing to a log is not followed. | The call returns nothing and takes no supplier, so only an appender or a `toString` with an effect could reach a row. |
+| A logger counts by its name. | Any other question to it is a doubt. |
+| A time that is only logged is no doubt. | It can reach a row only by an exception, and a function that throws at some times already breaks every incremental run. |
+| The code of Jackson and Gson is not followed. | Its bytes are hashed, and the reviewed calls read only their arguments and reflect only on the classes that those name. |
+| A mapper's seeds, symbol tables and cache of types are not hashed. | They change how fast it is, and not what it returns. |
+| A mapper depends on only some of the job's classes. | It needs an object, a literal or a declaration that names the class. The known ways for data to name one count as reflection, but for two that [the guide](../docs/changing-a-job.md#doubts) lists. |
+| A resource counts by its bytes, and not as reflection. | It comes from the jars, and all entries that its name can mean are hashed. |
+| Guava's `Striped64` and its like do not count as reflection. | They reflect only on themselves, and all libraries' bytes are hashed. |
+
+`RandomEditsTest` composes a job from a digit's source, up to three objects around it, the place that holds them, the way to a row and a history of edits, and compares a deployment with a build from scratch.
+Six of its first 60 jobs kept stale state under the earlier rules.
