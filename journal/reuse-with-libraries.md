@@ -129,5 +129,5 @@ So a reflective step in a job with a large library no longer survives a new para
 | A resource counts by its bytes, and not as reflection. | It comes from the jars, and all entries that its name can mean are hashed. |
 | Guava's `Striped64` and its like do not count as reflection. | They reflect only on themselves, and all libraries' bytes are hashed. |
 
-`RandomEditsTest` composes a job from a digit's source, up to three objects around it, the place that holds them, the way to a row and a history of edits, and compares a deployment with a build from scratch.
+`RandomHeldValuesTest` composes a job from a digit's source, up to three objects around it, the place that holds them, the way to a row and a history of edits, and compares a deployment with a build from scratch.
 Six of its first 60 jobs kept stale state under the earlier rules.
