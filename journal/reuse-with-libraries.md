@@ -105,6 +105,7 @@ That removed the rules for mix-ins, bundles of annotations, accessor naming, def
 **Values that `define` reads from outside.** A file that went into `Predicate.not` or a library's object, changed for some runs and changed back, left mixed rows that the next deployment kept.
 Two comparisons had each seen too little: the one with the running job needed a list of the ways to read a file, and the one between processes could not see into objects.
 `HeldValues` is one comparison for both. It hashes all that a step holds, as deeply as a signature does, in every loaded job before its first run. The list now decides only whether to warn.
+A small incremental run of `webindex` in a new JVM took a median of 3.25 core-seconds with it and 2.97 without (three noisy runs each); a server pays that once. Nothing compares the values on Spark's executors.
 
 **A guard around a log.** `if (LOG.isDebugEnabled()) LOG.debug("{}", 1 / n)` throws only at one level, and a caller may catch that. A guard exists for arguments that compute something, so no safe kind was worth a rule.
 Every level is now a doubt, as is a `Supplier` that a logger may call. That is a real loss: a parser with one guard, or with a library that has one, is rebuilt at every change.
@@ -130,4 +131,4 @@ So a reflective step in a job with a large library no longer survives a new para
 | Guava's `Striped64` and its like do not count as reflection. | They reflect only on themselves, and all libraries' bytes are hashed. |
 
 `RandomHeldValuesTest` composes a job from a digit's source, up to three objects around it, the place that holds them, the way to a row and a history of edits, and compares a deployment with a build from scratch.
-Six of its first 60 jobs kept stale state under the earlier rules.
+Six of its first 60 jobs kept stale state under the earlier rules, and none of its first 660 under these.
