@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
@@ -249,8 +250,10 @@ public final class Client implements Service {
   }
 
   @Override
-  public CleanUp clean(int keepVersions, Optional<Duration> age) {
-    var request = new Request("POST", "/v1/cleanups").with("keep", keepVersions);
+  public CleanUp clean(OptionalInt keepVersions, Optional<Duration> age) {
+    var request =
+        new Request("POST", "/v1/cleanups")
+            .with("keep", keepVersions.isPresent() ? keepVersions.getAsInt() : null);
     return servers.ask(
         request.with("keep_seconds", age.map(Duration::toSeconds).orElse(null)), CleanUp.class);
   }

@@ -20,6 +20,7 @@ import java.io.OutputStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * All that an operator can ask of a store. {@link Client} asks the store's servers, and the
@@ -102,11 +103,17 @@ public interface Service extends AutoCloseable {
   void pin(long version, Duration lease);
 
   /**
-   * Expires all but the newest versions and the pinned.
+   * Expires all but the newest versions and the pinned. The arguments hold for this call only.
    *
-   * @param age younger versions stay too. Without it, servers use their {@code --keep-for}
+   * @param keepVersions so many of the newest stay. Without it, the servers' {@code --keep} applies
+   * @param age younger versions stay too. Without it, the servers' {@code --keep-for} applies
    */
-  CleanUp clean(int keepVersions, Optional<Duration> age);
+  CleanUp clean(OptionalInt keepVersions, Optional<Duration> age);
+
+  /** As {@link #clean(OptionalInt, Optional)}, with a number of versions. */
+  default CleanUp clean(int keepVersions, Optional<Duration> age) {
+    return clean(OptionalInt.of(keepVersions), age);
+  }
 
   @Override
   void close();

@@ -3,6 +3,7 @@ package dev.deltaforge.server;
 import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.Listener;
@@ -26,15 +27,20 @@ import dev.deltaforge.server.schedule.RepairRequester;
 import dev.deltaforge.server.schedule.Scheduler;
 import dev.deltaforge.server.schedule.Signal;
 import dev.deltaforge.server.service.LocalService;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.io.FileIO;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running server. */
 public final class Server implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+
   /**
    * What a server works with. All but the runners stay the caller's to close.
    *
@@ -57,6 +63,7 @@ public final class Server implements AutoCloseable {
   public Server(Backend backend, Election election, ServerSettings settings) {
     this.election = election;
     Store store = backend.store();
+    remember(store, settings.retention());
     var metrics = new Metrics();
     var wakeUp = new Signal();
     election.listen(wakeUp::raise);
@@ -96,6 +103,17 @@ public final class Server implements AutoCloseable {
                 settings.schedule(),
                 election,
                 wakeUp));
+  }
+
+  /** A store that cannot be written is still served, since clean-up and reads need a server. */
+  private static void remember(Store store, RetentionOptions retention) {
+    try {
+      store.rememberRetention(retention);
+    } catch (DeltaForgeException e) {
+      LOG.warn(
+          "The store cannot note what to keep until this server has cleaned up. {}",
+          e.getMessage());
+    }
   }
 
   public String url() {

@@ -23,6 +23,7 @@ import dev.deltaforge.server.http.AccessCheck.Tokens;
 import dev.deltaforge.server.http.ListenAddress;
 import dev.deltaforge.server.schedule.Schedule;
 import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
@@ -92,7 +93,7 @@ final class Rig implements AutoCloseable {
             new ServerSettings(
                 new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls),
                 schedule,
-                Retention.newest(keep),
+                RetentionOptions.of(Retention.newest(keep)),
                 exportRoot,
                 poison));
     List.<Runnable>of(store::close, ingest::close, server::close).forEach(closers::push);

@@ -44,12 +44,13 @@ final class Cleaner {
     this.now = now;
   }
 
-  CleanUp clean(Retention retention) {
-    return new ReservedSpace(storage).spendIfNeeded(() -> expire(retention));
+  CleanUp clean(RetentionOptions options) {
+    return new ReservedSpace(storage).spendIfNeeded(() -> expire(options));
   }
 
-  private CleanUp expire(Retention retention) {
+  private CleanUp expire(RetentionOptions options) {
     RetentionState before = logs.retentionState().get();
+    Retention retention = options.over(before.policyOrDefault());
     before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.
     long keptBefore = Math.max(1, before.oldestKept());
@@ -63,9 +64,11 @@ final class Cleaner {
             .update(
                 retentionState -> {
                   branchesBefore.addAll(retentionState.branches().keySet());
+                  // A server may have asked for more since `wanted` was chosen.
+                  boolean stands = options.over(retentionState.policyOrDefault()).equals(retention);
                   return retentionState
                       .lapsing(released)
-                      .expiringBefore(wanted, now, head.inputVersion())
+                      .expiringBefore(stands ? wanted : 0, now, head.inputVersion())
                       .sparingFullVersions(head.number(), this::hasDelta);
                 });
     releaser.forget(released);

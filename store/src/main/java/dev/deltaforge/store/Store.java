@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.metadata.StoreLogs.StoreMetadata;
 import dev.deltaforge.store.model.Batch;
@@ -311,7 +312,25 @@ public final class Store implements AutoCloseable {
 
   /** Expires all but the retained versions and the pinned, and deletes what nothing can name. */
   public CleanUp clean(Retention retention) {
-    return new Cleaner(storage, logs, drafts, clock.instant()).clean(retention);
+    return clean(RetentionOptions.of(retention));
+  }
+
+  /** As {@link #clean(Retention)}, by the store's own rules where the options are silent. */
+  public CleanUp clean(RetentionOptions options) {
+    return new Cleaner(storage, logs, drafts, clock.instant()).clean(options);
+  }
+
+  /** Makes the rules that the options give the store's own, for the clean-ups of all processes. */
+  public void rememberRetention(RetentionOptions options) {
+    if (!options.equals(RetentionOptions.NONE)) {
+      logs.retentionState()
+          .update(
+              state -> {
+                Retention next = options.over(state.policyOrDefault());
+                return state.withPolicy(
+                    new RetentionState.Policy(next.versions(), next.age().toMillis()));
+              });
+    }
   }
 
   /** Copies the store to an empty directory while it is in use, and returns the copy's head. */

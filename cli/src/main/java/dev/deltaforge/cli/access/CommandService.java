@@ -21,7 +21,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.server.service.LocalService;
-import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.BlockCache;
@@ -87,7 +87,7 @@ public final class CommandService extends LocalService {
   }
 
   /** Cleans up after a run. Never fails. */
-  public void cleanAfterRun(Retention retention) {
+  public void cleanAfterRun(RetentionOptions retention) {
     try {
       LastFailure.forget(store);
       store.clean(retention);

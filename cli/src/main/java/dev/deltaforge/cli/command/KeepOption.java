@@ -1,9 +1,10 @@
 package dev.deltaforge.cli.command;
 
 import dev.deltaforge.server.schedule.Durations;
-import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalInt;
 import picocli.CommandLine.Option;
 
 /** Says how much history clean-up leaves. */
@@ -11,8 +12,9 @@ public final class KeepOption {
   @Option(
       names = "--keep",
       paramLabel = "N",
-      description = "Keep the last N versions, and any that are pinned. Default: ${DEFAULT-VALUE}.")
-  private int versions = 48;
+      description =
+          "Keep the last N versions, and any that are pinned. Default: what `serve` was last told, or 48.")
+  private Integer versions;
 
   /**
    * Off by default, since it puts no bound on how many versions take room (journal/kept-versions.md
@@ -25,8 +27,8 @@ public final class KeepOption {
       description = "Also keep each version for this long after the next replaces it, such as 2h.")
   private String age;
 
-  public Retention retention() {
-    return new Retention(versions(), age().orElse(Duration.ZERO));
+  public RetentionOptions retention() {
+    return new RetentionOptions(versions(), age());
   }
 
   /** Returns the minimum age, if one was given. */
@@ -39,8 +41,8 @@ public final class KeepOption {
     return parsed;
   }
 
-  public int versions() {
-    Subcommand.require(versions >= 1, "--keep must be at least 1.");
-    return versions;
+  public OptionalInt versions() {
+    Subcommand.require(versions == null || versions >= 1, "--keep must be at least 1.");
+    return versions == null ? OptionalInt.empty() : OptionalInt.of(versions);
   }
 }

@@ -10,7 +10,7 @@ import dev.deltaforge.engine.report.VersionReport;
 import dev.deltaforge.server.http.RequestParameters;
 import dev.deltaforge.server.http.Route;
 import dev.deltaforge.store.Pin;
-import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Describes the kept versions, and decides which stay. */
 public final class VersionRoutes {
@@ -34,12 +35,12 @@ public final class VersionRoutes {
 
   private final Service service;
   private final Store store;
-  private final Retention retention;
+  private final RetentionOptions retention;
 
   /** Readers of one version share a pin, so that no number of them can swell the store's log. */
   private final Map<Long, Lease> leases = new HashMap<>();
 
-  public VersionRoutes(Service service, Store store, Retention retention) {
+  public VersionRoutes(Service service, Store store, RetentionOptions retention) {
     this.service = service;
     this.store = store;
     this.retention = retention;
@@ -75,9 +76,14 @@ public final class VersionRoutes {
 
   private void clean(Context request) throws IOException {
     var given = new RequestParameters(request);
-    int keep = given.count("keep", retention.versions(), Integer.MAX_VALUE);
-    long seconds = given.number("keep_seconds").orElse(retention.age().toSeconds());
-    Responses.json(request, service.clean(keep, Optional.of(Duration.ofSeconds(seconds))));
+    int asked = given.count("keep", 0, Integer.MAX_VALUE);
+    OptionalInt keep = asked > 0 ? OptionalInt.of(asked) : retention.versions();
+    Optional<Duration> age =
+        given.number("keep_seconds").stream()
+            .mapToObj(Duration::ofSeconds)
+            .findAny()
+            .or(retention::age);
+    Responses.json(request, service.clean(keep, age));
   }
 
   private synchronized Instant extend(long version, Duration length) {

@@ -14,7 +14,7 @@ import dev.deltaforge.server.election.Activity.Failure;
 import dev.deltaforge.server.election.LeaderRequest;
 import dev.deltaforge.server.metrics.Metrics;
 import dev.deltaforge.server.service.LocalService;
-import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.model.Version;
@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 public final class EngineWork implements LeaderWork {
   private final Store store;
   private final LocalService service;
-  private final Retention retention;
+  private final RetentionOptions retention;
   private final RunRecorder recorder;
   private final Signal publications;
   private final Deployments deployments;
@@ -41,7 +41,7 @@ public final class EngineWork implements LeaderWork {
   public EngineWork(
       Store store,
       LocalService service,
-      Retention retention,
+      RetentionOptions retention,
       Metrics metrics,
       Signal publications) {
     this.store = store;
@@ -117,6 +117,8 @@ public final class EngineWork implements LeaderWork {
   @Override
   public void clean() {
     store.clean(retention);
+    // There may have been no room at the start, or a server that is gone may have said otherwise.
+    store.rememberRetention(retention);
   }
 
   @Override

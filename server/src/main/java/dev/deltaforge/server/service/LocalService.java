@@ -39,7 +39,7 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Pin;
-import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.store.read.TableReader;
@@ -50,6 +50,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -260,8 +261,8 @@ public class LocalService implements Service {
   }
 
   @Override
-  public CleanUp clean(int keepVersions, Optional<Duration> age) {
-    return store.clean(new Retention(keepVersions, age.orElse(Duration.ZERO)));
+  public CleanUp clean(OptionalInt keepVersions, Optional<Duration> age) {
+    return store.clean(new RetentionOptions(keepVersions, age));
   }
 
   /** Returns the runner, and takes one first if there is none yet. */

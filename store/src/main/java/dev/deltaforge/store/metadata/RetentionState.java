@@ -23,6 +23,8 @@ import java.util.function.LongPredicate;
  *     would ignore one.
  * @param checkpoints the full versions, or null while every version is one. Version 0.1 refuses a
  *     record that has them, and so neither cleans such a store nor reads its older versions.
+ * @param policy what servers were last told to keep, or null for the default. An earlier release,
+ *     whose clean-up would ignore it, refuses a record that has one.
  */
 public record RetentionState(
     long oldestKept,
@@ -30,10 +32,11 @@ public record RetentionState(
     Progress done,
     ArchivedIds ids,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RollbackLease> holds,
-    @JsonInclude(JsonInclude.Include.NON_NULL) FullVersions checkpoints) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) FullVersions checkpoints,
+    @JsonInclude(JsonInclude.Include.NON_NULL) Policy policy) {
   static final RetentionState NEW =
       new RetentionState(
-          0, Map.of(), new Progress(0, 0, 0, null), ArchivedIds.NONE, Map.of(), null);
+          0, Map.of(), new Progress(0, 0, 0, null), ArchivedIds.NONE, Map.of(), null, null);
 
   public RetentionState {
     holds = holds == null ? Map.of() : holds;
@@ -97,6 +100,20 @@ public record RetentionState(
     return checkpoints == null ? FullVersions.ALL : checkpoints;
   }
 
+  /** What a clean-up keeps unless it is told otherwise: see {@code Retention}. */
+  public record Policy(int versions, long ageMillis) {
+    private static final Policy DEFAULT = new Policy(48, 0);
+  }
+
+  public Policy policyOrDefault() {
+    return policy == null ? Policy.DEFAULT : policy;
+  }
+
+  public RetentionState withPolicy(Policy next) {
+    Policy saved = next.equals(Policy.DEFAULT) ? null : next;
+    return new RetentionState(oldestKept, pins, done, ids, holds, checkpoints, saved);
+  }
+
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */
   public RetentionState sparingFullVersions(long head, LongPredicate hasDelta) {
     if (pins.values().stream().anyMatch(Lease::freezes)) {
@@ -106,7 +123,7 @@ public record RetentionState(
     FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, pinned, hasDelta);
     return fewer.equals(fullVersionsOrAll())
         ? this
-        : new RetentionState(oldestKept, pins, done, ids, holds, fewer);
+        : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy);
   }
 
   /** Throws {@code EXPIRED} if the version is behind the fence. */
@@ -131,7 +148,7 @@ public record RetentionState(
         needed.values().stream().mapToLong(RollbackLease::version).reduce(wanted, Math::min);
     long fence = Math.max(oldestKept, fenceAllowedByLeases(allowed, now));
     live.values().removeIf(lease -> hasEnded(lease, now, fence));
-    return new RetentionState(fence, live, done, ids, needed, checkpoints);
+    return new RetentionState(fence, live, done, ids, needed, checkpoints, policy);
   }
 
   /** A lease that holds the fence back may keep that of an earlier branch from ending. */
@@ -167,20 +184,20 @@ public record RetentionState(
     }
     Map<String, Lease> more = new HashMap<>(pins);
     more.put(name, lease);
-    return new RetentionState(oldestKept, more, done, ids, holds, checkpoints);
+    return new RetentionState(oldestKept, more, done, ids, holds, checkpoints, policy);
   }
 
   /** Makes the time of these leases run out. The next clean-up that may end them does so. */
   public RetentionState lapsing(List<String> names) {
     Map<String, Lease> after = new HashMap<>(pins);
     names.forEach(name -> after.computeIfPresent(name, (same, lease) -> lease.lapsed()));
-    return new RetentionState(oldestKept, after, done, ids, holds, checkpoints);
+    return new RetentionState(oldestKept, after, done, ids, holds, checkpoints, policy);
   }
 
   public RetentionState withoutPin(String name) {
     Map<String, Lease> fewer = new HashMap<>(pins);
     fewer.remove(name);
-    return new RetentionState(oldestKept, fewer, done, ids, holds, checkpoints);
+    return new RetentionState(oldestKept, fewer, done, ids, holds, checkpoints, policy);
   }
 
   /** Adds or replaces a rollback lease, unless its version has expired. */
@@ -190,13 +207,13 @@ public record RetentionState(
     }
     Map<String, RollbackLease> more = new HashMap<>(holds);
     more.put(name, lease);
-    return new RetentionState(oldestKept, pins, done, ids, more, checkpoints);
+    return new RetentionState(oldestKept, pins, done, ids, more, checkpoints, policy);
   }
 
   public RetentionState withoutRollbackLease(String name) {
     Map<String, RollbackLease> fewer = new HashMap<>(holds);
     fewer.remove(name);
-    return new RetentionState(oldestKept, pins, done, ids, fewer, checkpoints);
+    return new RetentionState(oldestKept, pins, done, ids, fewer, checkpoints, policy);
   }
 
   /** Ends a rollback lease at {@code lastPlace}, unless it has ended or ends sooner. */
@@ -222,13 +239,13 @@ public record RetentionState(
             made.fullVersionsOrAll().revision() > done.fullVersionsOrAll().revision()
                 ? made.checkpoints
                 : done.checkpoints);
-    return new RetentionState(oldestKept, pins, both, ids, holds, checkpoints);
+    return new RetentionState(oldestKept, pins, both, ids, holds, checkpoints, policy);
   }
 
   /** Replaces the archived ids, unless another cleaner has since replaced {@code before}. */
   public RetentionState replacing(ArchivedIds before, ArchivedIds after) {
     return ids.equals(before)
-        ? new RetentionState(oldestKept, pins, done, after, holds, checkpoints)
+        ? new RetentionState(oldestKept, pins, done, after, holds, checkpoints, policy)
         : this;
   }
 }

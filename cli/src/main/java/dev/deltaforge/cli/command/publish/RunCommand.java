@@ -16,7 +16,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
-import dev.deltaforge.store.Retention;
+import dev.deltaforge.store.RetentionOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -64,7 +64,7 @@ public final class RunCommand extends WorkCommand {
 
   @Override
   protected int call(Service service) {
-    Retention retention = keep.retention();
+    RetentionOptions retention = keep.retention();
     RunReport run;
     ProgressDisplay display;
     try (ProgressLine line = new ProgressLine(err())) {
@@ -76,8 +76,19 @@ public final class RunCommand extends WorkCommand {
     report(run, () -> waited ? awaited(service, run.version()) : text(run));
     if (service instanceof CommandService store) {
       store.cleanAfterRun(retention);
+    } else if (!retention.equals(RetentionOptions.NONE)) {
+      cleanThroughServers(service, retention);
     }
     return DONE;
+  }
+
+  /** The version is published, so a failure here does not fail the command. */
+  private void cleanThroughServers(Service service, RetentionOptions retention) {
+    try {
+      service.clean(retention.versions(), retention.age());
+    } catch (DeltaForgeException e) {
+      warn(List.of("The servers did not clean up as asked. " + e.getMessage()));
+    }
   }
 
   /** Describes a run that a server had begun by itself, and that left nothing to do. */

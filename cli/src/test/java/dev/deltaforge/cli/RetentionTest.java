@@ -1,0 +1,69 @@
+package dev.deltaforge.cli;
+
+import static dev.deltaforge.cli.Cli.json;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Storage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RetentionTest {
+  @TempDir Path folder;
+
+  @Test
+  void everyCleanUpKeepsWhatAServerWasToldUnlessItIsToldOtherwise() throws Exception {
+    Notebook book = new Notebook(folder);
+    for (int version = 1; version <= 6; version++) {
+      book.publish(book.batch("a", "v" + version));
+    }
+
+    serving(book, "--keep=5", url -> assertThat(oldestAfterClean(url)).isEqualTo(2));
+    book.publish(book.batch("a", "v7"));
+    assertThat(oldest(book)).isEqualTo(3);
+
+    assertThat(oldestAfterClean(book.store, "--keep=4")).isEqualTo(4);
+    book.publish(book.batch("a", "v8"));
+    assertThat(oldest(book)).as("an option of clean is not remembered").isEqualTo(4);
+
+    serving(
+        book,
+        "--keep-for=1d",
+        url -> {
+          json("run", url, "--keep=4", "--keep-for=0");
+          assertThat(oldest(book)).isEqualTo(5);
+        });
+    assertThat(oldestAfterClean(book.store, "--keep=1")).isEqualTo(5);
+    assertThat(oldestAfterClean(book.store, "--keep=1", "--keep-for=0")).isEqualTo(8);
+  }
+
+  private static void serving(Notebook book, String option, Consumer<String> use)
+      throws IOException, InterruptedException {
+    Process server =
+        Cli.startAfter(
+            "exec 2>/dev/null", "serve", book.store, "--port=0", "--every=off", option, "--json");
+    try {
+      use.accept(Cli.parse(server.inputReader(UTF_8).readLine()).get("url").asText());
+    } finally {
+      server.destroyForcibly().waitFor();
+    }
+  }
+
+  private static long oldestAfterClean(Object target, String... options) {
+    Object[] words = new Object[2 + options.length];
+    words[0] = "clean";
+    words[1] = target;
+    System.arraycopy(options, 0, words, 2, options.length);
+    return json(words).get("oldest_kept").asLong();
+  }
+
+  private static long oldest(Notebook book) {
+    try (Store store = Store.open(Storage.at(book.store.toString()))) {
+      return store.kept().oldest();
+    }
+  }
+}
