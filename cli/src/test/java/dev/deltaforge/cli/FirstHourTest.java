@@ -109,7 +109,7 @@ class FirstHourTest {
   }
 
   @Test
-  void anOldBuildThatHidesTheNewOneInAFolderIsNamed() throws IOException {
+  void anOldBuildThatHidesTheNewOneInAFolderIsRefused() throws IOException {
     Path lib = Files.createDirectory(folder.resolve("lib"));
     Files.copy(book.jar, lib.resolve("tally-1.jar"));
     Files.copy(book.jar, lib.resolve("tally-1-copy.jar"));
@@ -117,8 +117,7 @@ class FirstHourTest {
 
     Files.delete(lib.resolve("tally-1-copy.jar"));
     Jars.tally(lib.resolve("tally-2.jar"), "new-");
-    assertThat(run("deploy", book.store, "--jar", lib).succeeded().err())
-        .contains("taken from tally-1.jar", "tally-2.jar is not used");
+    run("deploy", book.store, "--jar", lib).failed(2, "tally-1.jar and tally-2.jar have different");
   }
 
   @Test

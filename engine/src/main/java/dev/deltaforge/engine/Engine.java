@@ -67,17 +67,13 @@ public final class Engine {
     this.phases = phases;
   }
 
-  /** As {@link #run(Supplier, Mode, Progress)}, with one job and without progress reports. */
+  /** As {@link #run(JobSource, Mode, Progress)}, with one job and without progress reports. */
   public RunReport run(JobCode job, Mode mode) {
     return run(() -> job, mode, Progress.IGNORED);
   }
 
-  /**
-   * Returns once a version that reflects every batch accepted before the call is published.
-   *
-   * @param job asked anew for each head, so that a run which was overtaken brings no old code back
-   */
-  public synchronized RunReport run(Supplier<JobCode> job, Mode mode, Progress progress) {
+  /** Returns once a version that reflects every batch accepted before the call is published. */
+  public synchronized RunReport run(JobSource job, Mode mode, Progress progress) {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
@@ -85,12 +81,12 @@ public final class Engine {
           List<Batch> batches = pendingAfter(head);
           Run run = runAfter(head, code, progress);
           ModeChoice choice = ModeChoice.before(head, batches, run.job(), mode);
-          return advance(head, batches, run, choice, start);
+          return advance(head, batches, job, run, choice, start);
         });
   }
 
   /** Makes a full run if the latest version still names a file that a reader found damaged. */
-  public synchronized RunReport repair(Supplier<JobCode> job, String file, Progress progress) {
+  public synchronized RunReport repair(JobSource job, String file, Progress progress) {
     long start = System.nanoTime();
     return store.atHead(
         head -> {
@@ -98,7 +94,7 @@ public final class Engine {
           List<Batch> batches = pendingAfter(head);
           Run run = runAfter(head, code, progress);
           ModeChoice choice = ModeChoice.afterDamage(file, store.state(head.number()));
-          return advance(head, batches, run, choice, start);
+          return advance(head, batches, job, run, choice, start);
         });
   }
 
@@ -151,7 +147,12 @@ public final class Engine {
 
   /** Tries to publish the version after {@code head}. */
   private RunReport advance(
-      Version head, List<Batch> batches, Run run, ModeChoice choice, long startNanos) {
+      Version head,
+      List<Batch> batches,
+      JobSource source,
+      Run run,
+      ModeChoice choice,
+      long startNanos) {
     // Before any task fills a static cache, which only a second define could tell from an edit.
     List<String> warnings =
         run.job().identity().equals(head.job())
@@ -175,8 +176,12 @@ public final class Engine {
               .aroundAttempts()
               .around(
                   next.start(run, batches, choice), start -> next.compute(start, inEachAttempt()));
+      List<String> ofResult = phases.warnings(run.job(), result.state());
+      Supplier<RunReport> commit = () -> next.commit(run, batches, result, ofResult, startNanos);
       RunReport report =
-          next.commit(run, batches, result, phases.warnings(run.job(), result.state()), startNanos);
+          run.job().identity().equals(head.job())
+              ? commit.get()
+              : source.takeOver(run.job(), commit);
       hasPublished = true;
       compactionBudget.addAndGet(Compactor.budgetFor(report.bytesWritten()));
       return report;

@@ -238,6 +238,8 @@ record Backup(Store store, StoreLogs logs, Storage target) {
       // An entry can be seen, and so copied, before it is durable.
       if (head.number() <= store.head().number()
           && head.equals(store.version(head.number()))
+          // The deployments were copied last, and must not speak of a later cutover.
+          && head.job().equals(store.head().job())
           && StoreLogs.copyHasLeasesOfItsRollbacks(target, STAGED_LOGS)
           && copyKnowsTheBranchesOf(head)) {
         // Only now, since the longer a failed try takes, the more the next one has to catch up.

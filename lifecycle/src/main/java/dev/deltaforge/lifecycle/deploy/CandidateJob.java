@@ -22,11 +22,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
@@ -106,25 +104,6 @@ public final class CandidateJob {
 
   List<JarFile> jarFiles() {
     return loader.jars();
-  }
-
-  /** Warns if a later jar has another build of the job's class, as a folder of jars easily does. */
-  Optional<String> hiddenBuild() {
-    String file = className.replace('.', '/') + ".class";
-    Map<Long, String> firstJarByChecksum = new LinkedHashMap<>();
-    Iterator<JarFile> files = loader.jars().iterator();
-    for (StoredJar jar : jars.keySet()) {
-      JarEntry entry = files.next().getJarEntry(file);
-      if (entry != null) {
-        firstJarByChecksum.putIfAbsent(entry.getCrc(), jar.name());
-      }
-    }
-    List<String> names = List.copyOf(firstJarByChecksum.values());
-    return names.size() < 2
-        ? Optional.empty()
-        : Optional.of(
-            "%s is taken from %s, which comes first. The other build in %s is not used."
-                .formatted(className, names.get(0), names.get(1)));
   }
 
   String className() {

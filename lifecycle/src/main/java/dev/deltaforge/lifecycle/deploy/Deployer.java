@@ -7,6 +7,7 @@ import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
+import dev.deltaforge.engine.job.StoredJar;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -15,6 +16,7 @@ import dev.deltaforge.lifecycle.backfill.BackfillPlan;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
 import dev.deltaforge.lifecycle.backfill.CostlyFunctions;
 import dev.deltaforge.lifecycle.backfill.Signatures;
+import dev.deltaforge.lifecycle.codehash.DuplicateBuilds;
 import dev.deltaforge.lifecycle.codehash.JvmSettings;
 import dev.deltaforge.lifecycle.codehash.MissingClasses;
 import dev.deltaforge.store.Store;
@@ -47,8 +49,9 @@ public final class Deployer {
   /** Loads the job, and throws unless it could be deployed to a new store. */
   public Deployer(String pipeline, List<Path> jars, Map<String, String> parameters) {
     candidate = CandidateJob.of(pipeline, jars, parameters, JvmSettings::checkUnchangedBy);
+    List<String> names = candidate.jars().stream().map(StoredJar::name).toList();
+    DuplicateBuilds.refuse(candidate.className(), candidate.jarFiles(), names);
     jarWarnings.addAll(MissingClasses.warnings(candidate.className(), candidate.jarFiles()));
-    candidate.hiddenBuild().ifPresent(jarWarnings::add);
     Map<String, Object> functions = new HashMap<>();
     for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(candidate.graph())) {
       if (map.version().isEmpty()) {

@@ -179,6 +179,39 @@ record Deployment(
     return identityWithoutPlan().equals(JobIdentity.withoutPlan(identity));
   }
 
+  /** As {@link #hasCodeOf}, also for the revision, but whatever Java and release loaded it. */
+  boolean isDeploymentOf(String identity) {
+    return JobIdentity.codeOf(identityWithoutPlan()).equals(JobIdentity.codeOf(identity))
+        && bound().revision().equals(JobIdentity.revisionOf(identity));
+  }
+
+  /**
+   * Returns this as still to be built if it is recorded as live, but an earlier deployment made
+   * {@code head}. That one's first run may have been committing when this was deployed.
+   */
+  Deployment asOf(Version head) {
+    if (rollout.phase != Phase.LIVE || !Rollout.waitsForBuild(head) || isDeploymentOf(head.job())) {
+      return this;
+    }
+    return rollout.earlier.stream()
+        .filter(it -> it.isDeploymentOf(head.job()))
+        .findFirst()
+        .map(maker -> withLive(maker.rollout.number, head.job()))
+        .map(it -> it.with(it.rollout.in(Phase.BUILDING)))
+        .orElse(this);
+  }
+
+  /** Returns this, with the deployment of that number live in place of any other. */
+  Deployment withLive(long number, String job) {
+    List<Deployment> all = new ArrayList<>(andEarlier());
+    all.replaceAll(
+        it ->
+            it.rollout.number == number
+                ? it.with(it.rollout.of(job).in(Phase.LIVE))
+                : it.rollout.phase == Phase.LIVE ? it.with(it.rollout.in(Phase.RETIRED)) : it);
+    return with(all.get(0).rollout.following(List.copyOf(all.subList(1, all.size()))));
+  }
+
   /** Says how its class, jars and parameters differ from an earlier one's. It loads no job. */
   String changeFrom(Deployment earlier) {
     String before = earlier.identityWithoutPlan();
@@ -248,10 +281,18 @@ record Deployment(
    * @param job the identity of its job; null until some process has loaded it
    * @param earlier newest first, each without earlier ones of its own. The live one is never
    *     dropped.
+   * @param claimed the version as which some process may be committing the cutover; or null. See
+   *     {@link CutoverFence}
    */
-  record Rollout(long number, Phase phase, String job, Failure failure, List<Deployment> earlier) {
+  record Rollout(
+      long number,
+      Phase phase,
+      String job,
+      Failure failure,
+      List<Deployment> earlier,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long claimed) {
     /** The rollout of a store's first job, and of one that release 0.1 deployed. */
-    static final Rollout FIRST = new Rollout(1, Phase.LIVE, null, null, List.of());
+    static final Rollout FIRST = new Rollout(1, Phase.LIVE, null, null, List.of(), null);
 
     private static final int REMEMBERED = 10;
 
@@ -276,7 +317,7 @@ record Deployment(
       }
       earlier.replaceAll(Deployment::asEarlier);
       long number = last.get().rollout().number + 1;
-      return new Rollout(number, waits ? Phase.BUILDING : Phase.LIVE, null, null, earlier);
+      return new Rollout(number, waits ? Phase.BUILDING : Phase.LIVE, null, null, earlier, null);
     }
 
     static boolean waitsForBuild(Version head) {
@@ -284,19 +325,29 @@ record Deployment(
     }
 
     Rollout in(Phase next) {
-      return new Rollout(number, next, job, next == Phase.LIVE ? null : failure, earlier);
+      return new Rollout(
+          number,
+          next,
+          job,
+          next == Phase.LIVE ? null : failure,
+          earlier,
+          next == Phase.BUILDING ? claimed : null);
     }
 
     Rollout of(String identity) {
-      return new Rollout(number, phase, identity, failure, earlier);
+      return new Rollout(number, phase, identity, failure, earlier, claimed);
     }
 
     Rollout failedWith(Failure why) {
-      return new Rollout(number, phase, job, why, earlier);
+      return new Rollout(number, phase, job, why, earlier, claimed);
     }
 
     Rollout following(List<Deployment> others) {
-      return new Rollout(number, phase, job, failure, others);
+      return new Rollout(number, phase, job, failure, others, claimed);
+    }
+
+    Rollout claiming(long version) {
+      return new Rollout(number, phase, job, failure, earlier, version);
     }
   }
 }

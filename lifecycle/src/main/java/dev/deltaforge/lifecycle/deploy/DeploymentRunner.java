@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.JobSource;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
@@ -56,7 +57,19 @@ public final class DeploymentRunner {
    * Returns nothing if there is no such deployment, or if it is replaced or cancelled meanwhile.
    */
   public Optional<RunReport> buildInBackground(Progress progress) {
-    return deployments.toBuild().flatMap(build -> build(build, Mode.AUTO, false, progress));
+    Optional<Build> beside = deployments.toBuild();
+    return beside.isPresent()
+        ? build(beside.get(), Mode.AUTO, false, progress)
+        : deployments.toBuildAlone().flatMap(it -> buildInTurn(it, progress));
+  }
+
+  /** With no old job to publish meanwhile, a run would only do the same work a second time. */
+  private Optional<RunReport> buildInTurn(Build build, Progress progress) {
+    return Optional.of(
+            engine.inTurn(
+                () ->
+                    build(build, Mode.AUTO, false, progress).orElseGet(() -> RunReport.none(0, 0))))
+        .filter(it -> it.mode() != Mode.NONE);
   }
 
   /**
@@ -78,8 +91,7 @@ public final class DeploymentRunner {
     }
     return cutOver
         .filter(report -> report.inputVersion() >= accepted)
-        .orElseGet(
-            () -> engine.run(this::publisher, cutOver.isEmpty() ? mode : Mode.AUTO, progress));
+        .orElseGet(() -> engine.run(publisher(), cutOver.isEmpty() ? mode : Mode.AUTO, progress));
   }
 
   private Optional<RunReport> buildUnlessOthersDo(Mode mode, Progress progress) {
@@ -94,7 +106,7 @@ public final class DeploymentRunner {
 
   private Optional<RunReport> build(
       Build build, Mode mode, boolean takesPending, Progress progress) {
-    var request = new Cutover.Request(build.job(), mode, takesPending, () -> checkWanted(build));
+    var request = new Cutover.Request(build.job(), mode, takesPending, () -> claimCutover(build));
     RunReport report;
     try {
       report = whileWanted(build, () -> cutover.to(request, progress));
@@ -114,11 +126,7 @@ public final class DeploymentRunner {
       deployments.failed(build.number(), unexpected, true);
       throw e;
     }
-    try {
-      deployments.settle();
-    } catch (DeltaForgeException e) {
-      LOG.warn("The new job is live, which a later run will record. {}", e.getMessage());
-    }
+    deployments.settleAfterCommit();
     return Optional.of(report).filter(it -> it.mode() != Mode.NONE);
   }
 
@@ -144,8 +152,8 @@ public final class DeploymentRunner {
     }
   }
 
-  private void checkWanted(Build build) {
-    if (!deployments.wants(build)) {
+  private void claimCutover(Build build) {
+    if (!deployments.claimCutover(build)) {
       throw new DeltaForgeException(ErrorCode.CANCELLED, "The new job is no longer wanted.");
     }
   }
@@ -160,7 +168,7 @@ public final class DeploymentRunner {
   /** A failure of the old job says nothing about the new job, and the next run will report it. */
   private void runOldJob() {
     try {
-      RunReport report = engine.run(this::publisher, Mode.AUTO, Progress.IGNORED);
+      RunReport report = engine.run(publisher(), Mode.AUTO, Progress.IGNORED);
       LOG.warn(
           "The old job's version {} has all batches. The error below is of the new job alone.",
           report.version());
@@ -169,8 +177,8 @@ public final class DeploymentRunner {
     }
   }
 
-  private JobCode publisher() {
-    return deployments.publisher().orElseGet(() -> Jobs.current(store));
+  private JobSource publisher() {
+    return deployments.publisherOr(() -> Jobs.current(store));
   }
 
   private static DeltaForgeException asOfDeployment(DeltaForgeException failure) {
@@ -186,7 +194,7 @@ public final class DeploymentRunner {
   }
 
   /** Returns whether another attempt with the same code would fail in the same way. */
-  private static boolean endsTheDeployment(DeltaForgeException failure) {
+  static boolean endsTheDeployment(DeltaForgeException failure) {
     return failure.code().blame() == ErrorCode.Blame.JOB
         || failure.code() == ErrorCode.BAD_USAGE
         || failure.code() == ErrorCode.AUDIT_FAILED;

@@ -53,24 +53,26 @@ record DeploymentWriter(Store store, CandidateJob job) {
   }
 
   /** Commits the job and its schemas together, unless either has been changed meanwhile. */
-  private Optional<Deployment> tryToReplace(Deployment last) {
+  private Optional<Deployment> tryToReplace(Deployment recorded) {
+    Version head = CutoverFence.decide(store, recorded);
+    Deployment last = recorded.asOf(head);
     Optional<byte[]> seen = store.schemas();
     boolean mayHaveRecords = mayHaveRecords(seen);
-    Version head = store.head();
     Optional<byte[]> schemas =
         mayHaveRecords
             ? schemaChange(last, head, new SchemaRetirement(store, false)).applyTo(seen)
             : seen;
     Deployment next = after(Optional.of(last), mayHaveRecords, head);
-    return last.replaceWith(store, seen, next, schemas) ? Optional.of(next) : Optional.empty();
+    return recorded.replaceWith(store, seen, next, schemas) ? Optional.of(next) : Optional.empty();
   }
 
   /** Throws if {@code job} could not take the place of {@code last}. It writes nothing. */
   void checkCanReplace(Deployment last) {
     Optional<byte[]> seen = store.schemas();
     if (mayHaveRecords(seen)) {
+      Version head = store.head();
       var unused =
-          schemaChange(last, store.head(), new SchemaRetirement(store, true)).applyTo(seen);
+          schemaChange(last.asOf(head), head, new SchemaRetirement(store, true)).applyTo(seen);
     }
   }
 

@@ -1,6 +1,9 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import dev.deltaforge.engine.JobSource;
+import dev.deltaforge.engine.job.JobBinding;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.LoadedJobs;
 import dev.deltaforge.engine.schema.SchemaRetirement;
 import dev.deltaforge.engine.schema.Schemas;
@@ -9,13 +12,16 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.Deployment.Rollout;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,14 +47,35 @@ public record Deployments(Store store) {
 
   /** Returns the job that is to make the next version. It only reads the store. */
   public Optional<JobCode> publisher() {
-    return Deployment.of(store)
-        .map(
-            newest ->
-                phaseOf(newest) == Phase.LIVE
-                    ? Jobs.load(store, newest)
-                    : makerOfHead(newest)
-                        .map(Loaded::job)
-                        .orElseGet(() -> Jobs.load(store, accepting(newest))));
+    return Deployment.of(store).map(this::asOfHead).map(this::publisher);
+  }
+
+  private JobCode publisher(Deployment newest) {
+    return phaseOf(newest) == Phase.LIVE
+        ? Jobs.load(store, newest)
+        : makerOfHead(newest).map(Loaded::job).orElseGet(() -> Jobs.load(store, accepting(newest)));
+  }
+
+  /** Returns the {@link #publisher} for an engine, or {@code other} if there is no deployment. */
+  public JobSource publisherOr(Supplier<JobCode> other) {
+    return new JobSource() {
+      @Override
+      public JobCode get() {
+        return publisher().orElseGet(other);
+      }
+
+      @Override
+      public RunReport takeOver(JobCode job, Supplier<RunReport> commit) {
+        if (!claim(job, newest -> isOfOneDeployment(publisher(newest), job))) {
+          throw new DeltaForgeException(
+              ErrorCode.LOST_RACE,
+              "The job was replaced during its run. Nothing is lost: run again.");
+        }
+        RunReport report = commit.get();
+        settleAfterCommit();
+        return report;
+      }
+    };
   }
 
   /** Returns the job that a version names if the store remembers it, and else the publisher. */
@@ -71,7 +98,10 @@ public record Deployments(Store store) {
   public boolean seemsToBuild() {
     Optional<Deployment> newest = Deployment.peek(store);
     newest.ifPresent(this::unloadRetired);
-    return newest.filter(it -> phaseOf(it) == Phase.BUILDING || isLiveAfterAll(it)).isPresent();
+    return newest
+        .map(this::asOfHead)
+        .filter(it -> phaseOf(it) == Phase.BUILDING || isLiveAfterAll(it))
+        .isPresent();
   }
 
   /**
@@ -85,36 +115,73 @@ public record Deployments(Store store) {
         .map(this::buildOf);
   }
 
-  /** Returns whether the job is still wanted, as it also is if it was deployed once more. */
-  public boolean wants(Build build) {
+  /** As {@link #toBuild}, for a job that has no publisher beside it, and so makes the next run. */
+  Optional<Build> toBuildAlone() {
     return Deployment.of(store)
         .filter(newest -> phaseOf(newest) == Phase.BUILDING)
-        .filter(
-            newest ->
-                newest.rollout().number() == build.number()
-                    || tryLoad(newest).filter(it -> isSame(it.job(), build.job())).isPresent())
-        .isPresent();
+        .filter(newest -> makerOfHead(newest).isEmpty())
+        .map(this::buildOf);
   }
 
-  /** Records why a build failed. Unless it is {@code worthRetrying}, that ends its deployment. */
-  public void failed(long number, DeltaForgeException cause, boolean worthRetrying) {
+  /** Returns whether the job is still wanted, as it also is if it was deployed once more. */
+  public boolean wants(Build build) {
+    return Deployment.of(store).filter(newest -> wants(build, newest)).isPresent();
+  }
+
+  private boolean wants(Build build, Deployment newest) {
+    return phaseOf(newest) == Phase.BUILDING
+        && (newest.rollout().number() == build.number()
+            || tryLoad(newest).filter(it -> isSame(it.job(), build.job())).isPresent());
+  }
+
+  /** As {@link #wants}, but a yes holds for the next version. See {@link CutoverFence}. */
+  boolean claimCutover(Build build) {
+    return claim(build.job(), newest -> wants(build, newest));
+  }
+
+  private boolean claim(JobCode job, Predicate<Deployment> wanted) {
+    AtomicBoolean granted = new AtomicBoolean(true);
+    update(
+        newest -> {
+          granted.set(wanted.test(newest));
+          return granted.get()
+                  && phaseOf(newest) == Phase.BUILDING
+                  && newest.isDeploymentOf(job.identity())
+              ? newest.with(newest.rollout().of(job.identity()).claiming(store.head().number() + 1))
+              : newest;
+        });
+    return granted.get();
+  }
+
+  /**
+   * Records why a build failed. Unless it is {@code worthRetrying}, that ends its deployment.
+   * Returns false if the deployment had ended already, or has gone live.
+   */
+  public boolean failed(long number, DeltaForgeException cause, boolean worthRetrying) {
     Failure failure = Failure.of(cause);
+    AtomicBoolean recorded = new AtomicBoolean();
     update(
         newest -> {
           Rollout was = newest.rollout();
-          return was.number() == number && was.phase() == Phase.BUILDING
-              ? newest.with(
-                  was.failedWith(failure).in(worthRetrying ? Phase.BUILDING : Phase.FAILED))
-              : newest;
+          recorded.set(false);
+          if (was.number() != number || was.phase() != Phase.BUILDING) {
+            return newest;
+          } else if (!worthRetrying && CutoverFence.decide(store, newest).job().equals(was.job())) {
+            return newest.withLive(number, was.job());
+          }
+          recorded.set(true);
+          return newest.with(
+              was.failedWith(failure).in(worthRetrying ? Phase.BUILDING : Phase.FAILED));
         });
+    return recorded.get();
   }
 
-  /** Ends the deployment that is being built, and returns whether there was one. */
+  /** Ends the deployment that is being built, and returns whether there was one to end. */
   public boolean cancel() {
-    Optional<DeploymentReport> building = underWay().filter(it -> it.state() == Phase.BUILDING);
     var cause = new DeltaForgeException(ErrorCode.CANCELLED, "The deployment was cancelled.");
-    building.ifPresent(it -> failed(it.number(), cause, false));
-    return building.isPresent();
+    return underWay()
+        .filter(it -> it.state() == Phase.BUILDING && failed(it.number(), cause, false))
+        .isPresent();
   }
 
   /** Describes the deployments that the store remembers, newest first. It loads no job. */
@@ -141,7 +208,16 @@ public record Deployments(Store store) {
     update(newest -> phaseOf(newest) == Phase.LIVE ? newest : settled(newest));
   }
 
-  /** A deployment that has failed may have been cancelled just as it went live. */
+  /** As {@link #settle}, after a commit that must not seem to have failed. */
+  void settleAfterCommit() {
+    try {
+      settle();
+    } catch (DeltaForgeException e) {
+      LOG.warn("The version is published, and a later run will record its job. {}", e.getMessage());
+    }
+  }
+
+  /** An earlier release may have cancelled a deployment just as it went live. */
   void settleIfFailed() {
     if (Deployment.of(store).filter(newest -> phaseOf(newest) == Phase.FAILED).isPresent()) {
       settle();
@@ -181,8 +257,27 @@ public record Deployments(Store store) {
 
   /** Returns whether it was cancelled just as it was published, which is yet to be recorded. */
   private boolean isLiveAfterAll(Deployment newest) {
-    return phaseOf(newest) == Phase.FAILED
-        && store.version(store.peekHead()).job().equals(newest.rollout().job());
+    return phaseOf(newest) == Phase.FAILED && peekJobOfHead().equals(newest.rollout().job());
+  }
+
+  /** Only a version that contradicts the record is worth the cost of confirming it. */
+  private Deployment asOfHead(Deployment newest) {
+    return phaseOf(newest) != Phase.LIVE
+            || newest.rollout().earlier().isEmpty()
+            || newest.isDeploymentOf(peekJobOfHead())
+        ? newest
+        : newest.asOf(store.head());
+  }
+
+  private String peekJobOfHead() {
+    try {
+      return store.version(store.peekHead()).job();
+    } catch (DeltaForgeException e) {
+      if (e.code() != ErrorCode.EXPIRED) {
+        throw e;
+      }
+      return store.head().job();
+    }
   }
 
   private Build buildOf(Deployment newest) {
@@ -190,7 +285,7 @@ public record Deployments(Store store) {
     try {
       return new Build(number, Jobs.load(store, newest));
     } catch (DeltaForgeException e) {
-      failed(number, e, e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE);
+      failed(number, e, !DeploymentRunner.endsTheDeployment(e));
       throw e;
     }
   }
@@ -208,7 +303,7 @@ public record Deployments(Store store) {
               String job = maker.job().identity();
               // The live job's own code, deployed again, needs no build.
               Deployment live = identity.equals(Optional.of(job)) ? named : maker.deployment();
-              return withLive(named, live.rollout().number(), job);
+              return named.withLive(live.rollout().number(), job);
             })
         .orElse(named);
   }
@@ -218,7 +313,7 @@ public record Deployments(Store store) {
    * version.
    */
   private Optional<Loaded> makerOfHead(Deployment newest) {
-    String job = store.version(store.peekHead()).job();
+    String job = peekJobOfHead();
     Stream<Deployment> later =
         newest.andEarlier().stream()
             .takeWhile(it -> phaseOf(it) != Phase.LIVE)
@@ -247,14 +342,16 @@ public record Deployments(Store store) {
     do {
       newest = Deployment.of(store);
       newest.ifPresent(this::unloadRetired);
-    } while (newest.isPresent() && !commit(newest.get(), change.apply(newest.get())));
+    } while (newest.isPresent() && !commit(newest.get(), change.apply(asOfHead(newest.get()))));
   }
 
   /** When a deployment ends, the same commit retires its unused schema versions. */
   private boolean commit(Deployment before, Deployment after) {
     Optional<byte[]> seen = store.knownSchemas();
     Optional<byte[]> schemas =
-        phaseOf(before) != Phase.LIVE && Schemas.anyChanged(seen) ? schemasFor(after, seen) : seen;
+        (phaseOf(before) != Phase.LIVE || phaseOf(after) != Phase.LIVE) && Schemas.anyChanged(seen)
+            ? schemasFor(after, seen)
+            : seen;
     boolean isSame = after.equals(before) && Arrays.equals(seen.orElse(null), schemas.orElse(null));
     if (!isSame && !before.replaceWith(store, seen, after, schemas)) {
       return false;
@@ -279,7 +376,7 @@ public record Deployments(Store store) {
     Rollout rollout = newest.rollout();
     boolean cutOver = rollout.phase() != Phase.LIVE && head.job().equals(rollout.job());
     List<Deployment> all =
-        (cutOver ? withLive(newest, rollout.number(), head.job()) : newest).andEarlier();
+        (cutOver ? newest.withLive(rollout.number(), head.job()) : newest.asOf(head)).andEarlier();
     return IntStream.range(0, all.size())
         .mapToObj(
             i ->
@@ -300,22 +397,18 @@ public record Deployments(Store store) {
         rollout.failure());
   }
 
-  private static Deployment withLive(Deployment newest, long number, String job) {
-    List<Deployment> all = new ArrayList<>(newest.andEarlier());
-    all.replaceAll(
-        it ->
-            it.rollout().number() == number
-                ? it.with(it.rollout().of(job).in(Phase.LIVE))
-                : phaseOf(it) == Phase.LIVE ? it.with(it.rollout().in(Phase.RETIRED)) : it);
-    return newest.with(all.get(0).rollout().following(List.copyOf(all.subList(1, all.size()))));
-  }
-
   private static Optional<Deployment> live(Deployment newest) {
     return newest.andEarlier().stream().filter(it -> phaseOf(it) == Phase.LIVE).findFirst();
   }
 
   private static Phase phaseOf(Deployment deployment) {
     return deployment.rollout().phase();
+  }
+
+  /** The plan does not count, since a job may declare another each time that it is loaded. */
+  private static boolean isOfOneDeployment(JobCode one, JobCode other) {
+    return JobIdentity.codeOf(one.identity()).equals(JobIdentity.codeOf(other.identity()))
+        && JobBinding.of(one).equals(JobBinding.of(other));
   }
 
   private static boolean isSame(JobCode one, JobCode other) {

@@ -125,7 +125,13 @@ final class WordStore implements AutoCloseable {
   }
 
   RunReport publish(Mode mode) {
-    return engine.run(() -> deployments.publisher().orElseThrow(), mode, Progress.IGNORED);
+    return engine.run(deployments.publisherOr(() -> Jobs.current(store)), mode, Progress.IGNORED);
+  }
+
+  /** Publishes as a server would, and does {@code meanwhile} once the run has begun. */
+  RunReport publishAfter(Runnable meanwhile) {
+    return Lifecycle.engine(store, new Interrupted(runner, meanwhile))
+        .run(deployments.publisherOr(() -> Jobs.current(store)), Mode.AUTO, Progress.IGNORED);
   }
 
   /** Publishes with an engine that has no phases. */

@@ -72,7 +72,19 @@ final class DeploymentPoller implements AutoCloseable {
       if (closed.getCount() > 0) {
         LOG.warn("The new job could not be built: " + e, ofTheJob(e));
       }
-      pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_BACK_OFF));
+      pause =
+          mayStillWait()
+              ? Collections.min(List.of(pause.multipliedBy(2), LONGEST_BACK_OFF))
+              : PERIOD;
+      return true;
+    }
+  }
+
+  /** The fix for a job that has failed for good must not wait. */
+  private boolean mayStillWait() {
+    try {
+      return work.seemsToBuild();
+    } catch (RuntimeException | Error e) {
       return true;
     }
   }

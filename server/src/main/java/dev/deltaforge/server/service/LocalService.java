@@ -141,13 +141,13 @@ public class LocalService implements Service {
   @Override
   public RunReport run(Mode mode, Progress progress) {
     return cancellations.during(
-        "run", () -> connected().engine().run(this::publisher, mode, progress));
+        "run", () -> connected().engine().run(deployments.publisherOr(job), mode, progress));
   }
 
   /** Makes a full run if the latest version still names a file that a reader found damaged. */
   public RunReport repair(String file, Progress progress) {
     return cancellations.during(
-        "run", () -> connected().engine().repair(this::publisher, file, progress));
+        "run", () -> connected().engine().repair(deployments.publisherOr(job), file, progress));
   }
 
   /** Builds a newly deployed job beside the runs, and reports the version that it published. */

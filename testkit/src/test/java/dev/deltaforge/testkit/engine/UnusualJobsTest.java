@@ -13,6 +13,7 @@ import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.engine.JobSource;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.protocol.Mode;
@@ -26,7 +27,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -168,7 +168,7 @@ class UnusualJobsTest {
     try (JobDriver driver = JobDriver.of(copy)) {
       driver.submit("items", range(0, 3));
       var deployed = new AtomicReference<>(JobCode.of("old", copy));
-      Supplier<JobCode> overtaken =
+      JobSource overtaken =
           () -> {
             driver.run();
             return deployed.getAndSet(driver.job());

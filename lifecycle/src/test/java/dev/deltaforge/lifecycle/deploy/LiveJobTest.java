@@ -1,0 +1,251 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.faults.Disk;
+import dev.deltaforge.store.faults.FaultyStorage;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The job that is called live is the one that made the newest version, whatever races. */
+class LiveJobTest {
+  @TempDir static Path folder;
+  private static Path first;
+  private static Path second;
+
+  private final Disk disk = new Disk(0);
+
+  @BeforeAll
+  static void buildJars() throws IOException {
+    first = WordStore.jar(folder, "first");
+    second = WordStore.jar(folder, "second");
+  }
+
+  @Test
+  void aFirstRunStartsAgainWithAJobThatIsDeployedDuringIt() {
+    try (WordStore one = create();
+        WordStore other = open(disk)) {
+      one.submit("notes", "fox");
+
+      one.publishAfter(() -> other.deploy(second));
+
+      assertThat(one.store.head().number()).isOne();
+      assertThat(one.words()).contains("second-fox");
+      assertThat(one.states()).containsExactly("live", "retired");
+    }
+  }
+
+  @Test
+  void aJobThatIsDeployedAsTheFirstVersionIsCommittedIsBuilt() {
+    try (WordStore one = create()) {
+      one.submit("notes", "fox");
+      JobCode replaced = Jobs.current(one.store);
+      one.deploy(second);
+      one.publishWithoutPhases(replaced);
+
+      assertThat(one.states()).containsExactly("building", "live");
+      assertThat(one.deployments.peekUnderWay(one.store.head())).isPresent();
+      assertThat(one.deployments.seemsToBuild()).isTrue();
+      assertThat(one.build()).isPresent();
+
+      assertThat(one.words()).contains("second-fox");
+      assertThat(one.states()).containsExactly("live", "retired");
+    }
+  }
+
+  @Test
+  void aServerBuildsANewJobAlsoIfTheOldOneCannotGoOn() {
+    try (WordStore one = create()) {
+      one.submit("notes", "fox");
+      JobCode old = Jobs.current(one.store);
+      String onOlderJava = old.identity().replaceFirst(" java\\d+", " java11");
+      one.publishWithoutPhases(new JobCode(onOlderJava, old.graph(), old.className(), old.jars()));
+      one.deploy(second);
+
+      assertThat(one.build()).isPresent();
+
+      assertThat(one.words()).contains("second-fox");
+      assertThat(one.states()).containsExactly("live", "retired");
+    }
+  }
+
+  @Test
+  void aCancelEitherStopsTheCutoverOrSaysThatItCameTooLate() {
+    AtomicBoolean cancelled = new AtomicBoolean();
+    Set<Boolean> outcomes = new HashSet<>();
+    atEachStepOfABuild(
+        other -> cancelled.set(other.deployments.cancel()),
+        after -> {
+          outcomes.add(cancelled.get());
+          assertThat(after.words()).contains(cancelled.get() ? "first-fox" : "second-fox");
+          assertThat(after.states()).startsWith(cancelled.get() ? "failed" : "live");
+        });
+    assertThat(outcomes).hasSize(2);
+  }
+
+  @Test
+  void aJobThatHasBeenSupersededMakesNoVersion() {
+    AtomicReference<String> madeHead = new AtomicReference<>();
+    atEachStepOfABuild(
+        other -> {
+          other.deploy(first);
+          madeHead.set(other.store.head().job());
+        },
+        after -> assertThat(after.store.head().job()).isEqualTo(madeHead.get()));
+  }
+
+  @Test
+  void aBackupHasTheCutoverOrElseTheJobStillToBuild() {
+    startWithADeployment();
+    Set<List<String>> seen = new HashSet<>();
+    int early = 20;
+    for (int step = early + 1; ; step++) {
+      Disk fork = disk.fork(step);
+      Disk spare = new Disk(step);
+      FaultyStorage copier = fork.connect();
+      try (WordStore server = open(fork);
+          Store source = Store.open(copier)) {
+        // The store moves on, so the backup pins it, and no longer starts again at any change.
+        copier.faults().pauseAt(early, () -> server.submit("notes", "fox"));
+        copier.faults().pauseAt(step, () -> server.build());
+        source.copyTo(spare.connect());
+        if (copier.faults().struck() < 2) {
+          break;
+        }
+      }
+      try (WordStore copy = open(spare)) {
+        boolean isNew = copy.words().contains("second-fox");
+        assertThat(copy.states()).startsWith(isNew ? "live" : "building");
+        seen.add(copy.states());
+      }
+    }
+    assertThat(seen).contains(List.of("live", "retired"));
+  }
+
+  @Test
+  void aJarThatCannotBeReadForAWhileDoesNotEndItsDeployment(@TempDir Path root) throws IOException {
+    try (WordStore one = new WordStore(Store.create(new LocalStorage(root), 1))) {
+      one.deploy(first);
+      one.tick();
+      one.deploy(second);
+      one.editDeployment(record -> record.put("deployedAtMillis", 0)); // So it is loaded anew.
+      Path stored = root.resolve(Deployment.of(one.store).orElseThrow().jars().get(0));
+      Path aside = Files.move(stored, root.resolve("aside"));
+
+      assertThatThrownBy(one::build).isInstanceOf(DeltaForgeException.class);
+      Files.move(aside, stored);
+
+      assertThat(one.build()).isPresent();
+    }
+  }
+
+  @Test
+  void twoBuildsOfTheJobAreRefusedButLibrariesMayOverlap() throws IOException {
+    Path old = build("old.jar", "1", "a");
+    Path library = library("1");
+
+    assertRefused(old, build("class.jar", "2", "a"), "Labels.class");
+    assertRefused(old, build("resource.jar", "1", "b"), "stop-words.txt");
+    var unused =
+        new Deployer(
+            "Mine", List.of(old, build("same.jar", "1", "a"), library, library("2")), Map.of());
+  }
+
+  private static void assertRefused(Path one, Path other, String entry) {
+    assertThatThrownBy(() -> new Deployer("Mine", List.of(one, other), Map.of()))
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_USAGE))
+        .hasMessageContaining("old.jar and " + other.getFileName())
+        .hasMessageContaining(entry);
+  }
+
+  private static Path build(String name, String label, String stopWord) throws IOException {
+    String job =
+        """
+        public class Mine implements Job {
+          public record Note(String id) {}
+          public void define(Pipeline job) {
+            job.output("notes", job.input(Input.of("notes", Note.class, "id")), "id");
+          }
+        }""";
+    String labels = "class Labels { int label = " + label + "; }";
+    return JobJars.of(
+        folder,
+        name,
+        Map.of("Mine.java", job, "Labels.java", labels, "stop-words.txt", stopWord),
+        List.of());
+  }
+
+  private static Path library(String version) throws IOException {
+    String source = "package org.other; class Lib { int version = " + version + "; }";
+    return JobJars.of(folder, "lib" + version + ".jar", Map.of("Lib.java", source), List.of());
+  }
+
+  /**
+   * Pauses a server's build before each of its calls to the storage, for another process to act.
+   */
+  private void atEachStepOfABuild(Consumer<WordStore> act, Consumer<WordStore> check) {
+    startWithADeployment();
+    for (int step = 0; ; step++) {
+      Disk fork = disk.fork(step);
+      FaultyStorage storage = fork.connect();
+      AtomicBoolean acted = new AtomicBoolean();
+      try (WordStore server = new WordStore(Store.open(storage));
+          WordStore other = open(fork)) {
+        // Both share one cache of jobs, so the pause must not fall in the loading of one.
+        assertThat(other.deployments.toBuild()).isPresent();
+        storage
+            .faults()
+            .pauseAt(
+                step,
+                () -> {
+                  act.accept(other);
+                  acted.set(true);
+                });
+        server.build();
+        if (storage.faults().struck() == 0) {
+          return;
+        } else if (acted.get()) {
+          check.accept(other);
+          other.checkKeptVersions();
+        }
+      }
+    }
+  }
+
+  private void startWithADeployment() {
+    try (WordStore one = create()) {
+      one.submit("notes", "fox");
+      one.publish(Mode.AUTO);
+      one.deploy(second);
+    }
+  }
+
+  private WordStore create() {
+    WordStore one = new WordStore(Store.create(disk.connect(), 1));
+    one.deploy(first);
+    return one;
+  }
+
+  private static WordStore open(Disk disk) {
+    return new WordStore(Store.open(disk.connect()));
+  }
+}
