@@ -87,10 +87,10 @@ On three workers of two cores, a record among 60,000 that sent `SIGKILL` to its 
 ## An error that strikes another thread
 
 At `20ca41e3`, `PoisonRecordIT.aServerNamesEachSuchRecordAndGetsItsOnlyThreadBack` timed out once in `.ci/run`, waiting for a status. We first suspected a full pipe for the server's log, but it held 15 KB.
-We then repeated the test to catch it. It passed 96 times with 12 copies at once. With 30 at once it failed twice in about 350 runs: once with that timeout, and once because the status named no record, which we have not explained.
+We then repeated the test to catch it. It passed 96 times with 12 copies at once. With 30 at once it failed twice in about 350 runs: once with that timeout, and once because the status named no record.
 
 The hung server's log showed that the hoarding record's `OutOfMemoryError` had also struck the watchdog's thread, the one that polls for cancellations, and Jetty ("Unable to produce").
 A thread dump had only one selector running. So connections that are dealt to another one wait for ever, while the client's health checks can succeed, and the client keeps waiting too.
 
-This is not fixed, and we have not tried whether earlier commits have it. To restart each such thread is a list without end. Our next idea is that a server which sees the error outside a task
-should end once it has recorded the failure, as those that the launcher starts already do on any such error (`-XX:+ExitOnOutOfMemoryError`).
+To restart each such thread is a list without end, and a server that exits needs somebody to start it again. So the error is now kept from the other threads:
+[the bug's page](bugs/a-record-that-fills-the-heap-leaves-a-server-half-dead.md) says how, and explains the second failure.

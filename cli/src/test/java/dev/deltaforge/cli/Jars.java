@@ -65,6 +65,11 @@ final class Jars {
     compile("Poison", jar, UnaryOperator.identity());
   }
 
+  /** Compiles the job {@code com.example.Hoard}, whose records fill the heap. */
+  static void hoard(Path jar) throws IOException {
+    compile("Hoard", jar, UnaryOperator.identity());
+  }
+
   /** Compiles {@code com.example.Judged}. The model is its costly map's label. */
   static void judged(Path jar, String edition, String model) throws IOException {
     compile("Judged", jar, text -> text.replace("@EDITION@", edition).replace("@MODEL@", model));

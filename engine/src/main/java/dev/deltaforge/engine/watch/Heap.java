@@ -1,9 +1,12 @@
 package dev.deltaforge.engine.watch;
 
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** How full this process's heap is. */
 public final class Heap {
@@ -13,6 +16,9 @@ public final class Heap {
     "native thread", "Metaspace", "class space", "buffer memory"
   };
   private static final int DEEPEST_CAUSE = 16;
+  private static final Set<String> FULL_COLLECTORS =
+      Set.of("G1 Old Generation", "PS MarkSweep", "MarkSweepCompact");
+  private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int RESERVE_BYTES = 4 << 20;
 
   /** This is released when the heap runs out, to leave room for reporting that. */
@@ -22,8 +28,18 @@ public final class Heap {
 
   /** Collects the garbage, and returns whether at least 40% of the heap is then free. */
   public static boolean hasRoom() {
-    System.gc();
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory() < MAX_BYTES * 0.6;
+    long deadline = System.nanoTime() + LONGEST_WAIT_NANOS;
+    long before = fullCollections();
+    // The JVM skips the collection while any thread's native code holds an array, as it does to
+    // inflate a class or compress a batch. Garbage would then be taken for a leak.
+    do {
+      System.gc();
+      long used = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+      if (used - Headroom.bytes() < MAX_BYTES * 0.6) {
+        return true;
+      }
+    } while (fullCollections() < before + 2 && System.nanoTime() - deadline < 0);
+    return false;
   }
 
   /**
@@ -60,7 +76,16 @@ public final class Heap {
     MemoryUsage collected = old == null ? null : old.getCollectionUsage();
     return collected == null || collected.getMax() <= 0
         ? 0
-        : (double) Math.min(old.getUsage().getUsed(), collected.getUsed()) / collected.getMax();
+        : (double) (Math.min(old.getUsage().getUsed(), collected.getUsed()) - Headroom.bytes())
+            / collected.getMax();
+  }
+
+  private static long fullCollections() {
+    long count = 0;
+    for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
+      count += FULL_COLLECTORS.contains(collector.getName()) ? collector.getCollectionCount() : 0;
+    }
+    return count;
   }
 
   /** Threads, classes and direct buffers run out through no fault of the record that meets that. */

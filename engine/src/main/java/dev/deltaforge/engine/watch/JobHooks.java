@@ -30,6 +30,11 @@ public final class JobHooks {
     throw new ExitError("Runtime.halt", status);
   }
 
+  /** Is called wherever the job's code allocates, and in each turn of a loop that may. */
+  public static void allocates() {
+    Headroom.check();
+  }
+
   /**
    * Throws again what the job's code has caught, if that was meant to stop it. It may keep a lack
    * of memory, but the task is then run again in isolation.

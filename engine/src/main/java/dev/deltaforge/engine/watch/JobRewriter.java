@@ -1,8 +1,7 @@
 package dev.deltaforge.engine.watch;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,13 +11,15 @@ import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
 /**
- * Rewrites a job's classes as they are loaded, in two ways. {@code System.exit}, {@code
- * Runtime.exit} and {@code Runtime.halt} throw instead of ending the process. And {@code catch
- * (Throwable)} no longer swallows that error, or the one by which a task is stopped.
+ * Rewrites a job's classes as they are loaded, in three ways. {@code System.exit}, {@code
+ * Runtime.exit} and {@code Runtime.halt} throw instead of ending the process. {@code catch
+ * (Throwable)} no longer swallows that error, or the one by which a task is stopped. And code that
+ * allocates leaves the {@link Headroom} to other threads.
  *
  * <p>This guards against careless code. It is no sandbox: reflection gets past it.
  */
@@ -41,37 +42,108 @@ public final class JobRewriter {
 
   private JobRewriter() {}
 
-  /** Returns the class file to define. Most have nothing to rewrite, and are not even parsed. */
+  /** Returns the class file to define. */
   public static byte[] rewrite(byte[] classFile) {
-    String text = new String(classFile, ISO_8859_1);
-    // A constant is preceded by its length.
-    boolean mayExit = text.contains("\0\4exit") || text.contains("\0\4halt");
-    return mayExit || CATCH_ALLS.stream().anyMatch(text::contains)
-        ? Rewriter.apply(classFile)
-        : classFile;
-  }
-
-  private static final class Rewriter extends ClassVisitor {
-    private Rewriter(ClassWriter writer) {
-      super(Opcodes.ASM9, writer);
-    }
-
-    static byte[] apply(byte[] classFile) {
+    Set<String> tooLarge = new HashSet<>();
+    while (true) {
       try {
         ClassReader reader = new ClassReader(classFile);
         ClassWriter writer = new ClassWriter(reader, 0);
-        reader.accept(new Rewriter(writer), 0);
+        reader.accept(new Rewriter(writer, tooLarge), 0);
         return writer.toByteArray();
+      } catch (MethodTooLargeException e) {
+        if (!tooLarge.add(e.getMethodName() + e.getDescriptor())) {
+          return classFile;
+        }
       } catch (IllegalArgumentException | IndexOutOfBoundsException damagedOrTooLarge) {
         // If it is damaged, the JVM will say so better.
         return classFile;
       }
     }
+  }
+
+  private static final class Rewriter extends ClassVisitor {
+    /** The methods that have no room for a check at each allocation. */
+    private final Set<String> tooLarge;
+
+    Rewriter(ClassWriter writer, Set<String> tooLarge) {
+      super(Opcodes.ASM9, writer);
+      this.tooLarge = tooLarge;
+    }
 
     @Override
     public MethodVisitor visitMethod(
         int access, String name, String descriptor, String signature, String[] exceptions) {
-      return new MethodRewriter(super.visitMethod(access, name, descriptor, signature, exceptions));
+      MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
+      return new MethodRewriter(
+          tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next));
+    }
+  }
+
+  /**
+   * Adds a check after each allocation. The JDK allocates for a job too, so a loop with a call in
+   * it is checked in each turn. A loop of plain arithmetic stays as it is.
+   */
+  private static final class AllocationChecks extends MethodVisitor {
+    private final Map<Label, Integer> callsBefore = new HashMap<>();
+    private int calls;
+
+    AllocationChecks(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitLabel(Label label) {
+      callsBefore.put(label, calls);
+      super.visitLabel(label);
+    }
+
+    @Override
+    public void visitJumpInsn(int opcode, Label target) {
+      if (callsBefore.getOrDefault(target, calls) < calls) {
+        check();
+      }
+      super.visitJumpInsn(opcode, target);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      calls++;
+      super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+    }
+
+    @Override
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle bootstrap, Object... arguments) {
+      super.visitInvokeDynamicInsn(name, descriptor, bootstrap, arguments);
+      check();
+    }
+
+    @Override
+    public void visitTypeInsn(int opcode, String type) {
+      super.visitTypeInsn(opcode, type);
+      if (opcode == Opcodes.NEW || opcode == Opcodes.ANEWARRAY) {
+        check();
+      }
+    }
+
+    @Override
+    public void visitIntInsn(int opcode, int operand) {
+      super.visitIntInsn(opcode, operand);
+      if (opcode == Opcodes.NEWARRAY) {
+        check();
+      }
+    }
+
+    @Override
+    public void visitMultiANewArrayInsn(String descriptor, int dimensions) {
+      super.visitMultiANewArrayInsn(descriptor, dimensions);
+      check();
+    }
+
+    private void check() {
+      super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOKS, "allocates", "()V", false);
     }
   }
 

@@ -199,7 +199,9 @@ final class Watchdog implements Runnable {
       // The limit comes before the heap is quite full, when other threads would fail as well.
       boolean full = thrashing.isCertain() || Heap.liveShare() > heapLimit;
       sawRoom |= !full;
-      return full && sawRoom && allocatedBytes() - allocatedBefore > Heap.MAX_BYTES / 4;
+      // A fast record has filled the heap by its first sample. Thrashing ends the task either way.
+      boolean isNews = sawRoom || thrashing.isCertain();
+      return full && isNews && allocatedBytes() - allocatedBefore > Heap.MAX_BYTES / 4;
     }
   }
 }
