@@ -28,7 +28,7 @@ For a refused connection the JDK's `HttpClient` puts the address in no exception
 
 ## Decisions
 
-**The guard of a rollback counts records, and does not compare keys.** The guard of a snapshot samples keys. With that rule, undoing a mistaken snapshot would itself
+**The guard of a rollback counts records, and does not compare keys.** ([This was reversed.](bugs/a-rollback-replaces-every-record-unconfirmed.md)) The guard of a snapshot samples keys. With that rule, undoing a mistaken snapshot would itself
 need `--confirm`, since it deletes every key that the mistake brought. Counts also need no segment to be read. The price is that a rollback to an input of
 the same size with other keys passes, and that can be rolled back in turn. The check runs where an unconfirmed rollback takes its place in the log, so
 it sees the input that the rollback will replace, and a repeated id is still a duplicate. The load of the fault tests needed no change: its snapshots keep nine in ten of its 800 pages,

@@ -99,7 +99,7 @@ class RestorableTest {
       assertThat(i).isLessThan(50);
       book.publish(book.batch("only", "text" + i));
     }
-    json("rollback", book.store, "--to", 1);
+    json("rollback", book.store, "--to", 1, "--confirm");
 
     verdictOnDamageTo(first);
   }

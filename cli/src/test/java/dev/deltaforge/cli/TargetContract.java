@@ -392,7 +392,8 @@ abstract class TargetContract {
     assertThat(json("run", target).get("changed_records").asInt()).isZero();
     json("submit", target, wrong, "--snapshot", "--confirm", "--id", "again");
     json("run", target);
-    assertThat(json("rollback", target, "--to", 2).at("/undone/batches/0/id").asText())
+    run("rollback", target, "--to", 2).failed(2, "would delete the only record", "--confirm");
+    assertThat(json("rollback", target, "--to", 2, "--confirm").at("/undone/batches/0/id").asText())
         .isEqualTo("again");
     assertThat(run("explain", target).out()).contains("back to version 2");
     assertThat(json("clean", target, "--keep", 1).get("oldest_kept").asInt()).isEqualTo(2);
@@ -427,6 +428,22 @@ abstract class TargetContract {
         .isTrue();
     json("rollback", target, "--to", 0, "--confirm");
     assertThat(json("run", target).get("records").asInt()).isZero();
+  }
+
+  @Test
+  void aRollbackToAsManyOtherRecordsNeedsConfirmation() throws IOException {
+    publish(book.batch("a", "fox", "b", "hen", "c", "owl"));
+    Path others =
+        book.file(
+            """
+        {"id": "a", "text": "fox"}
+        {"id": "y", "text": "cat"}
+        {"id": "z", "text": "bee"}""");
+    json("submit", target, others, "--snapshot", "--confirm");
+    json("run", target);
+
+    run("rollback", target, "--to", 1).failed(2, "2 of the 3 records", "--confirm");
+    json("rollback", target, "--to", 1, "--confirm");
   }
 
   @Test

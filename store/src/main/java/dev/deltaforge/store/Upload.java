@@ -9,6 +9,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ public final class Upload implements AutoCloseable {
   private final String folder;
   private String offeredId;
   private boolean hasTaken;
+  private Precondition precondition = Precondition.NONE;
 
   Upload(Storage storage, BatchLog batches, long number) {
     this.storage = storage;
@@ -82,6 +84,12 @@ public final class Upload implements AutoCloseable {
         (holder, held) -> new TakenList(batchId, folder, held).saveIn(storage, holder));
   }
 
+  /** Checks the condition now, and has {@link #accept} see to it at the batch's place as well. */
+  public synchronized void require(Precondition condition) {
+    condition.check();
+    precondition = condition;
+  }
+
   /**
    * Puts the batch in the log, unless it is there. Its files must be finished, and be those of this
    * upload, or of {@linkplain #keep kept} uploads that no other batch has adopted.
@@ -94,7 +102,7 @@ public final class Upload implements AutoCloseable {
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);
-    Receipt receipt = batches.accept(folder, batch);
+    Receipt receipt = batches.accept(folder, batch, precondition);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);
     if (!receipt.content().equals(batch.content()) || !receipt.input().equals(batch.input())) {

@@ -89,7 +89,7 @@ record BatchIngestion(
       lines.gaps().checkNoneUnchanged();
       if (submission.kind() != Kind.CONFIRMED_SNAPSHOT) {
         lines.gaps().checkNoneFailed();
-        new SnapshotGuard(store, input).check(lines.parts());
+        upload.require(new SnapshotGuard(store, input, lines.parts()));
       }
     }
     if (!SchemaRetirement.claim(store, input.name(), version, upload.number())) {

@@ -3,14 +3,22 @@ package dev.deltaforge.formats.ingest;
 import static dev.deltaforge.errors.ErrorCode.BAD_USAGE;
 import static dev.deltaforge.formats.ingest.Site.page;
 import static dev.deltaforge.formats.ingest.Site.pages;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.zset.Partitions;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +37,67 @@ class SnapshotTest extends SiteTest {
     assertRefused(() -> snapshot("few"), BAD_USAGE, share, "--confirm");
     snapshot("most");
     site.submit(Submission.fresh().withKind(Kind.CONFIRMED_SNAPSHOT), "few");
+  }
+
+  @Test
+  void firstPartitionsOfALargeInputAreNoSnapshotOfIt() throws IOException {
+    site.file("all", pages(0, 80_000, ""));
+    site.submit("all");
+    site.publish();
+    StringBuilder first = new StringBuilder();
+    StringBuilder last = new StringBuilder();
+    for (int n = 0; n < 80_000; n++) {
+      RowWriter row = new RowWriter();
+      row.writeFixed(0, Partitions.PREFIX);
+      row.writeString(Integer.toString(n));
+      byte[] key = row.toArray();
+      Partitions.route(key, key.length, 3);
+      (Partitions.of(key) == 0 ? first : last).append(page(n, ""));
+    }
+    site.file("first", first.toString());
+    site.file("first-thrice", first.toString().repeat(3));
+    site.file("last", last.toString());
+
+    assertRefused(() -> snapshot("first"), BAD_USAGE, "at least 53,", "of the 80,000 records");
+    assertRefused(() -> snapshot("first-thrice"), BAD_USAGE, "about 6", "--confirm");
+    snapshot("last");
+  }
+
+  @Test
+  void guardReadsEveryFileOfASnapshot() throws IOException {
+    site.file("all", pages(0, 19_000, ""));
+    site.submit("all");
+    for (int n = 0; n < 1000; n++) {
+      site.file("dump/" + n + "/pages", pages(6 * n, 6 * n + 5, ""));
+      site.file("dump/" + n + "/retries", page(6 * n + 5, ""));
+    }
+
+    assertRefused(() -> snapshot("dump"), BAD_USAGE, "13,000 of the 19,000 records");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 100})
+  void snapshotIsJudgedAtItsPlaceInTheLog(int arriving) throws IOException {
+    site.file("ten", pages(0, 10, ""));
+    site.file("others", pages(10, 10 + arriving, ""));
+    site.submit("ten");
+    Submission dump = Submission.fresh().withKind(Kind.SNAPSHOT);
+    InputStream lines = new ByteArrayInputStream(pages(0, 8, "").getBytes(UTF_8));
+    var staged = site.ingest.stage("pages", "dump", StreamCompression.UNSTATED, lines);
+
+    try (BatchIngestion ingestion =
+        BatchIngestion.begin(site.store, site.job, Optional.empty(), Optional.empty(), dump)) {
+      Batch checked = ingestion.batch(List.of(staged));
+      site.submit("others");
+
+      if (arriving == 4) {
+        assertThat(ingestion.upload().accept(checked).inputVersion()).isEqualTo(3);
+      } else {
+        assertRefused(
+            () -> ingestion.upload().accept(checked), BAD_USAGE, "102 of the 110 records");
+      }
+    }
+    assertThat(site.publish()).hasSize(arriving == 4 ? 8 : 110);
   }
 
   @Test

@@ -1,13 +1,16 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.PendingRollback;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -38,5 +41,12 @@ public final class UndeclaredInputs {
       choice = new ModeChoice(choice.mode(), "batches are pending for another job's input", true);
     }
     return rest.apply(start.with(start.run().with(job)).with(choice));
+  }
+
+  /** Returns the key of an input that any deployed job has declared, without loading that job. */
+  public static Optional<Shape> recordedKey(Store store, String input) {
+    return Deployment.of(store)
+        .map(deployment -> deployment.inputs().get(input))
+        .map(format -> Schemas.in(store).layoutOf(input, format).keyShape());
   }
 }

@@ -1,46 +1,86 @@
 package dev.deltaforge.lifecycle.rollback;
 
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.DeletionGuard;
+import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
+import dev.deltaforge.formats.ingest.DeletionGuard.Loss;
+import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.zset.Segment;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
-/**
- * Refuses a rollback that would shrink an input to less than half, as a mistyped version would.
- *
- * <p>It compares the numbers of records, and not their keys as the guard of a snapshot does. So it
- * reads no segment, and lets a rollback undo a snapshot that replaced the input with a smaller one.
- */
+/** Refuses a rollback that would delete most records of an input, as a mistyped version would. */
 public final class RollbackGuard {
   private RollbackGuard() {}
 
-  public static void check(Store store, long toVersion) {
+  /** Asks for the job only if the store has no record of its inputs. */
+  public static void check(Store store, long toVersion, Supplier<JobCode> job) {
     State then = store.state(toVersion);
-    State now = store.atHead(head -> store.state(head.number()));
-    for (String input : SetNames.inputsIn(now)) {
-      long before = recordsOf(input, now);
-      long after = recordsOf(input, then);
-      if (2 * after < before) {
-        throw new DeltaForgeException(
-            ErrorCode.BAD_USAGE,
-            String.format(
-                Locale.ROOT,
-                """
-                A rollback to version %d would remove more than half of '%s': its records would go \
-                from %,d to %,d. Nothing was accepted. If that is what you want, repeat it with \
-                --confirm.""",
-                toVersion,
-                input,
-                before,
-                after));
-      }
+    try {
+      store
+          .atHead(head -> refusal(store, job, store.state(head.number()), then))
+          .ifPresent(
+              loss -> {
+                throw new DeltaForgeException(
+                    ErrorCode.BAD_USAGE,
+                    """
+                    A rollback to version %d would delete %s. Nothing was accepted. If that is \
+                    what you want, repeat it with --confirm."""
+                        .formatted(toVersion, loss));
+              });
+    } catch (DamagedFileException e) {
+      store.kept().require(toVersion);
+      throw e;
     }
   }
 
-  private static long recordsOf(String input, State state) {
-    return state.digest(SetNames.records(input)).rows()
-        + state.digest(SetNames.quarantined(input)).rows();
+  private static Optional<String> refusal(
+      Store store, Supplier<JobCode> job, State now, State then) {
+    for (String input : SetNames.inputsIn(now)) {
+      Shape key =
+          UndeclaredInputs.recordedKey(store, input)
+              .orElseGet(() -> job.get().input(Optional.of(input)).keyShape());
+      DeletionGuard guard = new DeletionGuard(store, input, key);
+      if (2 * unsharedRows(input, now, then) <= guard.recordsIn(now)) {
+        continue;
+      }
+      Loss loss = guard.measure(new Contents(now, List.of()), new Contents(then, List.of()));
+      if (loss.isOverHalf()) {
+        return Optional.of(
+            String.format(
+                Locale.ROOT,
+                "%s of '%s', whose size would go from %,d to %,d",
+                loss.description(),
+                input,
+                guard.recordsIn(now),
+                guard.recordsIn(then)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** A key that only one of the states has lies in a segment that only one of them has. */
+  private static long unsharedRows(String input, State one, State other) {
+    Set<Segment> unshared = new HashSet<>();
+    for (String set : List.of(SetNames.records(input), SetNames.quarantined(input))) {
+      unshared.addAll(one.segments(set));
+      for (Segment segment : other.segments(set)) {
+        if (!unshared.remove(segment)) {
+          unshared.add(segment);
+        }
+      }
+    }
+    return unshared.stream().mapToLong(Segment::entries).sum();
   }
 }

@@ -220,7 +220,8 @@ public class LocalService implements Service {
 
   @Override
   public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
-    return store.rollBack(id, toVersion, confirmed, () -> RollbackGuard.check(store, toVersion));
+    return store.rollBack(
+        id, toVersion, confirmed, () -> RollbackGuard.check(store, toVersion, job));
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.GroupCommitter.BatchProposal;
+import dev.deltaforge.store.metadata.GroupCommitter.Place;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentReader;
@@ -28,6 +29,8 @@ import java.util.function.Supplier;
 
 /** The accepted batches, in their one order. Input version n is batches 1 to n. Thread-safe. */
 public final class BatchLog implements AutoCloseable {
+  private static final int MOST_CHECKS = 20;
+
   private final Storage storage;
   private final CommitLog log;
   private final BatchTail tail;
@@ -73,12 +76,28 @@ public final class BatchLog implements AutoCloseable {
    * Gives the batch its place, unless its id has one, and returns that id's receipt. If this
    * throws, the batch may have been accepted, or may yet be.
    */
-  public Receipt accept(String upload, Batch batch) {
+  public Receipt accept(String upload, Batch batch, Precondition precondition) {
     Set<String> adopted = uploadsOf(batch);
     adopted.remove(upload);
-    return committer
-        .offer(new BatchProposal(batch, upload, adopted, Long.MAX_VALUE))
-        .orElseThrow(() -> BatchProposal.refusal(batch));
+    for (int checks = 0; checks < MOST_CHECKS; checks++) {
+      CheckedPlace place = new CheckedPlace(precondition);
+      Optional<Receipt> receipt = committer.offer(new BatchProposal(batch, upload, adopted, place));
+      if (receipt.isPresent() || !place.wasRefused) {
+        return receipt.orElseThrow(() -> BatchProposal.refusal(batch));
+      }
+      try {
+        precondition.check();
+      } catch (DeltaForgeException refused) {
+        // Another try at this id may have got in meanwhile.
+        return receipt(batch.id()).orElseThrow(() -> refused);
+      }
+    }
+    throw new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        """
+        Cannot accept batch '%s': other batches kept changing its input while it was checked. \
+        Send it again, with --confirm if it needs no check."""
+            .formatted(batch.id()));
   }
 
   /**
@@ -86,7 +105,8 @@ public final class BatchLog implements AutoCloseable {
    * lastPlace}. If this returns nothing, the batch was refused and may be offered again.
    */
   public Optional<Receipt> acceptBy(long lastPlace, String upload, Batch batch) {
-    return committer.offer(new BatchProposal(batch, upload, Set.of(), lastPlace));
+    Place place = (logged, sameEntry) -> logged + sameEntry.size() < lastPlace;
+    return committer.offer(new BatchProposal(batch, upload, Set.of(), place));
   }
 
   /** Returns the confirmed receipt of an id. */
@@ -164,6 +184,27 @@ public final class BatchLog implements AutoCloseable {
   private List<Batch> batchesIn(long slot, int from, int to) {
     return log.read(slot, file -> BatchEntry.decodeBody(file.body()).subList(from, to))
         .orElse(List.of());
+  }
+
+  /** Asks a precondition, and remembers whether that is what kept the batch out. */
+  private static final class CheckedPlace implements Place {
+    private final Precondition precondition;
+    private volatile boolean wasRefused;
+
+    CheckedPlace(Precondition precondition) {
+      this.precondition = precondition;
+    }
+
+    @Override
+    public boolean mayFollow(long logged, List<Batch> sameEntry) {
+      try {
+        wasRefused = !precondition.holdsAfter(logged, sameEntry);
+      } catch (DeltaForgeException e) {
+        // This must not fail the other batches of the commit. The next check reports what lasts.
+        wasRefused = true;
+      }
+      return !wasRefused;
+    }
   }
 
   /**

@@ -98,7 +98,7 @@ final class GroupCommitter {
         continue;
       }
       long number = before.accepted() + added.size() + 1;
-      if (number > proposal.lastPlace()) {
+      if (!proposal.place().mayFollow(before.accepted(), batches)) {
         continue;
       }
       Receipt receipt =
@@ -153,14 +153,20 @@ final class GroupCommitter {
     return won;
   }
 
+  /** Says where in the log a batch may go. */
+  interface Place {
+    /** Returns whether it may come after the first {@code logged} batches and then these. */
+    boolean mayFollow(long logged, List<Batch> sameEntry);
+  }
+
   /**
    * A batch that waits for its place in the log.
    *
    * @param upload its own folder
    * @param adopted other uploads whose files it names, which no batch may have named before
-   * @param lastPlace the highest number that it may get
+   * @param place where in the log it may go
    */
-  record BatchProposal(Batch batch, String upload, Set<String> adopted, long lastPlace) {
+  record BatchProposal(Batch batch, String upload, Set<String> adopted, Place place) {
 
     /** Says that clean-up may take files of a batch, which was therefore not accepted. */
     static DeltaForgeException refusal(Batch batch) {

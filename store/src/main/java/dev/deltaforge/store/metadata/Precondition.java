@@ -1,0 +1,31 @@
+package dev.deltaforge.store.metadata;
+
+import dev.deltaforge.store.model.Batch;
+import java.util.List;
+
+/**
+ * What must be true at a batch's place in the log. It is checked at leisure before the batch is
+ * offered, and the commit asks only whether the batches that have come since could change that.
+ */
+public interface Precondition {
+  /** Holds at any place. */
+  Precondition NONE =
+      new Precondition() {
+        @Override
+        public void check() {}
+
+        @Override
+        public boolean holdsAfter(long logged, List<Batch> sameEntry) {
+          return true;
+        }
+      };
+
+  /** Judges the batch as if it came next, and throws if it must be refused. */
+  void check();
+
+  /**
+   * Returns whether the last {@link #check} is sure to hold after the first {@code logged} batches
+   * and then these. Other batches wait meanwhile, so it must be quick.
+   */
+  boolean holdsAfter(long logged, List<Batch> sameEntry);
+}
