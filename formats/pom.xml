@@ -20,6 +20,12 @@
       <artifactId>jwarc</artifactId>
       <version>0.37.0</version>
     </dependency>
+    <!-- Guesses the encoding of a page that names none. -->
+    <dependency>
+      <groupId>com.github.albfernandez</groupId>
+      <artifactId>juniversalchardet</artifactId>
+      <version>2.5.2</version>
+    </dependency>
     <!-- Many of the pages that crawlers get are compressed with Brotli. -->
     <dependency>
       <groupId>org.brotli</groupId>

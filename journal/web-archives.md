@@ -28,7 +28,7 @@ We had Chromium 156 decode every valid sequence of one or two bytes above ASCII 
 | encoding | sequences | Java's set of that name gets wrong | we use | which gets wrong |
 | --- | --- | --- | --- | --- |
 | GBK | 23,941 | 102 | `GB18030` | 2, no letters |
-| Big5 | 18,594 | 5,149 | `x-MS950-HKSCS` | 127, of which 89 are letters |
+| Big5 | 18,594 | 5,149 | `x-MS950-HKSCS` | 127, of which 89 are letters; [since corrected](bugs/warc-page-is-decoded-unlike-a-browser.md) |
 | EUC-JP | 7,399 | 464 | `x-eucJP-Open` | 9, no letters |
 | Shift_JIS | 9,668 | 2,733 | `windows-31j` | 1, a control character |
 | EUC-KR | 17,048 | 8,822 | `x-windows-949` | none |

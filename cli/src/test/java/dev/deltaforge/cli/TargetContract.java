@@ -128,9 +128,11 @@ abstract class TargetContract {
     Path other = Files.writeString(folder.resolve("2.warc"), revisit.formatted("http://b.com/"));
 
     run("submit", target, same, other, "--snapshot", "--confirm").failed(2, "found unchanged");
-    assertThat(json("submit", target, same, other).toString())
+    run("submit", target, same, other).failed(2, "another URL", "--confirm");
+    assertThat(json("submit", target, same, other, "--confirm").toString())
         .endsWith("\"skipped\":2,\"other_url_revisits\":1}");
-    assertThat(Cli.onTerminal("submit", target, other).out()).contains("1 revisit record that");
+    assertThat(Cli.onTerminal("submit", target, other, "--confirm").out())
+        .contains("1 revisit record that");
   }
 
   @Test

@@ -5,7 +5,6 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
 import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -32,8 +31,8 @@ final class Uploads {
 
   static Request request(String method, NewBatch batch, String below) {
     return new Request(method, "/v1/inputs/%s/batches/%s" + below, batch.input(), batch.id())
-        .with("snapshot", batch.kind() == Kind.CHANGES ? null : true)
-        .with("confirm", batch.kind() == Kind.CONFIRMED_SNAPSHOT ? true : null);
+        .with("snapshot", batch.kind().isSnapshot() ? true : null)
+        .with("confirm", batch.kind().isConfirmed() ? true : null);
   }
 
   Submitted submit(NewBatch batch, List<Path> files) {

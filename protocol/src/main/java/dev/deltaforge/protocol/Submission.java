@@ -16,7 +16,7 @@ public record Submission(String id, Optional<String> input, Kind kind) {
 
   /** What becomes of the records that a batch does not mention. */
   public enum Kind {
-    /** They stay. */
+    /** They stay. The batch is refused if a web archive in it has a revisit of another URL. */
     CHANGES,
     /**
      * They are deleted, but the batch is refused if they are most of the input, or if a web archive
@@ -24,7 +24,22 @@ public record Submission(String id, Optional<String> input, Kind kind) {
      */
     SNAPSHOT,
     /** They are deleted, however many they are. */
-    CONFIRMED_SNAPSHOT
+    CONFIRMED_SNAPSHOT,
+    /** They stay, and revisits of another URL are skipped. */
+    CONFIRMED_CHANGES;
+
+    public boolean isSnapshot() {
+      return this == SNAPSHOT || this == CONFIRMED_SNAPSHOT;
+    }
+
+    public boolean isConfirmed() {
+      return this == CONFIRMED_SNAPSHOT || this == CONFIRMED_CHANGES;
+    }
+
+    /** Returns this kind with the sender's word that the batch is meant as it is. */
+    public Kind confirmed() {
+      return isSnapshot() ? CONFIRMED_SNAPSHOT : CONFIRMED_CHANGES;
+    }
   }
 
   public Submission {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.mozilla.universalchardet.UniversalDetector;
 
 /**
  * Decodes a page as browsers do (the HTML Standard, "Determining the character encoding"): by its
@@ -19,6 +20,9 @@ final class Charsets {
 
   /** Java is slow to find that it does not know a name. */
   private static final int MOST_LOOSE_LABELS = 8;
+
+  private static final int FEWEST_DETECTED_PAIRS = 32;
+  private static final int MOST_DETECTED_BYTES = 1 << 20;
 
   private static final Pattern IN_XML_DECLARATION =
       Pattern.compile("<\\?xml[^>]*?encoding\\s*=\\s*[\"']([^\"'>]*)[\"']");
@@ -50,8 +54,8 @@ final class Charsets {
   }
 
   /**
-   * Browsers guess from the statistics of languages. We take UTF-8 if most of the page is that,
-   * then a declaration that is not quite by the standard, and then the standard's usual default.
+   * Takes UTF-8 if most of the page is that, then a declaration that is not quite by the standard,
+   * then what the statistics of languages say, and then the standard's usual default.
    */
   private static byte[] guess(byte[] page, String declarations) {
     if (Utf8.isValid(page)) {
@@ -67,9 +71,31 @@ final class Charsets {
         .limit(MOST_LOOSE_LABELS)
         .flatMap(found -> ofLooseLabel(found.group(1)).stream())
         .findFirst()
+        .or(() -> detect(page))
         .orElse(WebEncoding.WINDOWS_1252)
         .whenNamedInPage()
         .toUtf8(page, 0);
+  }
+
+  /**
+   * Other scripts than Latin have their bytes beyond ASCII in runs. The detector is asked only
+   * then, since it takes a few accented letters for any language.
+   */
+  private static Optional<WebEncoding> detect(byte[] page) {
+    int length = Math.min(page.length, MOST_DETECTED_BYTES);
+    int beyondAscii = 0;
+    int pairs = 0;
+    for (int i = 1; i < length; i++) {
+      beyondAscii += page[i] < 0 ? 1 : 0;
+      pairs += page[i] < 0 && page[i - 1] < 0 ? 1 : 0;
+    }
+    if (pairs < FEWEST_DETECTED_PAIRS || 3 * pairs < beyondAscii) {
+      return Optional.empty();
+    }
+    UniversalDetector detector = new UniversalDetector();
+    detector.handleData(page, 0, length);
+    detector.dataEnd();
+    return Optional.ofNullable(detector.getDetectedCharset()).flatMap(Charsets::ofLooseLabel);
   }
 
   /** Servers that are written in Java send its names, such as {@code MS949}. */

@@ -52,7 +52,7 @@ final class ContentEncoding {
   private byte[] decode(byte[] body, String coding) throws IOException {
     InputStream compressed = new ByteArrayInputStream(body);
     return switch (coding) {
-      // The WARC library has joined the chunks already.
+      // The chunks are joined already.
       case "", "identity", "none", "binary", "7bit", "8bit", "chunked" -> body;
       case "gzip", "x-gzip" -> read(new GZIPInputStream(compressed));
       case "br" -> read(new BrotliInputStream(compressed));
@@ -87,7 +87,7 @@ final class ContentEncoding {
   }
 
   /** Reads one layer, and closes it. */
-  byte[] read(InputStream in) throws IOException {
+  private byte[] read(InputStream in) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     byte[] buffer = new byte[8192];
     int count;

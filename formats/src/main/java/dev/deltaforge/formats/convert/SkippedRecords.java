@@ -68,6 +68,17 @@ public record SkippedRecords(Count unchanged, Count failed, long otherUrlRevisit
         delete them.""");
   }
 
+  /** Refuses changes that say what a page has become, but do not hold it. */
+  public void checkNoOtherUrlRevisits() {
+    refuseIfAny(
+        new Count(otherUrlRevisits, ""),
+        """
+        This batch would leave pages missing or out of date, because a revisit record that refers \
+        to another URL does not hold its page. It has %,d such. None of it was accepted.
+        Let the crawler deduplicate only within a URL, or submit it again with --confirm to skip \
+        those records.""");
+  }
+
   private static void refuseIfAny(Count count, String message) {
     if (count.records > 0) {
       throw new DeltaForgeException(

@@ -2,22 +2,16 @@ package dev.deltaforge.formats.convert;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.stream.FieldChunker;
-import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.ReadableByteChannel;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.netpreserve.jwarc.HttpParser;
-import org.netpreserve.jwarc.HttpResponse;
-import org.netpreserve.jwarc.LengthedBody;
 import org.netpreserve.jwarc.MessageHeaders;
 import org.netpreserve.jwarc.WarcRecord;
 
@@ -59,20 +53,19 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
   private static final WarcCapture NO_PAGE = new WarcCapture(Kind.NO_PAGE, "");
   private static final WarcCapture REVISIT = new WarcCapture(Kind.UNCHANGED, "a revisit record");
 
-  /** The header of a record's final response, and where in the record it starts and ends. */
-  private record Head(int start, int end, int status, MessageHeaders headers) {
+  /** The header of a record's final response, and where in the record it ends. */
+  private record Head(int end, int status, MessageHeaders headers) {
     /** Passes over interim responses, such as 100 Continue and 103 Early Hints. */
     static Head of(byte[] block) throws IOException {
       ByteBuffer rest = ByteBuffer.wrap(block, 0, Math.min(block.length, LARGEST_HEADER));
       while (true) {
-        int start = rest.position();
         HttpParser parser = new HttpParser();
         parser.lenientResponse();
         parser.parse(rest);
         if (!parser.isFinished()) {
           throw new IOException("its HTTP header is cut short, garbled or too large");
         } else if (parser.status() / 100 != 1 || parser.status() == 101) {
-          return new Head(start, rest.position(), parser.status(), parser.headers());
+          return new Head(rest.position(), parser.status(), parser.headers());
         }
       }
     }
@@ -207,47 +200,13 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
   private static byte[] bodyOf(byte[] block, Head head, boolean isCapped, Runnable outgrow)
       throws IOException {
     ContentEncoding reader = new ContentEncoding(LARGEST_PAGE, isCapped, outgrow);
-    byte[] body =
-        isRestOf(block, head)
-            ? Arrays.copyOfRange(block, head.end(), block.length)
-            : reader.read(framedBodyOf(block, head, isCapped));
+    byte[] body = new HttpBody(block, head.end(), head.headers(), isCapped).read();
+    if (body.length > LARGEST_PAGE) {
+      throw new IOException("it is too large");
+    }
     List<String> codings = new ArrayList<>(head.headers().all("Content-Encoding"));
     codings.addAll(head.headers().all("Transfer-Encoding"));
     return reader.decode(body, codings);
-  }
-
-  /** Returns whether the body is plainly all that follows the header, as it nearly always is. */
-  private static boolean isRestOf(byte[] block, Head head) {
-    int size = block.length - head.end();
-    List<String> stated = head.headers().all("Content-Length");
-    return size > 0
-        && size <= LARGEST_PAGE
-        && head.headers().all("Transfer-Encoding").isEmpty()
-        && (stated.isEmpty() || stated.equals(List.of(Integer.toString(size))));
-  }
-
-  private static InputStream framedBodyOf(byte[] block, Head head, boolean isCapped)
-      throws IOException {
-    ReadableByteChannel response = channelOf(block, head.start());
-    // Given the record's length, the parser also reads a body that ends with its connection.
-    // Without, it trusts Content-Length, and so notices a page that was cut short.
-    if (isCapped || !statesAllOfBody(head, block.length - head.end())) {
-      response = LengthedBody.create(response, ByteBuffer.allocate(0), block.length - head.start());
-    }
-    return HttpResponse.parse(response).body().stream();
-  }
-
-  /**
-   * A crawler that stores a body decompressed may leave the length that it was sent with. A few
-   * bytes more are only the line ends that some writers count as part of the record.
-   */
-  private static boolean statesAllOfBody(Head head, int bodyBytes) {
-    String stated = head.headers().first("Content-Length").orElse("");
-    return stated.matches("[0-9]{1,18}") && Long.parseLong(stated) + 4 >= bodyBytes;
-  }
-
-  private static ReadableByteChannel channelOf(byte[] bytes, int start) {
-    return Channels.newChannel(new ByteArrayInputStream(bytes, start, bytes.length - start));
   }
 
   /** The limit is on the page as UTF-8, which can be three times the size that it was sent in. */

@@ -99,6 +99,9 @@ public final class WarcPages implements FieldChunker.Records {
     if (capture.kind() != WarcCapture.Kind.NO_PAGE
         && (urls.size() > 1 || key.size() > LONGEST_URL)) {
       capture = WarcCapture.failed("its URL is too long, or it has several");
+    } else if (capture.kind() != WarcCapture.Kind.NO_PAGE && url.indexOf('\uFFFD') >= 0) {
+      // The library has replaced the bytes, so several URLs would have this one key.
+      capture = WarcCapture.failed("its URL is not UTF-8");
     }
     switch (capture.kind()) {
       case PAGE -> {

@@ -32,6 +32,7 @@ record WebEncoding(String name) {
   static final WebEncoding WINDOWS_1252 = new WebEncoding("windows-1252");
 
   private static final Map<String, WebEncoding> BY_LABEL = readLabels();
+  private static final Map<Integer, String> BIG5_CORRECTIONS = readBig5Corrections();
 
   /** What the bytes from 0xA0 stand for, in two encodings that Java lacks. */
   private static final String ISO_8859_10 =
@@ -72,10 +73,30 @@ record WebEncoding(String name) {
       case "iso-8859-14" -> map(in, b -> b < 0xA0 ? b : ISO_8859_14.charAt(b - 0xA0));
       // The web's KOI8-U has two Belarusian letters where Java's has parts of frames.
       case "koi8-u" -> asJava(in).replace('╝', 'ў').replace('╬', 'Ў');
-      case "GB18030", "x-MS950-HKSCS", "x-eucJP-Open", "windows-31j", "x-windows-949" ->
-          keepingAscii(in);
+      case "x-MS950-HKSCS" -> asBig5(in);
+      case "GB18030", "x-eucJP-Open", "windows-31j", "x-windows-949" ->
+          keepingAscii(in, Charset.forName(name).newDecoder());
       default -> asJava(in);
     };
+  }
+
+  /** Leaves to Java all that lies between the pairs of bytes that it would get wrong. */
+  private String asBig5(ByteBuffer in) {
+    CharsetDecoder decoder = Charset.forName(name).newDecoder();
+    StringBuilder text = new StringBuilder();
+    int end = in.limit();
+    for (int at = in.position(); at + 1 < end; at++) {
+      int lead = in.get(at) & 0xFF;
+      if (lead > 0x80 && lead < 0xFF) {
+        String right = BIG5_CORRECTIONS.get(in.getShort(at) & 0xFFFF);
+        if (right != null) {
+          text.append(keepingAscii(in.limit(at), decoder.reset())).append(right);
+          in.limit(end).position(at + 2);
+        }
+        at++;
+      }
+    }
+    return text.append(keepingAscii(in, decoder.reset())).toString();
   }
 
   private String asJava(ByteBuffer in) {
@@ -86,8 +107,7 @@ record WebEncoding(String name) {
    * Sites often cut a text in the middle of a character. Java may then take the next byte for the
    * rest of it, but browsers keep that byte if it is ASCII, such as the quote that ends a value.
    */
-  private String keepingAscii(ByteBuffer in) {
-    CharsetDecoder decoder = Charset.forName(name).newDecoder();
+  private static String keepingAscii(ByteBuffer in, CharsetDecoder decoder) {
     CharBuffer out = CharBuffer.allocate(in.remaining());
     for (CoderResult result; (result = decoder.decode(in, out, true)).isError(); ) {
       int end = in.position() + result.length();
@@ -107,13 +127,25 @@ record WebEncoding(String name) {
     return text.toString();
   }
 
-  private static Map<String, WebEncoding> readLabels() {
+  private static Properties read(String resource) {
     Properties table = new Properties();
-    try (InputStream in = WebEncoding.class.getResourceAsStream("encoding-labels.properties")) {
+    try (InputStream in = WebEncoding.class.getResourceAsStream(resource)) {
       table.load(in);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return table;
+  }
+
+  private static Map<Integer, String> readBig5Corrections() {
+    Map<Integer, String> byPair = new HashMap<>();
+    read("big5-corrections.properties")
+        .forEach((pair, text) -> byPair.put(Integer.valueOf((String) pair, 16), (String) text));
+    return byPair;
+  }
+
+  private static Map<String, WebEncoding> readLabels() {
+    Properties table = read("encoding-labels.properties");
     Map<String, WebEncoding> byLabel = new HashMap<>();
     for (String name : table.stringPropertyNames()) {
       for (String label : table.getProperty(name).split(" ", -1)) {

@@ -92,6 +92,11 @@ record BatchIngestion(
         upload.require(new SnapshotGuard(store, input, lines.parts()));
       }
     }
+    if (submission.kind() == Kind.CHANGES
+        && lines.gaps().otherUrlRevisits() > 0
+        && store.acceptedAs(submission.id()).isEmpty()) {
+      lines.gaps().checkNoOtherUrlRevisits();
+    }
     if (!SchemaRetirement.claim(store, input.name(), version, upload.number())) {
       throw retired(version);
     }
@@ -206,6 +211,6 @@ record BatchIngestion(
   }
 
   private boolean isSnapshot() {
-    return submission.kind() != Kind.CHANGES;
+    return submission.kind().isSnapshot();
   }
 }

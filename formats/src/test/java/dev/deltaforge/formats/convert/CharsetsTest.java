@@ -157,6 +157,33 @@ class CharsetsTest {
     assertThat(decode(page.getBytes(UTF_8), header)).isEqualTo(page);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          windows-1251 | Это обычная русская страница о погоде в Москве.
+          koi8-r       | Это обычная русская страница о погоде в Москве.
+          GBK          | 这是一个关于北京天气的普通中文网页，没有说明它的编码。
+          Shift_JIS    | これは東京の天気についての普通の日本語のページです。
+          EUC-KR       | 이것은 서울의 날씨에 대한 평범한 한국어 페이지입니다.
+          windows-1252 | As informações e as previsões não são más, e a população está à espera.
+          """)
+  void anUndeclaredPageInAnotherScriptIsRecognised(String actual, String sentence) {
+    String page = "<p>" + sentence.repeat(20);
+
+    assertThat(decode(page.getBytes(Charset.forName(actual)), "text/html")).isEqualTo(page);
+  }
+
+  @Test
+  void big5HasTheLettersThatJavaLacks() {
+    // In the middle, the second byte of one pair and the ASCII after it look like such a letter.
+    byte[] page = HexFormat.of().parseHex("8862a4a4a4886288a5a4");
+
+    assertThat(decode(page, "text/html; charset=big5"))
+        .isEqualTo("\u00CA\u0304中\uFFFDb\u00EA\u030C\uFFFD");
+  }
+
   @Test
   void aPageMayEndAnywhereAndAnUnfinishedMetaDoesNotCount() {
     byte[] page =

@@ -72,6 +72,10 @@ class WarcDigestTest {
           .toList();
 
   private static final int VALID_PIECES = 16;
+
+  /** Earlier releases cut a page whose length was 1 to 4 bytes too small. */
+  private static final List<Integer> WRONG_BY = List.of(-8, -7, -6, -5, 0, 1, 2, 3);
+
   private static final List<String> LABELS =
       List.of("utf-8", "UTF8", "latin1", "shift_jis", "gbk", "utf-16le", "koi8-u", "MS949", "?");
 
@@ -84,24 +88,24 @@ class WarcDigestTest {
     threads.close();
   }
 
-  /** The checksums were recorded from the reader that turned each page into a line of JSON. */
+  /** The checksums are from c24ba823, which agreed with the reader that went through JSON. */
   static Stream<Arguments> inputs() {
     return Stream.of(
-        arguments(PAGES, "53eef78a"),
+        arguments(PAGES, "e593fe44"),
         arguments(
-            PAGES.checkingKeys(key -> refuseIf(key.toString().length() % 3 == 0)), "a6ac4d40"),
+            PAGES.checkingKeys(key -> refuseIf(key.toString().length() % 3 == 0)), "b993c5f0"),
         arguments(
-            PAGES.checkingRecords(page -> refuseIf(page.html().hashCode() % 3 == 0)), "6739da95"),
-        arguments(PAGES.deletedWhen("html"), "2b6c9959"),
-        arguments(PAGES.deletedWhen("url"), "1905c366"),
-        arguments(Input.of("in", Loose.class, "url"), "ca5c8b19"),
-        arguments(Input.of("in", Backwards.class, "url"), "db9689db"),
-        arguments(Input.of("in", OnlyKey.class, "url"), "725dc3e2"),
-        arguments(Input.of("in", ByText.class, "html"), "6b0f9fe4"),
-        arguments(Input.of("in", Numeric.class, "url"), "cd066593"),
-        arguments(Input.of("in", Listed.class, "url"), "45da73b7"),
-        arguments(Input.of("in", Chosen.class, "url"), "fcb76dfe"),
-        arguments(Input.of("in", Other.class, "url"), "b5ffef98"));
+            PAGES.checkingRecords(page -> refuseIf(page.html().hashCode() % 3 == 0)), "f89fdb58"),
+        arguments(PAGES.deletedWhen("html"), "83b0a8ea"),
+        arguments(PAGES.deletedWhen("url"), "ea9d9f97"),
+        arguments(Input.of("in", Loose.class, "url"), "82bb4af3"),
+        arguments(Input.of("in", Backwards.class, "url"), "abe0adec"),
+        arguments(Input.of("in", OnlyKey.class, "url"), "552f7285"),
+        arguments(Input.of("in", ByText.class, "html"), "c6e147fe"),
+        arguments(Input.of("in", Numeric.class, "url"), "b23cff89"),
+        arguments(Input.of("in", Listed.class, "url"), "649f3c98"),
+        arguments(Input.of("in", Chosen.class, "url"), "51766ade"),
+        arguments(Input.of("in", Other.class, "url"), "87ed448f"));
   }
 
   @ParameterizedTest
@@ -204,16 +208,19 @@ class WarcDigestTest {
                 length,
                 length + length,
                 length.replace(": ", ": 0"),
-                "Content-Length: %d\r\n".formatted(body.length() + random.nextInt(12) - 8),
+                "Content-Length: %d\r\n".formatted(body.length() + pick(random, WRONG_BY)),
                 "Content-Encoding: identity\r\n",
                 "transfer-encoding: chunked\r\n"));
     if (framing.contains("chunked") && random.nextInt(4) > 0) {
       body = "%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body);
+    } else if (framing.contains("chunked") && body.matches("(?s)a+\r?\n.*")) {
+      // Earlier releases took a chunk's header for text if it ended in a bare line feed.
+      body = "<" + body;
     }
     return record(
         random.nextInt(10) == 0 ? pick(random, List.of("request", "revisit")) : "response",
         "http://a.test/"
-            + pick(random, PIECES).replaceAll("[\r\n]", "")
+            + pick(random, PIECES.subList(0, VALID_PIECES)).replaceAll("[\r\n]|\357\277\275", "")
             + random.nextInt(1000)
             + (random.nextInt(10) == 0 ? "\r\nWARC-Truncated: length" : ""),
         "%sHTTP/1.1 %s X\r\nContent-Type: text/html%s\r\n%s\r\n%s"

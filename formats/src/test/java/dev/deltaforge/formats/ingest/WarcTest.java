@@ -142,6 +142,11 @@ class WarcTest extends SiteTest {
         named("a rate limit", status(url("a"), 429)),
         named("a range", status(url("a"), 206)),
         named("bad chunks", response(url("a"), "Transfer-Encoding: chunked\r\n", "9\r\nab")),
+        named("a chunk too long", response(url("a"), CHUNKED, "1\r\nab\r\n0\r\n\r\n")),
+        named("a garbled chunk", response(url("a"), CHUNKED, "1\r\na\r\nx\r\nb\r\n0\r\n\r\n")),
+        named("cut after a line feed", response(url("a"), CHUNKED, "9\nab")),
+        named("cut with two lengths", response(url("a"), "Content-Length: 9, 9\r\n", "cut")),
+        named("a URL in Latin-1", response(url("b\344r"), "", "text")),
         named("refused by the job", response(url("a b"), "", "text")),
         named("a control character in the URL", response(url("a\1 b"), "", "text")),
         named("a huge URL", response(url("a".repeat(1 << 20)), "", "text")),
@@ -271,6 +276,26 @@ class WarcTest extends SiteTest {
     assertThat(site.publish()).containsOnlyKeys(url("1"));
   }
 
+  static Stream<Named<String>> sloppyFraming() {
+    return Stream.of(
+        named("line feeds", response(url("a"), CHUNKED, "2\nte\n2\nxt\n0\n\n")),
+        named("a trailer", response(url("a"), CHUNKED, "4\r\ntext\r\n0\r\nX: \351\r\n\r\n")),
+        named("an extension", response(url("a"), CHUNKED, "4 ; a = b\r\ntext\r\n0\r\n\r\n")),
+        named("joined by the crawler", response(url("a"), CHUNKED, "text")),
+        named("a length just too small", response(url("a"), "Content-Length: 2\r\n", "text")),
+        named("line ends", response(url("a"), "Content-Length: 4\r\n", "text\r\n")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("sloppyFraming")
+  void framingNeverReachesThePage(String response) throws IOException {
+    site.file("crawl.warc", response.getBytes(ISO_8859_1));
+
+    site.submit("crawl.warc");
+
+    assertThat(site.publish()).isEqualTo(Map.of(url("a"), "text"));
+  }
+
   @Test
   void revisitsOfAnotherUrlAreCountedAndOneOfA404Deletes() throws IOException {
     site.file("before", page(url("gone"), "") + page(url("copy"), "old"));
@@ -282,8 +307,11 @@ class WarcTest extends SiteTest {
             + record("revisit", url("copy") + refersTo + url("same"), HTML + "\r\n")
             + record("revisit", url("gone") + refersTo + url("x"), "HTTP/1.1 404 No\r\n\r\n"));
 
-    Submitted submitted = site.submit("crawl.warc");
+    Submission changes = Submission.fresh();
+    assertRefused(() -> site.submit(changes, "crawl.warc"), BAD_INPUT, "another URL", "--confirm");
+    Submitted submitted = site.submit(changes.withKind(changes.kind().confirmed()), "crawl.warc");
 
+    assertThat(site.submit(changes, "crawl.warc").duplicate()).isTrue();
     assertThat(submitted.skipped()).isEqualTo(2);
     assertThat(submitted.otherUrlRevisits()).isOne();
     assertThat(site.publish()).isEqualTo(Map.of(url("copy"), "old"));

@@ -128,14 +128,11 @@ public final class BatchRoutes {
 
   static Submission submission(Context request) {
     var given = new RequestParameters(request);
-    if (given.flag("confirm") && !given.flag("snapshot")) {
-      throw new BadRequestResponse("'confirm' goes with 'snapshot=true'. Nothing was accepted.");
-    }
-    Kind snapshot = given.flag("confirm") ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
+    Kind kind = given.flag("snapshot") ? Kind.SNAPSHOT : Kind.CHANGES;
     return new Submission(
         request.pathParam("id"),
         Optional.of(request.pathParam("input")),
-        given.flag("snapshot") ? snapshot : Kind.CHANGES);
+        given.flag("confirm") ? kind.confirmed() : kind);
   }
 
   private static Optional<String> batchId(Context request) {

@@ -40,12 +40,12 @@ public final class SubmitCommand extends WorkCommand {
   @Option(
       names = "--confirm",
       description =
-          "Accept a snapshot that deletes most of the input, or pages whose fetch failed.")
+          "Accept a snapshot that deletes most of the input, or pages whose fetch failed; "
+              + "or changes with revisit records of another URL.")
   boolean confirmed;
 
   @Override
   protected int call(Service service) {
-    require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
@@ -74,10 +74,7 @@ public final class SubmitCommand extends WorkCommand {
     Submission submission = Submission.fresh();
     submission = id == null ? submission : submission.withId(id);
     submission = input == null ? submission : submission.withInput(input);
-    if (!snapshot) {
-      return submission;
-    }
-    return submission.withKind(
-        confirmed ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT);
+    Submission.Kind kind = snapshot ? Submission.Kind.SNAPSHOT : Submission.Kind.CHANGES;
+    return submission.withKind(confirmed ? kind.confirmed() : kind);
   }
 }

@@ -1,0 +1,124 @@
+package dev.deltaforge.formats.convert;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.netpreserve.jwarc.MessageHeaders;
+
+/**
+ * Finds the body of an HTTP response that lies in memory. The WARC library can do that too, but
+ * from the first chunk that it cannot read on, it passes the framing through as text.
+ *
+ * @param start where the header ends in {@code block}
+ * @param mayBeCut whether a body that breaks off gives what came before that
+ */
+@SuppressWarnings("ArrayRecordComponent") // Bodies are never compared.
+record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCut) {
+  /** As in Chromium. */
+  private static final int LONGEST_CHUNK_HEADER = 16 << 10;
+
+  private static final Pattern CHUNK_HEADER =
+      Pattern.compile("(?s)0*(\\p{XDigit}{1,15})[ \\t]*+(;.*|\\r)?");
+
+  /** Some writers count up to so many line ends as part of the record. */
+  private static final int MOST_LINE_ENDS = 4;
+
+  /** Returns the body without its framing, and throws if it is garbled or cut short. */
+  byte[] read() throws IOException {
+    boolean isChunked =
+        valuesOf("Transfer-Encoding").stream()
+            .anyMatch(coding -> coding.toLowerCase(Locale.ROOT).equals("chunked"));
+    // A crawler that stores a body with its chunks joined may leave the header.
+    byte[] body = isChunked && chunkSize(start) >= 0 ? joinChunks() : unchunked(isChunked);
+    if (mayBeCut && body.length == 0) {
+      throw new IOException("it was truncated to nothing");
+    } else if (isChunked && start == block.length) {
+      throw cutShort();
+    }
+    return body;
+  }
+
+  /** A crawler that stores a body decompressed may leave the length that it was sent with. */
+  private byte[] unchunked(boolean wasChunked) throws IOException {
+    int size = block.length - start;
+    long stated =
+        valuesOf("Content-Length").stream()
+            .filter(value -> value.matches("[0-9]{1,18}"))
+            .mapToLong(Long::parseLong)
+            .max()
+            .orElse(size);
+    if (wasChunked || mayBeCut) {
+      return Arrays.copyOfRange(block, start, block.length);
+    } else if (stated > size) {
+      throw cutShort();
+    }
+    int end = start + (int) stated;
+    return Arrays.copyOfRange(block, start, areLineEnds(end) ? end : block.length);
+  }
+
+  private boolean areLineEnds(int from) {
+    boolean are = block.length - from <= MOST_LINE_ENDS;
+    for (int i = from; are && i < block.length; i++) {
+      are = block[i] == '\r' || block[i] == '\n';
+    }
+    return are;
+  }
+
+  private byte[] joinChunks() throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    int at = start;
+    for (long size; at < block.length && (size = chunkSize(at)) != 0; ) {
+      if (size < 0) {
+        throw new IOException("its chunks are garbled");
+      }
+      int data = Math.min(lineEnd(at) + 1, block.length);
+      int length = (int) Math.min(size, block.length - data);
+      body.write(block, data, length);
+      at = data + length;
+      at += at < block.length && block[at] == '\r' ? 1 : 0;
+      if (at < block.length && block[at++] != '\n') {
+        throw new IOException("its chunks are garbled");
+      }
+    }
+    // Nothing after the last chunk's header, such as a trailer, changes the page.
+    if (!mayBeCut && lineEnd(at) == block.length) {
+      throw cutShort();
+    }
+    return body.toByteArray();
+  }
+
+  /** Returns the size that the line at this place states, or -1 if it is no chunk's header. */
+  private long chunkSize(int at) {
+    int length = lineEnd(at) - at;
+    if (length > LONGEST_CHUNK_HEADER) {
+      return -1;
+    }
+    Matcher header = CHUNK_HEADER.matcher(new String(block, at, length, ISO_8859_1));
+    return header.matches() ? Long.parseLong(header.group(1), 16) : -1;
+  }
+
+  private int lineEnd(int from) {
+    int end = from;
+    while (end < block.length && block[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+
+  private List<String> valuesOf(String header) {
+    return headers.all(header).stream()
+        .flatMap(value -> Arrays.stream(value.split(",", -1)))
+        .map(String::strip)
+        .toList();
+  }
+
+  private static IOException cutShort() {
+    return new IOException("it is cut short");
+  }
+}
