@@ -5,6 +5,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
@@ -23,7 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Forwards requests to the leader through ZooKeeper. Each is an ephemeral node of the sender's
  * session: at version 0 it holds the request, and the first leader to finish overwrites it with the
- * reply.
+ * reply. Both are signed with their path, since a stranger may have made the folder, and so have
+ * access to it.
  */
 final class RequestForwarder {
   private static final Logger LOG = LoggerFactory.getLogger(RequestForwarder.class);
@@ -36,12 +38,18 @@ final class RequestForwarder {
   private static final Reply TOO_LONG =
       new Reply(null, ErrorCode.UNAVAILABLE, "The answer is too long to pass on. Ask the leader.");
 
+  private static final Reply FORGED =
+      new Reply(
+          null, ErrorCode.UNAVAILABLE, "The answer in ZooKeeper is not the leader's. Ask again.");
+
   /** Either a result, or a code and a message. */
   private record Reply(JsonNode result, ErrorCode code, String message) {}
 
   private final CuratorFramework zookeeper;
+  private final Signer signer;
 
-  RequestForwarder(CuratorFramework zookeeper) {
+  RequestForwarder(CuratorFramework zookeeper, Signer signer) {
+    this.signer = signer;
     this.zookeeper = zookeeper;
   }
 
@@ -53,7 +61,12 @@ final class RequestForwarder {
     }
     String path = FOLDER + "/" + UUID.randomUUID();
     try {
-      Reply reply = WIRE.read(awaitReply(path, written), Reply.class);
+      byte[] sealed = awaitReply(path, signer.seal("request " + path, written));
+      Reply reply =
+          signer
+              .open("reply " + path, sealed)
+              .map(json -> WIRE.read(json, Reply.class))
+              .orElse(FORGED);
       if (reply.code() != null) {
         throw new DeltaForgeException(reply.code(), reply.message());
       }
@@ -102,8 +115,13 @@ final class RequestForwarder {
     if (node.getPath().equals(FOLDER) || node.getStat().getVersion() != UNANSWERED) {
       return;
     }
+    Optional<byte[]> request = signer.open("request " + node.getPath(), node.getData());
+    if (request.isEmpty()) {
+      LOG.warn("Ignored a request in ZooKeeper that no server of this store has signed.");
+      return;
+    }
     leader
-        .handle(WIRE.read(node.getData(), LeaderRequest.class))
+        .handle(WIRE.read(request.get(), LeaderRequest.class))
         .whenCompleteAsync(
             (result, failure) -> {
               if (failure instanceof DeltaForgeException known) {
@@ -118,7 +136,10 @@ final class RequestForwarder {
     byte[] whole = WIRE.write(reply);
     byte[] written = whole.length > LONGEST_NODE_BYTES ? WIRE.write(TOO_LONG) : whole;
     try {
-      zookeeper.setData().withVersion(UNANSWERED).forPath(node.getPath(), written);
+      zookeeper
+          .setData()
+          .withVersion(UNANSWERED)
+          .forPath(node.getPath(), signer.seal("reply " + node.getPath(), written));
     } catch (KeeperException.NoNodeException | KeeperException.BadVersionException e) {
       LOG.debug("{} was withdrawn, or answered by another leader.", node.getPath());
     } catch (Exception e) {

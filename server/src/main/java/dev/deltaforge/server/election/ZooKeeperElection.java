@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.Store;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -16,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
+import org.apache.curator.framework.api.ACLProvider;
 import org.apache.curator.framework.imps.CuratorFrameworkState;
-import org.apache.curator.framework.imps.DefaultACLProvider;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.apache.curator.framework.recipes.leader.LeaderSelector;
 import org.apache.curator.framework.recipes.leader.LeaderSelectorListenerAdapter;
@@ -52,14 +56,46 @@ public final class ZooKeeperElection implements Election {
   private volatile Leader leader;
 
   /**
+   * Returns the election of the store in this place. A backup has the id and the secret of its
+   * original, so the place is part of the election's name. So is the secret, since the nodes of an
+   * earlier one would keep their access lists.
+   *
+   * @param secret shuts out even those who can read the store
+   */
+  public static ZooKeeperElection of(String connect, Store store, Optional<String> secret) {
+    Signer signer = new Signer(store.secret());
+    HexFormat hex = HexFormat.of();
+    String password =
+        hex.formatHex(signer.sign("election password", secret.orElse("").getBytes(UTF_8)));
+    String place =
+        hex.formatHex(signer.sign("election of " + placeOf(store), password.getBytes(UTF_8)));
+    return new ZooKeeperElection(
+        connect, store.id() + "-" + place.substring(0, 16), Optional.of(password));
+  }
+
+  private static String placeOf(Store store) {
+    String location = store.storage().location();
+    try {
+      return location.startsWith("/") ? Path.of(location).toRealPath().toString() : location;
+    } catch (IOException e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE, "Cannot find %s: %s.".formatted(location, e), e);
+    }
+  }
+
+  /**
+   * @param connect may end in a path, which is made if it is missing
    * @param storeId keeps the elections of different stores apart
    * @param secret if present, only its holders may read or write what these servers share
    */
   public ZooKeeperElection(String connect, String storeId, Optional<String> secret) {
+    String[] serversAndPath = connect.split("/", 2);
+    String path = serversAndPath.length == 1 ? "" : serversAndPath[1].replaceFirst("/+$", "");
+    String namespace = (path.isEmpty() ? "" : path + "/") + "deltaforge-" + storeId;
     CuratorFrameworkFactory.Builder builder =
         CuratorFrameworkFactory.builder()
-            .connectString(connect)
-            .namespace("deltaforge-" + storeId)
+            .connectString(serversAndPath[0])
+            .namespace(namespace)
             .defaultData(new byte[0])
             .ensembleTracker(false)
             .sessionTimeoutMs(SESSION_MILLIS)
@@ -71,10 +107,12 @@ public final class ZooKeeperElection implements Election {
         text ->
             builder
                 .authorization("digest", ("deltaforge:" + text).getBytes(UTF_8))
-                .aclProvider(new SecretHoldersAcl()));
+                .aclProvider(new SecretHoldersAcl("/" + namespace)));
     zookeeper = builder.build();
     zookeeper.start();
-    forwarder = new RequestForwarder(zookeeper);
+    forwarder =
+        new RequestForwarder(
+            zookeeper, new Signer((namespace + secret.orElse("")).getBytes(UTF_8)));
     broadcast = new StatusBroadcast(zookeeper, () -> listener.run());
     selector = new LeaderSelector(zookeeper, ELECTION, selectorThread, new LeadershipListener());
     watcher = new ElectionWatcher(zookeeper, ELECTION);
@@ -222,7 +260,8 @@ public final class ZooKeeperElection implements Election {
     }
   }
 
-  private static final class SecretHoldersAcl extends DefaultACLProvider {
+  /** Closes the election's own nodes. Those above it may hold other stores' elections too. */
+  private record SecretHoldersAcl(String root) implements ACLProvider {
     @Override
     public List<ACL> getDefaultAcl() {
       return ZooDefs.Ids.CREATOR_ALL_ACL;
@@ -230,7 +269,7 @@ public final class ZooKeeperElection implements Election {
 
     @Override
     public List<ACL> getAclForPath(String path) {
-      return getDefaultAcl();
+      return root.startsWith(path + "/") ? ZooDefs.Ids.OPEN_ACL_UNSAFE : getDefaultAcl();
     }
   }
 }

@@ -6,11 +6,13 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
+import org.eclipse.jetty.http.HttpField;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpParser;
 import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.http.HttpVersion;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
@@ -24,6 +26,9 @@ import org.eclipse.jetty.util.BufferUtil;
  * A connection factory that lets only a few connections at a time send a long request header, which
  * includes the URL. A header is in the heap before its token is checked, and its buffers stay there
  * until the connection ends. So the response to a long one closes the connection.
+ *
+ * <p>Only the URL may be long. A parsed field takes over 100 bytes however short it is, and a list
+ * of cookies dozens of times its length, so fields are limited in number and in size.
  */
 final class LongHeaderLimiter extends HttpConnectionFactory {
   /** Keys may be URLs of 1 MiB, which grow threefold in a query. */
@@ -32,6 +37,7 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
   private static final int USUAL_HEADER_BYTES = 32 << 10;
   private static final int READ_BYTES = 32 << 10;
   private static final int LONG_HEADERS_AT_ONCE = 4;
+  private static final int MOST_FIELDS = 128;
 
   private final Set<EndPoint> withLongHeaders = Collections.newSetFromMap(new WeakHashMap<>());
 
@@ -51,8 +57,42 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
             var handler = (HttpParser.RequestHandler) super.newHttpParser(compliance).getHandler();
             return new Parser(handler, compliance, peer);
           }
+
+          @Override
+          protected RequestHandler newRequestHandler() {
+            return new RequestHandler() {
+              private int fields;
+              private int fieldBytes;
+
+              @Override
+              public void startRequest(String method, String uri, HttpVersion version) {
+                fields = 0;
+                fieldBytes = 0;
+                super.startRequest(method, uri, version);
+              }
+
+              @Override
+              public void parsedHeader(HttpField field) {
+                fieldBytes += field.getName().length() + field.getValue().length();
+                if (++fields > MOST_FIELDS || fieldBytes > USUAL_HEADER_BYTES) {
+                  throw tooLarge(
+                      "it has over %d header fields, or 32 KiB of them".formatted(MOST_FIELDS));
+                }
+                super.parsedHeader(field);
+              }
+
+              /** No route reads a trailer, so none is kept. */
+              @Override
+              public void parsedTrailer(HttpField field) {}
+            };
+          }
         };
     return configure(connection, connector, peer);
+  }
+
+  private static HttpException.RuntimeException tooLarge(String reason) {
+    return new HttpException.RuntimeException(
+        HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431, reason);
   }
 
   private synchronized boolean admitLongHeader(EndPoint peer) {
@@ -72,6 +112,7 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
 
   private final class Parser extends HttpParser {
     private final EndPoint peer;
+    private int trailerBytes;
 
     Parser(RequestHandler handler, HttpCompliance compliance, EndPoint peer) {
       super(handler, LONGEST_HEADER_BYTES, compliance);
@@ -81,13 +122,25 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
     @Override
     public boolean parseNext(ByteBuffer bytes) {
       if (inHeaderState() && getHeaderLength() > USUAL_HEADER_BYTES && !admitLongHeader(peer)) {
-        BufferUtil.clear(bytes);
-        badMessage(
+        return refuse(
+            bytes,
             new HttpException.RuntimeException(
                 HttpStatus.TOO_MANY_REQUESTS_429, "too many long requests are arriving at once"));
-        return false;
       }
+      if (!isState(State.TRAILER)) {
+        trailerBytes = 0;
+        return super.parseNext(bytes);
+      } else if (trailerBytes > USUAL_HEADER_BYTES) {
+        return refuse(bytes, tooLarge("its trailer has over 32 KiB"));
+      }
+      trailerBytes += bytes.remaining();
       return super.parseNext(bytes);
+    }
+
+    private boolean refuse(ByteBuffer bytes, HttpException reason) {
+      BufferUtil.clear(bytes);
+      badMessage(reason);
+      return false;
     }
   }
 }

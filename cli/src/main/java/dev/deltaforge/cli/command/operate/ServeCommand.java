@@ -44,7 +44,7 @@ import sun.misc.Signal;
       "  DELTAFORGE_READ_TOKEN, DELTAFORGE_WRITE_TOKEN, DELTAFORGE_ADMIN_TOKEN",
       "      Bearer tokens; each allows what those before it do. Required off loopback.",
       "  DELTAFORGE_TLS_PASSWORD       The keystore's password.",
-      "  DELTAFORGE_ZOOKEEPER_SECRET   Shuts others out of the election."
+      "  DELTAFORGE_ZOOKEEPER_SECRET   Shuts even readers of the store out of the election."
     })
 public final class ServeCommand extends Subcommand {
 
@@ -177,7 +177,7 @@ public final class ServeCommand extends Subcommand {
   private Election election(Store store) {
     Optional<String> secret = Optional.ofNullable(System.getenv("DELTAFORGE_ZOOKEEPER_SECRET"));
     return zookeeper.isPresent()
-        ? new ZooKeeperElection(zookeeper.get(), store.id(), secret)
+        ? ZooKeeperElection.of(zookeeper.get(), store, secret)
         : new SingleServerElection();
   }
 }

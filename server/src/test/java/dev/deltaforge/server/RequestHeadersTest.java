@@ -1,0 +1,54 @@
+package dev.deltaforge.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.util.Collections;
+import org.junit.jupiter.api.Test;
+
+/** What a request may make a server hold before its token is seen. */
+class RequestHeadersTest extends ServerCase {
+  private static final String UPLOAD =
+      "PUT /v1/inputs/documents/batches/%s HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+          + "Transfer-Encoding: chunked\r\n\r\n0\r\nFiller: %s\r\n\r\n";
+
+  @Test
+  void headerFieldsAreLimitedInNumberAndSize() throws IOException {
+    Server server = rig.start();
+
+    assertThat(statusWith(server, 100, "a:b")).isEqualTo(200);
+    assertThat(statusWith(server, 200, "a:b")).isEqualTo(431);
+    assertThat(statusWith(server, 1, "Cookie:" + "a=b;".repeat(8_000))).isEqualTo(200);
+    assertThat(statusWith(server, 1, "Cookie:" + "a=b;".repeat(8_200))).isEqualTo(431);
+    assertThat(Rig.raw(server, "GET /healthz?a=" + "b".repeat(100_000)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void aLongTrailerEndsItsRequest() throws IOException {
+    Server server = rig.start();
+
+    assertThat(answerTo(server, UPLOAD.formatted("short", "x"))).startsWith("HTTP/1.1 200");
+    assertThat(answerTo(server, UPLOAD.formatted("long", "x".repeat(200_000))))
+        .doesNotStartWith("HTTP/1.1 200");
+    assertThat(Rig.client(server).status().accepted()).isOne();
+  }
+
+  private static int statusWith(Server server, int copies, String field) throws IOException {
+    String[] fields = Collections.nCopies(copies, field).toArray(String[]::new);
+    return Rig.raw(server, "GET /healthz", fields).status();
+  }
+
+  private static String answerTo(Server server, String request) throws IOException {
+    URI url = URI.create(server.url());
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    } catch (SocketException reset) {
+      return "reset";
+    }
+  }
+}
