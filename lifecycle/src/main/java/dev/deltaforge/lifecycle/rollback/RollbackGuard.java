@@ -1,7 +1,6 @@
 package dev.deltaforge.lifecycle.rollback;
 
 import dev.deltaforge.api.codec.Shape;
-import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -9,7 +8,6 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.DeletionGuard;
 import dev.deltaforge.formats.ingest.DeletionGuard.Contents;
 import dev.deltaforge.formats.ingest.DeletionGuard.Loss;
-import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Segment;
@@ -18,18 +16,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /** Refuses a rollback that would delete most records of an input, as a mistyped version would. */
 public final class RollbackGuard {
   private RollbackGuard() {}
 
-  /** Asks for the job only if the store has no record of its inputs. */
-  public static void check(Store store, long toVersion, Supplier<JobCode> job) {
+  /** {@code keys} gives the key of an input by its name, even if the live job has dropped it. */
+  public static void check(Store store, long toVersion, Function<String, Shape> keys) {
     State then = store.state(toVersion);
     try {
       store
-          .atHead(head -> refusal(store, job, store.state(head.number()), then))
+          .atHead(head -> refusal(store, keys, store.state(head.number()), then))
           .ifPresent(
               loss -> {
                 throw new DeltaForgeException(
@@ -46,12 +44,9 @@ public final class RollbackGuard {
   }
 
   private static Optional<String> refusal(
-      Store store, Supplier<JobCode> job, State now, State then) {
+      Store store, Function<String, Shape> keys, State now, State then) {
     for (String input : SetNames.inputsIn(now)) {
-      Shape key =
-          UndeclaredInputs.recordedKey(store, input)
-              .orElseGet(() -> job.get().input(Optional.of(input)).keyShape());
-      DeletionGuard guard = new DeletionGuard(store, input, key);
+      DeletionGuard guard = new DeletionGuard(store, input, keys.apply(input));
       if (2 * unsharedRows(input, now, then) <= guard.recordsIn(now)) {
         continue;
       }

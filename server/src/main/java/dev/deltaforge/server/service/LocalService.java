@@ -3,6 +3,7 @@ package dev.deltaforge.server.service;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.client.ActiveWork;
 import dev.deltaforge.client.Page;
 import dev.deltaforge.client.Query;
@@ -21,6 +22,7 @@ import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.deploy.DeploymentRunner;
 import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.lifecycle.deploy.UndeclaredInputs;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.lifecycle.rollback.RollbackGuard;
@@ -221,7 +223,7 @@ public class LocalService implements Service {
   @Override
   public RolledBack rollBack(String id, long toVersion, boolean confirmed) {
     return store.rollBack(
-        id, toVersion, confirmed, () -> RollbackGuard.check(store, toVersion, job));
+        id, toVersion, confirmed, () -> RollbackGuard.check(store, toVersion, this::keyOf));
   }
 
   @Override
@@ -345,5 +347,10 @@ public class LocalService implements Service {
       tables = new TableReader(store);
     }
     return tables;
+  }
+
+  private Shape keyOf(String input) {
+    return UndeclaredInputs.recordedKey(store, input)
+        .orElseGet(() -> job.get().input(Optional.of(input)).keyShape());
   }
 }
