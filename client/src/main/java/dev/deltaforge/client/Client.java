@@ -102,6 +102,11 @@ public final class Client implements Service {
     return new Uploads(servers).stage(input, null, file, 0);
   }
 
+  /** As the other {@code stage}. With its batch named, a repeat is known after any deployment. */
+  public String stage(NewBatch batch, Path file) {
+    return new Uploads(servers).stage(batch.input(), batch.id(), file, 0);
+  }
+
   /** Accepts staged files, in this order, as one batch: all of them or none. */
   public Submitted accept(NewBatch batch, List<String> receipts) {
     return new Uploads(servers).accept(batch, receipts);
@@ -149,7 +154,8 @@ public final class Client implements Service {
    * @param mode {@code auto}, {@code incremental} or {@code full}
    */
   public JsonNode run(String mode) {
-    return servers.ask(new Request("POST", "/v1/runs").with("mode", mode), JsonNode.class);
+    return Answers.having(
+        "version", servers.ask(new Request("POST", "/v1/runs").with("mode", mode), JsonNode.class));
   }
 
   @Override

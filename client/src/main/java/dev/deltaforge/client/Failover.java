@@ -56,10 +56,9 @@ final class Failover {
   <T> T ask(Request request, Class<T> type, int offset) {
     byte[] response = send(request, BodyHandlers.ofByteArray(), offset);
     try {
-      return WIRE.mapper().readValue(response, type);
+      return Answers.checked(request, response, WIRE.mapper().readValue(response, type));
     } catch (IOException e) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "The answer is not a DeltaForge server's. Check the URL.", e);
+      throw Answers.foreign(e);
     }
   }
 

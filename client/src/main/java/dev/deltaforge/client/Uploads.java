@@ -53,7 +53,9 @@ final class Uploads {
         withFile(
             new Request("POST", "/v1/inputs/%s/files", input).withHeader("DeltaForge-Batch", batch),
             file);
-    return servers.ask(request, JsonNode.class, offset).path("receipt").asText();
+    return Answers.having("receipt", servers.ask(request, JsonNode.class, offset))
+        .path("receipt")
+        .asText();
   }
 
   Submitted accept(NewBatch batch, List<String> receipts) {

@@ -51,6 +51,22 @@ class ClientTest {
   }
 
   @Test
+  void otherJsonIsNoAcknowledgement(@TempDir Path folder) throws IOException {
+    Client client = client(serve(call -> reply(call, 200, "{\"status\": \"down\"}")));
+    Path file = Files.writeString(folder.resolve("a.jsonl"), "");
+    List<Runnable> requests =
+        List.of(
+            () -> client.submit(NewBatch.of("crawl"), new byte[0]),
+            () -> client.stage("crawl", file),
+            () -> client.run("auto"),
+            client::cancel);
+
+    for (Runnable request : requests) {
+      assertThatThrownBy(request::run).hasMessageContaining("not a DeltaForge server's");
+    }
+  }
+
+  @Test
   void overloadIsRetriedAndBadInputIsNot() throws IOException {
     String overloaded = "{\"code\": \"overloaded\", \"detail\": \"Busy.\"}";
     String bad = "{\"code\": \"bad_input\", \"detail\": \"Line 3.\"}";

@@ -210,9 +210,14 @@ public final class Store implements AutoCloseable {
     return logs.batches().receipt(id).map(Receipt::number);
   }
 
-  /** Returns the {@link Batch#content} of the accepted batch with this id, if there is one. */
-  public Optional<String> contentOf(String id) {
-    return logs.batches().receipt(id).map(Receipt::content);
+  /** Returns the confirmed receipt of the batch with this id, if there is one. */
+  public Optional<Receipt> receiptOf(String id) {
+    return logs.batches().receipt(id);
+  }
+
+  /** As {@link #receiptOf}, but cheaper, and so during a failover it may miss a batch. */
+  public Optional<Receipt> peekReceiptOf(String id) {
+    return logs.batches().peekReceipt(id);
   }
 
   /** Returns the {@link Batch#content} of an input's batches after an input version. */

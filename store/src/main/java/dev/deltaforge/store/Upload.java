@@ -11,6 +11,7 @@ import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -62,9 +63,14 @@ public final class Upload implements AutoCloseable {
     return storage.move(path, placeOf(name));
   }
 
-  /** Returns where an earlier try put what it took under this name, unless that was accepted. */
+  /** Returns where another try put what it took under this name, unless that was accepted. */
   public Optional<String> findTaken(String name) {
-    return new TakenFiles(storage, batches).findUnaccepted(name);
+    return new TakenFiles(storage, batches).findUnaccepted(name, folder);
+  }
+
+  /** Returns what the try that took a file or folder had {@linkplain #listTaken listed} of it. */
+  public List<String> listedUnder(String taken) {
+    return TakenFiles.isTaken(taken) ? TakenList.listedUnder(storage, taken) : List.of();
   }
 
   /**

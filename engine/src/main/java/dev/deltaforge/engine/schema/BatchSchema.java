@@ -59,6 +59,11 @@ public record BatchSchema(Store store, String job, Input<?> input) {
       return schemaVersion == 0 ? text : text + MARK + schemaVersion;
     }
 
+    /** Returns the text that {@link #inVersion} was given. */
+    public static String textOf(String content) {
+      return versionOf(content) == 0 ? content : content.substring(0, content.lastIndexOf(MARK));
+    }
+
     public static int versionOf(String content) {
       int mark = content.lastIndexOf(MARK);
       String digits = content.substring(mark + 1);

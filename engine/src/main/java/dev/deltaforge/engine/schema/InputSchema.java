@@ -91,7 +91,12 @@ public record InputSchema(
 
   /** Returns whether lines that were parsed in this version have all that is kept now. */
   public boolean losesNothingIn(int version) {
-    return SchemaEvolution.hasAllFields(version(version), current());
+    return losesNothingIn(version, number());
+  }
+
+  /** Returns whether lines that were parsed in one version have all that another keeps. */
+  public boolean losesNothingIn(int version, int other) {
+    return SchemaEvolution.hasAllFields(version(version), version(other));
   }
 
   /** Returns whether a job that declares this input can read all versions. */

@@ -59,10 +59,14 @@ public record Schemas(Map<String, InputSchema> changed) implements Serializable 
     return schema == null ? InputSchema.of(input.shape(), input.keyFields()) : schema;
   }
 
+  /** Returns the schema of an input that was last deployed in this {@link InputFormat}. */
+  public InputSchema of(String input, String format) {
+    return changed.containsKey(input) ? changed.get(input) : FormatParser.parse(format);
+  }
+
   /** Returns the layout of an input that was last deployed in this {@link InputFormat}. */
   public InputLayout layoutOf(String input, String format) {
-    InputSchema schema =
-        changed.containsKey(input) ? changed.get(input) : FormatParser.parse(format);
+    InputSchema schema = of(input, format);
     return new InputLayout(input, schema.current(), schema.keyFields());
   }
 

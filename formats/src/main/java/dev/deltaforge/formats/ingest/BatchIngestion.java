@@ -20,6 +20,7 @@ import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.time.Instant;
@@ -36,6 +37,7 @@ import java.util.function.Supplier;
  * @param later present if this may be the store's first batch; returns the store's job at the time
  *     of the commit
  * @param schema the one in which its lines are parsed
+ * @param earlier the batch that had this id, of whichever input, when this one began
  */
 record BatchIngestion(
     Store store,
@@ -45,6 +47,7 @@ record BatchIngestion(
     Submission submission,
     Input<?> input,
     InputSchema schema,
+    Optional<Receipt> earlier,
     Upload upload)
     implements AutoCloseable {
 
@@ -53,12 +56,39 @@ record BatchIngestion(
       JobCode job,
       Optional<JobName> outgoing,
       Optional<Supplier<JobCode>> later,
-      Submission submission) {
+      Submission submission,
+      Optional<Receipt> earlier) {
     Input<?> input = job.input(submission.input());
-    InputSchema now = new BatchSchema(store, job.identity(), input).save();
-    InputSchema schema = firstTry(store, submission, now).map(now::asOf).orElse(now);
+    InputSchema schema = new BatchSchema(store, job.identity(), input).save();
     return new BatchIngestion(
-        store, job, outgoing, later, submission, input, schema, store.upload());
+        store, job, outgoing, later, submission, input, schema, earlier, store.upload());
+  }
+
+  /** Begins a {@link Repeat} of the batch that has this receipt. */
+  static BatchIngestion repeat(
+      Store store,
+      JobCode job,
+      Submission submission,
+      Input<?> input,
+      InputSchema now,
+      Receipt first) {
+    // The id may be a quarantine's, which has no version.
+    int version = new Repeat(first).schemaVersion();
+    InputSchema then = now.has(version) ? now.asOf(version) : now;
+    return new BatchIngestion(
+        store,
+        job,
+        Optional.empty(),
+        Optional.empty(),
+        submission,
+        input,
+        then,
+        Optional.of(first),
+        store.upload());
+  }
+
+  boolean isRepeat() {
+    return earlier.filter(first -> first.input().equals(input.name())).isPresent();
   }
 
   /** Says how to parse the batch, of which these files are known beforehand. */
@@ -72,16 +102,20 @@ record BatchIngestion(
         store.secret(),
         upload.folder(),
         compress ? Layout.BULKY : Layout.PASSING,
-        files.stream().mapToLong(FileSource::size).sum());
+        files.stream().mapToLong(FileSource::size).sum(),
+        isRepeat());
   }
 
   StagedBatch staged(ParsedFile lines) {
     return new StagedBatch(
-        input.name(), schema.format(), schema.number(), input.deleteMarker(), lines);
+        input.name(), schema.format(), schema.number(), input.deleteMarker(), lines, isRepeat());
   }
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
   Batch batch(List<StagedBatch> files) {
+    if (isRepeat()) {
+      return repeated(files);
+    }
     int version = checkSchemas(files);
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
     // A repeat deletes nothing, and must not be told that it was refused.
@@ -103,7 +137,7 @@ record BatchIngestion(
     return new Batch(
         submission.id(),
         input.name(),
-        contentOf(lines, version),
+        Repeat.contentOf(lines, isSnapshot(), version),
         isSnapshot(),
         Instant.now(),
         lines.parts());
@@ -119,6 +153,27 @@ record BatchIngestion(
   @Override
   public void close() {
     upload.close();
+  }
+
+  /** Returns a batch that the log takes for a duplicate if the lines are the same, or refuses. */
+  private Batch repeated(List<StagedBatch> files) {
+    Repeat repeat = new Repeat(earlier.orElseThrow());
+    ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
+    boolean isSame =
+        files.stream().allMatch(file -> file.input().equals(input.name()))
+            && repeat.hasSame(lines, isSnapshot());
+    if (!isSame && files.stream().anyMatch(file -> file.schemaVersion() != schema.number())) {
+      throw new DeltaForgeException(
+          ErrorCode.ID_REUSED,
+          """
+          Batch '%s' was accepted before, as input version %d. These files were staged in another \
+          schema, and so cannot be compared with it. Nothing changed. To have them compared, stage \
+          them again with the batch's id in the header DeltaForge-Batch."""
+              .formatted(submission.id(), repeat.first().number()));
+    }
+    String content = isSame ? repeat.first().content() : "other";
+    return new Batch(
+        submission.id(), input.name(), content, isSnapshot(), Instant.now(), List.of());
   }
 
   /**
@@ -144,10 +199,7 @@ record BatchIngestion(
       }
       checkFits(file, declared, now);
     }
-    Optional<Integer> firstTry = firstTry(store, submission, now);
-    if (firstTry.isPresent()) {
-      return firstTry.get();
-    }
+    int version = files.stream().mapToInt(StagedBatch::schemaVersion).max().orElse(now.number());
     for (StagedBatch file : files) {
       if (!now.losesNothingIn(file.schemaVersion())) {
         throw new DeltaForgeException(
@@ -156,9 +208,17 @@ record BatchIngestion(
             The input '%s' gained a field while batch '%s' was being sent, and the batch would \
             lack it. None of the batch was accepted. Send its files again."""
                 .formatted(input.name(), submission.id()));
+      } else if (!now.losesNothingIn(version, file.schemaVersion())) {
+        // A repeat is parsed in one version, and so could never give this batch's content.
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            The input '%s' lost a field while the files of batch '%s' were being staged. \
+            None of the batch was accepted. Send its files again."""
+                .formatted(input.name(), submission.id()));
       }
     }
-    return files.stream().mapToInt(StagedBatch::schemaVersion).max().orElse(now.number());
+    return version;
   }
 
   private static void checkFits(StagedBatch file, Input<?> declared, InputSchema schema) {
@@ -172,6 +232,13 @@ record BatchIngestion(
           A file was read for the input '%s' as %s, but the batch is for '%s' as %s. \
           None of the batch was accepted. Send its files again."""
               .formatted(file.input(), file.format(), wanted, schema.format()));
+    }
+    if (file.repeat()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          A file was staged as the repeat of another batch, and so was not checked. \
+          None of the batch was accepted. Send its files again, with this batch's id.""");
     }
     String marker = Objects.requireNonNullElse(schema.deleteMarker(), declared.deleteMarker());
     if (!marker.equals(file.deleteMarker())) {
@@ -196,18 +263,6 @@ record BatchIngestion(
   /** A retry helps only if the request carries the lines, and not just receipts for them. */
   private ErrorCode codeIfOvertaken(int version) {
     return version == schema.number() ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_USAGE;
-  }
-
-  /** Returns the schema version in which this id was accepted, if that can make a difference. */
-  private static Optional<Integer> firstTry(Store store, Submission submission, InputSchema now) {
-    return now.number() == 0
-        ? Optional.empty()
-        : store.contentOf(submission.id()).map(BatchContent::versionOf).filter(now::has);
-  }
-
-  private String contentOf(ParsedFile lines, int version) {
-    return BatchContent.inVersion(
-        (isSnapshot() ? "snapshot-" : "") + lines.content().text(), version);
   }
 
   private boolean isSnapshot() {

@@ -1,10 +1,12 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.Storage;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,23 @@ final class FileSources {
         .sorted()
         .flatMap(name -> under(storage, path + "/" + name).stream())
         .toList();
+  }
+
+  /** Returns whether a location gives its bytes only once. */
+  static boolean isPipe(String location) {
+    if (BatchFiles.isUrl(location)) {
+      return false;
+    }
+    Path path = Path.of(location);
+    try {
+      return BatchFiles.of(List.of(path)).stream().anyMatch(FileSources::isSpecial);
+    } catch (DeltaForgeException gone) {
+      return false;
+    }
+  }
+
+  private static boolean isSpecial(Path file) {
+    return !Files.isRegularFile(file) && Files.exists(file);
   }
 
   private static List<FileSource> outside(String location) {

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +64,20 @@ final class InboxClaim {
         : store.acceptedAs(id).map(inputVersion -> new Accepted(inputVersion, true));
   }
 
+  /**
+   * Returns where other tries at this batch hold its paths, apart from where this one read them.
+   */
+  Set<String> takenByOthers() {
+    Set<String> places = new HashSet<>();
+    for (String path : paths) {
+      upload
+          .findTaken(nameOf(path))
+          .filter(place -> claims.stream().noneMatch(claim -> claim.found().equals(place)))
+          .ifPresent(places::add);
+    }
+    return places;
+  }
+
   /** Returns the path within the store of a location that is inside its inbox. */
   Optional<String> pathOf(String location) {
     String root = storage.location();
@@ -87,6 +102,7 @@ final class InboxClaim {
     Map<String, FileStatus> entries = ClaimedPath.entriesOf(storage, found);
     List<StoredFile> files = FileSources.under(storage, found);
     refuseIfPartlyTaken(path, found, entries);
+    refuseIfPartlyLost(found, entries);
     String place = found.startsWith(Folders.INBOX + "/") ? upload.placeOf(nameOf(path)) : found;
     claims.add(new ClaimedPath(found, nameOf(path), place, entries, files));
     Map<String, FileSource> claimed = new HashMap<>();
@@ -157,6 +173,20 @@ final class InboxClaim {
           None of the batch was accepted. Rename the new folder and repeat the command, which then \
           finds the earlier files in %s."""
               .formatted(id, path, earlier.get()));
+    }
+  }
+
+  /** A backup leaves out the links of a taken folder, and the rest is not the batch. */
+  private void refuseIfPartlyLost(String found, Map<String, FileStatus> entries) {
+    for (String listed : upload.listedUnder(found)) {
+      if (!entries.containsKey(listed.substring(found.length()))) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            An earlier try at batch '%s' read %s, which is gone now. None of the batch was \
+            accepted. Put it back, or move what is left to the inbox, and repeat the command."""
+                .formatted(id, listed));
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.formats.ingest;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -20,14 +21,18 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.io.InputStream;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -41,10 +46,12 @@ public final class Ingest implements AutoCloseable {
   private static final Duration WAIT_FOR_MEMORY = Duration.ofMinutes(10);
 
   private static final long BYTES_FOR_EACH_THREAD = 48 << 20;
+  private static final int MOST_TRIES = 5;
 
   private final Store store;
   private final Supplier<JobCode> job;
   private final Supplier<Optional<JobCode>> outgoingJob;
+  private final Function<String, Optional<FormerInput>> formerInputs;
   private final HelperThreads helperThreads;
   private final BufferPool buffers;
   private final UploadAdmission admission;
@@ -55,7 +62,7 @@ public final class Ingest implements AutoCloseable {
 
   /** For a store that has this one job, and no deployments. */
   public Ingest(Store store, JobCode job, int threads) {
-    this(store, () -> job, Optional::empty, threads);
+    this(store, () -> job, Optional::empty, name -> Optional.empty(), threads);
   }
 
   /**
@@ -63,13 +70,19 @@ public final class Ingest implements AutoCloseable {
    *
    * @param job returns the job whose inputs the store accepts
    * @param outgoingJob returns the job that still publishes while that one is built, if any
+   * @param formerInputs returns by its name an input that any job of the store has declared
    */
   public Ingest(
-      Store store, Supplier<JobCode> job, Supplier<Optional<JobCode>> outgoingJob, int threads) {
+      Store store,
+      Supplier<JobCode> job,
+      Supplier<Optional<JobCode>> outgoingJob,
+      Function<String, Optional<FormerInput>> formerInputs,
+      int threads) {
     long heap = Runtime.getRuntime().maxMemory();
     this.store = store;
     this.job = job;
     this.outgoingJob = outgoingJob;
+    this.formerInputs = formerInputs;
     helperThreads = new HelperThreads(threads);
     buffers = new BufferPool(Math.min(heap / 8, threads * BYTES_FOR_EACH_THREAD), WAIT_FOR_MEMORY);
     admission = new UploadAdmission(heap / 5, WAIT_FOR_TURN);
@@ -87,20 +100,46 @@ public final class Ingest implements AutoCloseable {
    * @param runner parses the files in place of this process, and so must be able to reach them
    */
   public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
-    try (BatchIngestion ingestion = begin(submission)) {
-      InboxClaim inbox = new InboxClaim(store, ingestion.upload(), submission.id(), locations);
-      List<ParsedFile> parsed;
-      Batch batch;
+    Set<String> places = new HashSet<>();
+    for (int tries = 1; ; tries++) {
       try {
-        List<FileSource> files = FileSources.at(locations, inbox);
-        inbox.checkClosed();
-        parsed = parse(ingestion, files, runner);
-        batch = ingestion.batch(parsed.stream().map(ingestion::staged).toList());
-        inbox.checkUnchanged();
-      } catch (DeltaForgeException e) {
-        return submitted(inbox.settled().orElseThrow(() -> e), List.of());
+        return ingest(submission, ingestion -> submit(ingestion, locations, runner, places));
+      } catch (Overtaken e) {
+        // A pipe cannot be read twice.
+        if (tries == MOST_TRIES || locations.stream().anyMatch(FileSources::isPipe)) {
+          throw e;
+        }
       }
+    }
+  }
+
+  /** {@code places} collects where other tries at the batch were seen to have put its files. */
+  private Submitted submit(
+      BatchIngestion ingestion,
+      List<String> locations,
+      Optional<Runner> runner,
+      Set<String> places) {
+    String id = ingestion.submission().id();
+    InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, locations);
+    boolean isRead = false;
+    try {
+      List<FileSource> files = FileSources.at(locations, inbox);
+      inbox.checkClosed();
+      List<ParsedFile> parsed = parse(ingestion, files, runner);
+      Batch batch = ingestion.batch(parsed.stream().map(ingestion::staged).toList());
+      inbox.checkUnchanged();
+      isRead = true;
       return submitted(ingestion.accept(batch, inbox::takeOver), parsed);
+    } catch (DeltaForgeException e) {
+      // A file that has just been moved away may also look like a failure of the storage.
+      boolean mayBeMoot = blamesTheBatch(e) || (!isRead && e.code() == ErrorCode.UNAVAILABLE);
+      // In this order, since files that are taken and then accepted leave the first for the second.
+      if (mayBeMoot && places.addAll(inbox.takenByOthers())) {
+        throw new Overtaken(id, e);
+      } else if (isRead) {
+        throw e;
+      }
+      return submitted(inbox.settled().orElseThrow(() -> e), List.of());
     }
   }
 
@@ -117,9 +156,10 @@ public final class Ingest implements AutoCloseable {
       StreamCompression compression,
       InputStream sent,
       UploadWait uploadWait) {
-    try (BatchIngestion ingestion = begin(submission)) {
-      return accept(ingestion, List.of(receive(ingestion, name, compression, sent, uploadWait)));
-    }
+    return ingest(
+        submission,
+        ingestion ->
+            accept(ingestion, List.of(receive(ingestion, name, compression, sent, uploadWait))));
   }
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
@@ -135,18 +175,20 @@ public final class Ingest implements AutoCloseable {
       StreamCompression compression,
       InputStream sent,
       UploadWait uploadWait) {
-    try (BatchIngestion ingestion = begin(batch)) {
-      StagedBatch staged = receive(ingestion, name, compression, sent, uploadWait);
-      ingestion.upload().keep();
-      return staged;
-    }
+    return ingest(
+        batch,
+        ingestion -> {
+          StagedBatch staged = receive(ingestion, name, compression, sent, uploadWait);
+          if (!ingestion.isRepeat()) {
+            ingestion.upload().keep();
+          }
+          return staged;
+        });
   }
 
   /** Accepts staged files, in this order, as one batch. */
   public Submitted accept(Submission submission, List<StagedBatch> files) {
-    try (BatchIngestion ingestion = begin(submission)) {
-      return accept(ingestion, files);
-    }
+    return ingest(submission, ingestion -> accept(ingestion, files));
   }
 
   @Override
@@ -154,13 +196,70 @@ public final class Ingest implements AutoCloseable {
     helperThreads.close();
   }
 
-  private BatchIngestion begin(Submission submission) {
+  /** Works on a batch. No refusal leaves here without a word of the batch that has its id. */
+  private <T> T ingest(Submission submission, Function<BatchIngestion, T> work) {
+    Optional<Receipt> earlier = store.peekReceiptOf(submission.id());
+    try (BatchIngestion ingestion = begin(submission, earlier)) {
+      return work.apply(ingestion);
+    } catch (DeltaForgeException e) {
+      Optional<Receipt> first =
+          blamesTheBatch(e) ? store.receiptOf(submission.id()) : Optional.empty();
+      if (first.isPresent() && earlier.isEmpty()) {
+        throw new Overtaken(submission.id(), e);
+      } else if (first.isEmpty() || e.code() == ErrorCode.ID_REUSED) {
+        throw e;
+      }
+      throw new DeltaForgeException(
+          e.code(),
+          """
+          %s
+          The id '%s' was accepted before, as input version %d. That batch stands: do not send its \
+          records under another id."""
+              .formatted(e.getMessage(), submission.id(), first.get().number()),
+          e);
+    }
+  }
+
+  private static boolean blamesTheBatch(DeltaForgeException e) {
+    return e.code().blame() == ErrorCode.Blame.CALLER || e.code() == ErrorCode.DAMAGED_FILE;
+  }
+
+  private BatchIngestion begin(Submission submission, Optional<Receipt> earlier) {
     if (!hasBatches && store.peekAccepted() > 0) {
       hasBatches = true;
     }
     Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);
     JobCode now = job.get();
-    return BatchIngestion.begin(store, now, outgoingBeside(now), later, submission);
+    return earlier
+        .flatMap(first -> beginRepeat(now, submission, first))
+        .orElseGet(
+            () ->
+                BatchIngestion.begin(store, now, outgoingBeside(now), later, submission, earlier));
+  }
+
+  /** Returns nothing if the id was spent on another input. */
+  private Optional<BatchIngestion> beginRepeat(JobCode now, Submission submission, Receipt first) {
+    String name = submission.input().orElseGet(() -> now.input(Optional.empty()).name());
+    if (!name.equals(first.input())) {
+      return Optional.empty();
+    }
+    Schemas schemas = Schemas.in(store);
+    if (now.hasInput(name)) {
+      Input<?> input = now.input(Optional.of(name));
+      return Optional.of(
+          BatchIngestion.repeat(store, now, submission, input, schemas.of(input), first));
+    }
+    return formerInputs
+        .apply(name)
+        .map(
+            former ->
+                BatchIngestion.repeat(
+                    store,
+                    now,
+                    submission,
+                    former.standIn(name),
+                    schemas.of(name, former.format()),
+                    first));
   }
 
   private Optional<JobName> outgoingBeside(JobCode now) {
@@ -196,7 +295,9 @@ public final class Ingest implements AutoCloseable {
   private List<ParsedFile> parse(
       BatchIngestion ingestion, List<FileSource> files, Optional<Runner> runner) {
     ParseConfig config = ingestion.config(files);
-    return runner.isPresent() && !files.isEmpty()
+    return runner.isPresent()
+            && !files.isEmpty()
+            && ingestion.job().hasInput(ingestion.input().name())
         ? ParseTask.runAll(runner.get(), ingestion.job(), ingestion.input().name(), config, files)
         : parser(ingestion, config).parse(files);
   }
@@ -244,7 +345,40 @@ public final class Ingest implements AutoCloseable {
    * @param format how the input's records were encoded
    * @param schemaVersion the number of that format among the input's
    * @param deleteMarker the field that made a line a delete
+   * @param repeat whether it was read only to be compared with an accepted batch
    */
   public record StagedBatch(
-      String input, String format, int schemaVersion, String deleteMarker, ParsedFile lines) {}
+      String input,
+      String format,
+      int schemaVersion,
+      String deleteMarker,
+      ParsedFile lines,
+      boolean repeat) {}
+
+  /**
+   * An input as it was last deployed, which is enough to know its batches when they come again.
+   *
+   * @param format that of its records
+   */
+  public record FormerInput(String format, String deleteMarker) {
+    private record Unknown() {}
+
+    /** Without checks, a parser takes only the name and the delete marker from an input. */
+    Input<?> standIn(String name) {
+      return new Input<>(name, Unknown.class, 0, deleteMarker, Optional.empty(), Optional.empty());
+    }
+  }
+
+  /** Says that a try failed while another at the same batch went ahead, so the failure is moot. */
+  private static final class Overtaken extends DeltaForgeException {
+    private static final long serialVersionUID = 1;
+
+    Overtaken(String id, DeltaForgeException failure) {
+      super(
+          ErrorCode.UNAVAILABLE,
+          "Another try at batch '%s' went ahead of this one. Send it again, under the same id."
+              .formatted(id),
+          failure);
+    }
+  }
 }

@@ -5,22 +5,30 @@ import dev.deltaforge.store.model.Part;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The valid lines of one file, written as parts.
  *
  * @param skipped how many records of a web archive made no line
  * @param gaps those of them whose pages may exist. Receipts store it under this name.
+ * @param offered as {@code content}, but with the pages that the job's checks made it skip
  */
-public record ParsedFile(List<Part> parts, ContentHash content, long skipped, SkippedRecords gaps)
+public record ParsedFile(
+    List<Part> parts, ContentHash content, long skipped, SkippedRecords gaps, ContentHash offered)
     implements Serializable {
+  public ParsedFile {
+    // An earlier release's receipts do not have it.
+    offered = Objects.requireNonNullElse(offered, content);
+  }
 
   public static ParsedFile join(List<ParsedFile> pieces) {
     return new ParsedFile(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),
         pieces.stream().map(ParsedFile::content).reduce(ContentHash.EMPTY, ContentHash::then),
         pieces.stream().mapToLong(ParsedFile::skipped).sum(),
-        pieces.stream().map(ParsedFile::gaps).reduce(SkippedRecords.NONE, SkippedRecords::plus));
+        pieces.stream().map(ParsedFile::gaps).reduce(SkippedRecords.NONE, SkippedRecords::plus),
+        pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then));
   }
 
   /**

@@ -75,7 +75,9 @@ public final class Parser {
   /** Returns the checks of each job that will read the batch, for one thread. */
   private List<InputChecks<?>> newChecks() {
     List<InputChecks<?>> checks = new ArrayList<>();
-    checks.add(new InputChecks<>(input, config.schema(), jobLoader));
+    if (input.keyCheck().isPresent() || input.recordCheck().isPresent()) {
+      checks.add(new InputChecks<>(input, config.schema(), jobLoader));
+    }
     outgoing.ifPresent(
         job ->
             job.inputs().stream()
@@ -133,6 +135,7 @@ public final class Parser {
    * @param folder where the parts go
    * @param bodies how they keep their bodies
    * @param knownBytes how large the batch is already known to be
+   * @param isRepeat whether the batch is in the log, so that its lines are only to be compared
    */
   public record ParseConfig(
       JobName outgoing,
@@ -140,8 +143,18 @@ public final class Parser {
       byte[] secret,
       String folder,
       Layout bodies,
-      long knownBytes)
+      long knownBytes,
+      boolean isRepeat)
       implements Serializable {
+    public ParseConfig(
+        JobName outgoing,
+        InputSchema schema,
+        byte[] secret,
+        String folder,
+        Layout bodies,
+        long knownBytes) {
+      this(outgoing, schema, secret, folder, bodies, knownBytes, false);
+    }
 
     /** Returns a path that no other attempt will choose. */
     String newPath() {
@@ -224,7 +237,9 @@ public final class Parser {
       boolean good = false;
       RecordReader lines = chunk.reader(input, config.schema());
       try (chunk) {
-        List<InputChecks<?>> checks = newChecks();
+        // In a web archive the checks refuse no batch, but decide which pages it has.
+        List<InputChecks<?>> checks =
+            config.isRepeat() && format != SourceFormat.WARC ? List.of() : newChecks();
         PartWriter part = onlyPart.orElseGet(this::newPart);
         while (lines.next()) {
           Optional<String> problem = problemWith(lines, checks);
@@ -235,6 +250,7 @@ public final class Parser {
           } else if (format != SourceFormat.WARC) {
             throw new BadLineException(problem.get());
           } else {
+            part.skip(lines);
             add(
                 SkippedRecords.ofFailed(
                     "a record of %s that %.200s".formatted(source.name(), problem.get())));
@@ -288,7 +304,8 @@ public final class Parser {
       onlyPart.ifPresent(part -> parts.add(part.finish()));
       ParsedFile parsed = ParsedFile.join(parts);
       long skipped = format == SourceFormat.WARC ? line - parsed.content().lines() : 0;
-      return new ParsedFile(parsed.parts(), parsed.content(), skipped, skippedRecords);
+      return new ParsedFile(
+          parsed.parts(), parsed.content(), skipped, skippedRecords, parsed.offered());
     }
   }
 }

@@ -26,6 +26,7 @@ final class PartWriter {
   private final int schemaVersion;
   private final RowWriter row = new RowWriter();
   private ContentHash content = ContentHash.EMPTY;
+  private ContentHash offered = ContentHash.EMPTY;
   private long rawBytes;
 
   /** Copies no bodies if they have an {@code original}, which may be null. */
@@ -39,9 +40,21 @@ final class PartWriter {
 
   /** Adds the line that {@code line} has just read from {@code chunk}. */
   void add(RecordReader line, Chunk chunk) {
-    PartLayout.start(row, (int) content.lines());
-    line.writeKey(row);
-    content = content.then(line.isDelete() ? addDelete() : addUpsert(line, chunk));
+    int keyEnd = writeKey(line);
+    byte[] fingerprint = offer(line, keyEnd);
+    content = content.then(fingerprint);
+    rawBytes += row.length() - HEADER;
+    if (line.isDelete()) {
+      index.add(row.bytes(), row.length(), 1);
+      bodies.add(row.bytes(), HEADER, 1);
+    } else {
+      addUpsert(line, chunk, keyEnd, fingerprint);
+    }
+  }
+
+  /** Leaves that line out of the part, and counts it only as {@link ParsedFile#offered}. */
+  void skip(RecordReader line) {
+    offer(line, writeKey(line));
   }
 
   ParsedFile finish() {
@@ -49,28 +62,44 @@ final class PartWriter {
         index.finish().stream()
             .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes, original))
             .toList();
-    return new ParsedFile(parts, content, 0, SkippedRecords.NONE);
+    return new ParsedFile(parts, content, 0, SkippedRecords.NONE, offered);
   }
 
-  private byte[] addUpsert(RecordReader line, Chunk chunk) {
-    int keyEnd = row.length();
-    row.writeFixed(0, FINGERPRINT);
-    line.writeRest(row);
-    byte[] fingerprint =
-        fingerprints
-            .add(row.bytes(), HEADER, keyEnd)
-            .addCondensed(row.bytes(), keyEnd + FINGERPRINT, row.length())
-            .finish();
+  private int writeKey(RecordReader line) {
+    PartLayout.start(row, (int) content.lines());
+    line.writeKey(row);
+    return row.length();
+  }
+
+  /** Completes the row of a line after its key, and returns the line's fingerprint. */
+  private byte[] offer(RecordReader line, int keyEnd) {
+    byte[] fingerprint;
+    if (line.isDelete()) {
+      // The other half of the hash, since a record may be nothing but its key.
+      fingerprint = fingerprints.add(row.bytes(), HEADER, keyEnd).finish();
+      System.arraycopy(fingerprint, FINGERPRINT, fingerprint, 0, FINGERPRINT);
+    } else {
+      row.writeFixed(0, FINGERPRINT);
+      line.writeRest(row);
+      fingerprint =
+          fingerprints
+              .add(row.bytes(), HEADER, keyEnd)
+              .addCondensed(row.bytes(), keyEnd + FINGERPRINT, row.length())
+              .finish();
+    }
+    offered = offered.then(fingerprint);
+    return fingerprint;
+  }
+
+  private void addUpsert(RecordReader line, Chunk chunk, int keyEnd, byte[] fingerprint) {
     System.arraycopy(fingerprint, 0, row.bytes(), keyEnd, FINGERPRINT);
     index.add(row.bytes(), keyEnd + FINGERPRINT, 1);
-    rawBytes += row.length() - HEADER;
     if (original != null) {
       row.truncate(keyEnd + FINGERPRINT);
       // Only JSON Lines are kept in their original files.
       writePlace((LineReader) line, (Chunk.Lines) chunk);
     }
     bodies.add(row.bytes(), row.length(), 1);
-    return fingerprint;
   }
 
   private void writePlace(LineReader line, Chunk.Lines chunk) {
@@ -81,15 +110,5 @@ final class PartWriter {
     if (schemaVersion > 0) {
       row.writeLong(schemaVersion);
     }
-  }
-
-  private byte[] addDelete() {
-    index.add(row.bytes(), row.length(), 1);
-    bodies.add(row.bytes(), HEADER, 1);
-    rawBytes += row.length() - HEADER;
-    // The other half of the hash, since a record may be nothing but its key.
-    byte[] hash = fingerprints.add(row.bytes(), HEADER, row.length()).finish();
-    System.arraycopy(hash, FINGERPRINT, hash, 0, FINGERPRINT);
-    return hash;
   }
 }

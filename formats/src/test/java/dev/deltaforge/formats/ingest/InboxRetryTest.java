@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.run.Phases;
-import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
@@ -15,6 +15,7 @@ import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,14 +65,41 @@ class InboxRetryTest extends SiteTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void retryThatOvertakesALiveFirstTryKeepsItsFiles(int step) throws IOException {
-    try {
-      submitPausingAfter(step, () -> site.submit(MONDAY, PATHS));
-    } catch (DeltaForgeException overtaken) {
-      assertThat(overtaken).hasMessageContaining("--id monday");
-    }
+    submitPausingAfter(step, () -> site.submit(MONDAY, PATHS));
 
     assertThat(site.store.accepted()).isEqualTo(1);
     assertThat(site.publish()).isEqualTo(PUBLISHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"status,2", "secure,2", "putIfAbsent,2", "status,3", "secure,3", "putIfAbsent,3"})
+  void aTryFollowsTheFilesThatAnotherTakesAndHasNotCommitted(String call, int othersSteps)
+      throws IOException {
+    site.file("store/inbox/a/deep/0.jsonl", page(1, "from a") + page(2, "from a"));
+    site.file("store/inbox/b.jsonl.gz", page(2, "from b"));
+    Runnable other =
+        () ->
+            assertThatThrownBy(() -> submitPausing(STEPS, othersSteps, DIE))
+                .isInstanceOf(Death.class);
+
+    assertThat(submitPausing(Set.of(call), 1, other)).isEqualTo(new Submitted(1, false, 0));
+
+    assertThat(site.publish()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void aRetryDoesNotAcceptATakenFolderThatABackupCopiedWithoutItsLinks() throws IOException {
+    Files.createDirectory(site.folder.resolve("store/inbox/a"));
+    Files.createSymbolicLink(
+        site.folder.resolve("store/inbox/a/linked.jsonl"), site.file("outside", page(3, "linked")));
+    dieAfter(3);
+    Path restored = site.folder.resolve("restored");
+    site.store.copyTo(Storage.at(restored.toString()));
+    Files.move(site.folder.resolve("store"), site.folder.resolve("lost"));
+    Files.move(restored, site.folder.resolve("store"));
+
+    assertRefused(
+        () -> site.submit(MONDAY, PATHS), ErrorCode.BAD_USAGE, "linked.jsonl, which is gone");
   }
 
   @Test
@@ -201,7 +229,12 @@ class InboxRetryTest extends SiteTest {
     AtomicInteger steps = new AtomicInteger();
     InvocationHandler pausing =
         (proxy, method, arguments) -> {
-          Object result = method.invoke(site.store.storage(), arguments);
+          Object result;
+          try {
+            result = method.invoke(site.store.storage(), arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
           if (calls.contains(method.getName()) && steps.incrementAndGet() == step) {
             meanwhile.run();
           }

@@ -32,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,29 @@ class UploadsTest extends SiteTest {
     }
 
     assertThat(site.publish()).isEqualTo(Map.of("a", "new", "b", "old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500, Integer.MAX_VALUE})
+  void stagedFileThatACopyOfTheStoreCutShortIsNotAccepted(int lostBytes) throws IOException {
+    Submission batch = Submission.fresh();
+    StagedBatch staged =
+        site.ingest.stage("pages", "file", StreamCompression.UNSTATED, sent(pages(0, 100, "text")));
+    Path file = site.folder.resolve("store").resolve(staged.lines().parts().get(0).index().file());
+    byte[] whole = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(whole, Math.max(0, whole.length - lostBytes)));
+
+    assertRefused(() -> site.ingest.accept(batch, List.of(staged)), UNAVAILABLE, "Upload it again");
+
+    staged(batch, pages(0, 100, "text"));
+    assertThat(site.publish()).hasSize(100);
+    assertThat(site.ingest.accept(batch, List.of(staged)).duplicate()).isTrue();
+  }
+
+  private void staged(Submission batch, String lines) {
+    site.ingest.accept(
+        batch,
+        List.of(site.ingest.stage("pages", "file", StreamCompression.UNSTATED, sent(lines))));
   }
 
   /** A snapshot's bodies are compressed on any storage. */

@@ -14,6 +14,8 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.json.NamedValue;
@@ -33,6 +35,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -89,6 +92,26 @@ class WarcTest extends SiteTest {
                 url("chunked-gzip"), "packed ünd cut",
                 url("500"), "stays"));
     assertThat(submitted.skipped()).isEqualTo(23 - 5 - 2);
+  }
+
+  @Test
+  void anArchiveIsADuplicateWhicheverOfItsPagesALaterJobsChecksSkip() throws IOException {
+    Submission batch = Submission.fresh();
+    Input<Site.Page> lax = Input.of("pages", Site.Page.class, "url");
+    Path file =
+        site.file("a.warc", response(url("a b"), "", "skipped") + response(url("c"), "", "kept"));
+    Path other =
+        site.file("b.warc", response(url("a b"), "", "other") + response(url("c"), "", "kept"));
+    site.submit(batch, "a.warc");
+
+    try (Ingest later =
+        new Ingest(
+            site.store, JobCode.of("lax", job -> job.output("copy", job.input(lax), "url")), 1)) {
+      assertThat(later.submit(batch, List.of(file)).duplicate()).isTrue();
+      assertRefused(() -> later.submit(batch, List.of(other)), ErrorCode.ID_REUSED);
+      later.submit(batch.withId("lax"), List.of(file));
+    }
+    assertThat(site.submit(batch.withId("lax"), "a.warc").duplicate()).isTrue();
   }
 
   @Test

@@ -144,7 +144,18 @@ public final class Jobs {
 
   /** As {@link #ingest(Store, int)}, with {@code job} in place of {@link #current}. */
   public static Ingest ingest(Store store, Supplier<JobCode> job, int threads) {
-    return new Ingest(store, job, () -> outgoing(store), threads);
+    return new Ingest(store, job, () -> outgoing(store), name -> formerInput(store, name), threads);
+  }
+
+  /** An older release recorded no delete markers, so then only the usual one is known. */
+  private static Optional<Ingest.FormerInput> formerInput(Store store, String name) {
+    return Deployment.of(store)
+        .filter(newest -> newest.inputs().containsKey(name))
+        .map(
+            newest ->
+                new Ingest.FormerInput(
+                    newest.inputs().get(name),
+                    newest.deleteMarkers().getOrDefault(name, "deleted")));
   }
 
   /**

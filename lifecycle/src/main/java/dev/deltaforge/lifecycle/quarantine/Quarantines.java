@@ -50,6 +50,9 @@ public record Quarantines(Store store, JobCode job) {
     QuarantineRequest.require(
         request.keys().isEmpty() && request.fingerprint().isEmpty(),
         "Ask for all records or name some, but not both.");
+    if (isRepeatForDroppedInput(request)) {
+      return accept(request, new Operation.Release(List.of()));
+    }
     Input<?> input = job.input(request.input());
     return accept(
         request, new Operation.Release(store.atHead(head -> mayBeQuarantined(input, head))));
@@ -122,6 +125,9 @@ public record Quarantines(Store store, JobCode job) {
       QuarantineRequest request,
       BiFunction<KeyLookup, RecordKey, Optional<String>> find,
       String lack) {
+    if (isRepeatForDroppedInput(request)) {
+      return List.of();
+    }
     Input<?> input = job.input(request.input());
     List<RecordKey> keys = RecordKey.parseAll(input, request.keys(), store.partitions());
     if (request.fingerprint().isPresent()) {
@@ -157,8 +163,13 @@ public record Quarantines(Store store, JobCode job) {
     return records;
   }
 
+  private boolean isRepeatForDroppedInput(QuarantineRequest request) {
+    return request.input().filter(name -> !job.hasInput(name)).isPresent()
+        && store.acceptedAs(request.id()).isPresent();
+  }
+
   private Submitted accept(QuarantineRequest request, Operation operation) {
-    String input = job.input(request.input()).name();
+    String input = request.input().orElseGet(() -> job.input(Optional.empty()).name());
     Batch batch =
         Batch.of(request.id(), input, content(request, operation.kind()), Instant.now(), operation);
     try (Upload upload = store.upload()) {

@@ -40,9 +40,13 @@ public record TakenFiles(Storage storage, BatchLog batches) {
     return names.length > 2 && names[0].equals(Folders.UPLOADS) && names[2].startsWith(TAKEN);
   }
 
-  /** Returns where the last thing taken under this name lies now, unless it has been accepted. */
-  public Optional<String> findUnaccepted(String name) {
+  /**
+   * Returns where the last thing taken under this name lies now, unless it has been accepted. It
+   * does not look in the caller's own upload.
+   */
+  public Optional<String> findUnaccepted(String name, String own) {
     return Sweeps.numberedIn(storage, Folders.UPLOADS).stream()
+        .filter(upload -> !upload.equals(own))
         .sorted(Comparator.comparingLong(Folders::numberIn).reversed())
         .filter(upload -> storage.stamp(pathIn(upload, name)).isPresent())
         .filter(upload -> !TakenList.acceptedIn(storage, batches, upload).containsKey(TAKEN + name))

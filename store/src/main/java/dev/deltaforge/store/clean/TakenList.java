@@ -7,7 +7,9 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchLog;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The taken files that one try at a batch has read. It is saved beside them before the batch is
@@ -26,6 +28,25 @@ public record TakenList(String batchId, String upload, Map<String, FileStatus> f
         EntryFile.encode(0, 0, new byte[0], SavedJson.write(this)));
   }
 
+  /** Returns the paths that the try which took a file or folder has listed of it, if any. */
+  public static List<String> listedUnder(Storage storage, String taken) {
+    String holder = Folders.parentOf(taken);
+    return read(storage, holder + "/" + Folders.nameOf(holder) + SUFFIX).stream()
+        .flatMap(list -> list.files.keySet().stream())
+        .map(file -> holder + "/" + file)
+        .filter(path -> (path + "/").startsWith(taken + "/"))
+        .toList();
+  }
+
+  /** Without its list a file is returned to the inbox, which loses nothing. */
+  private static Optional<TakenList> read(Storage storage, String path) {
+    try (EntryFile file = new EntryFile(storage, path, 0)) {
+      return Optional.of(SavedJson.read(file.body(), TakenList.class));
+    } catch (DamagedFileException e) {
+      return Optional.empty();
+    }
+  }
+
   private static boolean isList(String path) {
     return path.endsWith(SUFFIX) && !TakenFiles.isTaken(path);
   }
@@ -36,14 +57,12 @@ public record TakenList(String batchId, String upload, Map<String, FileStatus> f
       if (!isList(holder + "/" + name)) {
         continue;
       }
-      TakenList list;
-      try (EntryFile file = new EntryFile(storage, holder + "/" + name, 0)) {
-        list = SavedJson.read(file.body(), TakenList.class);
-      } catch (DamagedFileException e) {
-        // Without its list a file is returned to the inbox, which loses nothing.
-        continue;
-      }
-      if (batches.receipt(list.batchId).filter(it -> it.upload().equals(list.upload)).isPresent()) {
+      TakenList list = read(storage, holder + "/" + name).orElse(null);
+      if (list != null
+          && batches
+              .receipt(list.batchId)
+              .filter(it -> it.upload().equals(list.upload))
+              .isPresent()) {
         return list.files;
       }
     }

@@ -13,6 +13,7 @@ import dev.deltaforge.store.metadata.GroupCommitter.BatchProposal;
 import dev.deltaforge.store.metadata.GroupCommitter.Place;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import dev.deltaforge.zset.io.FileIO;
@@ -79,6 +80,10 @@ public final class BatchLog implements AutoCloseable {
   public Receipt accept(String upload, Batch batch, Precondition precondition) {
     Set<String> adopted = uploadsOf(batch);
     adopted.remove(upload);
+    if (!isWholeIn(adopted, batch)) {
+      // A repeat's files may be gone because its batch has been published.
+      return receipt(batch.id()).orElseThrow(() -> BatchProposal.refusal(batch));
+    }
     for (int checks = 0; checks < MOST_CHECKS; checks++) {
       CheckedPlace place = new CheckedPlace(precondition);
       Optional<Receipt> receipt = committer.offer(new BatchProposal(batch, upload, adopted, place));
@@ -112,6 +117,12 @@ public final class BatchLog implements AutoCloseable {
   /** Returns the confirmed receipt of an id. */
   public Optional<Receipt> receipt(String id) {
     head();
+    return tail.find(id);
+  }
+
+  /** As {@link #receipt}, but it may miss the last entries. See {@link CommitLog#peek}. */
+  public Optional<Receipt> peekReceipt(String id) {
+    peek();
     return tail.find(id);
   }
 
@@ -161,6 +172,28 @@ public final class BatchLog implements AutoCloseable {
   @Override
   public void close() {
     tail.close();
+  }
+
+  /**
+   * Returns whether the batch's files in these uploads have all their bytes. A copy of the store,
+   * whoever made it, may have caught an upload half written, and honours the original's receipts.
+   */
+  private boolean isWholeIn(Set<String> uploads, Batch batch) {
+    Map<String, Long> ends = new HashMap<>();
+    for (Part part : batch.parts()) {
+      for (Segment segment : List.of(part.index(), part.bodies())) {
+        ends.merge(segment.file(), segment.rootOffset() + segment.rootSize(), Math::max);
+      }
+      Part.Original original = part.original();
+      if (original != null) {
+        ends.merge(original.file(), original.start() + original.size(), Math::max);
+      }
+    }
+    List<String> files =
+        ends.keySet().stream().filter(it -> uploads.contains(uploadOf(it))).toList();
+    return !storage
+        .each(files, file -> storage.size(file).orElse(-1) >= ends.get(file))
+        .contains(false);
   }
 
   /** Returns the uploads that hold a batch's files. */

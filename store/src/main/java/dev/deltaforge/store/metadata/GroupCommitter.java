@@ -173,8 +173,8 @@ final class GroupCommitter {
       return new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
           """
-        Cannot accept batch '%s': some of its files were given up as abandoned, or belong to \
-        another batch. None of it was accepted. Upload it again."""
+        Cannot accept batch '%s': some of its files were given up as abandoned, are not whole, \
+        or belong to another batch. None of it was accepted. Upload it again."""
               .formatted(batch.id()));
     }
 

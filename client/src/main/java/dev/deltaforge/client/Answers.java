@@ -1,0 +1,49 @@
+package dev.deltaforge.client;
+
+import static dev.deltaforge.protocol.json.Json.WIRE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.RolledBack;
+import dev.deltaforge.protocol.Submitted;
+
+/**
+ * Tells a server's answer from other JSON with status 200, such as a gateway's. Fields that are
+ * missing read as 0 or false, so without this any object would pass for an acknowledgement.
+ */
+final class Answers {
+  private Answers() {}
+
+  /** Returns the answer that was read from {@code json}, unless no server would have given it. */
+  static <T> T checked(Request request, byte[] json, T answer) {
+    boolean isOurs;
+    if (answer instanceof Submitted batch) {
+      isOurs = batch.inputVersion() > 0;
+    } else if (answer instanceof RolledBack batch) {
+      isOurs = batch.inputVersion() > 0;
+    } else if (answer instanceof Record && !request.isRead()) {
+      JsonNode fields = WIRE.read(json, JsonNode.class);
+      isOurs = WIRE.tree(answer).properties().stream().anyMatch(it -> fields.has(it.getKey()));
+    } else {
+      isOurs = answer != null;
+    }
+    if (!isOurs) {
+      throw foreign(null);
+    }
+    return answer;
+  }
+
+  /** Returns an answer that every server gives with this field. */
+  static JsonNode having(String field, JsonNode answer) {
+    if (!answer.hasNonNull(field)) {
+      throw foreign(null);
+    }
+    return answer;
+  }
+
+  static DeltaForgeException foreign(Exception cause) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE, "The answer is not a DeltaForge server's. Check the URL.", cause);
+  }
+}

@@ -1,0 +1,40 @@
+package dev.deltaforge.formats.ingest;
+
+import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
+import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+
+/**
+ * A batch whose id is in the log. Its lines are parsed as they were then, and only compared. No
+ * later job has a say: if one refused them, their producer would send them under a new id.
+ *
+ * @param first what the log remembers of the accepted batch
+ */
+record Repeat(Receipt first) {
+  private static final String SNAPSHOT = "snapshot-";
+  private static final String OFFERED = "+";
+
+  /**
+   * Returns what the log is to remember of these lines. If a job's checks skipped pages of a web
+   * archive, that includes a hash with those pages, which is the same under any other job.
+   */
+  static String contentOf(ParsedFile lines, boolean snapshot, int schemaVersion) {
+    String kind = snapshot ? SNAPSHOT : "";
+    String offered =
+        lines.offered().equals(lines.content()) ? "" : OFFERED + kind + lines.offered().text();
+    return BatchContent.inVersion(kind + lines.content().text() + offered, schemaVersion);
+  }
+
+  int schemaVersion() {
+    return BatchContent.versionOf(first.content());
+  }
+
+  /** Returns whether these are the lines that were accepted. */
+  boolean hasSame(ParsedFile lines, boolean snapshot) {
+    String kind = snapshot ? SNAPSHOT : "";
+    String text = BatchContent.textOf(first.content());
+    int mark = text.indexOf(OFFERED);
+    return (kind + lines.content().text()).equals(mark < 0 ? text : text.substring(0, mark))
+        || (kind + lines.offered().text()).equals(text.substring(mark + 1));
+  }
+}
