@@ -5,18 +5,23 @@ import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Says which files make up a batch, and in which order. */
 public final class BatchFiles {
   public static final Comparator<String> BYTE_ORDER =
       Comparator.comparing(name -> name.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+
+  private static final Pattern JSON_LINES =
+      Pattern.compile("\\.jsonl(?i)(\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy))?$");
 
   private BatchFiles() {}
 
@@ -40,7 +45,21 @@ public final class BatchFiles {
 
   /** Returns whether a folder's entry is data, unlike {@code _SUCCESS} or {@code .part.crc}. */
   public static boolean isData(String name) {
-    return !name.startsWith(".") && !(name.startsWith("_") && !name.contains(".jsonl"));
+    return !name.startsWith(".") && (!name.startsWith("_") || JSON_LINES.matcher(name).find());
+  }
+
+  /** Returns the refusal of a file whose name Java has decoded with a loss. */
+  public static DeltaForgeException badlyNamed(String name) {
+    return unreadable(name, "its name is not valid UTF-8, so rename it", null);
+  }
+
+  /** Such a name would be ordered wrongly, or be taken for another file's. */
+  private static boolean isBadlyNamed(Path file) {
+    try {
+      return !file.getFileSystem().getPath(file.toString()).equals(file);
+    } catch (InvalidPathException e) {
+      return true;
+    }
   }
 
   private static void collect(Path path, Set<Path> files) {
@@ -49,6 +68,8 @@ public final class BatchFiles {
         for (Path entry : entries(path)) {
           collect(entry, files);
         }
+      } else if (isBadlyNamed(path)) {
+        throw badlyNamed(path.toString());
       } else if (Files.isReadable(path)) {
         files.add(path);
       } else {

@@ -104,6 +104,25 @@ class BatchesTest extends ServerCase {
   }
 
   @Test
+  void aPieceOfAFileOrAnUnclearFlagIsNotTakenForABatchOfChanges() throws Exception {
+    Server server = rig.start();
+    String batch = "/v1/inputs/documents/batches/1";
+    var piece =
+        HttpRequest.newBuilder(URI.create(server.url() + batch))
+            .header("Content-Range", "bytes 0-99/1000")
+            .PUT(HttpRequest.BodyPublishers.ofByteArray(document("1", "a")));
+
+    var answer =
+        HttpClient.newHttpClient().send(piece.build(), HttpResponse.BodyHandlers.discarding());
+
+    assertThat(answer.statusCode()).isEqualTo(400);
+    for (String query : List.of("snapshot", "snapshot=", "snapshot=false&snapshot=true")) {
+      assertThat(Rig.raw(server, "PUT " + batch + "?" + query).status()).as(query).isEqualTo(400);
+    }
+    assertThat(Rig.client(server).status().accepted()).isZero();
+  }
+
+  @Test
   void bodyIsUnpackedAsItsHeaderSays() throws Exception {
     Server server = rig.start();
     var request =

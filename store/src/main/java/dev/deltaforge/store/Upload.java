@@ -76,18 +76,29 @@ public final class Upload implements AutoCloseable {
   /**
    * Records which taken files the batch consists of, by the paths that they have once taken. If
    * this upload is accepted, clean-up deletes these, and returns any others to the inbox.
+   *
+   * @param checksums {@linkplain TakenList#checksumOf those} of the files that a producer could
+   *     replace
    */
-  public void listTaken(String batchId, Map<String, FileStatus> files) {
-    Map<String, Map<String, FileStatus>> byHolder = new TreeMap<>();
+  public void listTaken(
+      String batchId, Map<String, FileStatus> files, Map<String, Long> checksums) {
+    Map<String, Map<String, Long>> sums = byHolder(checksums);
+    byHolder(files)
+        .forEach(
+            (holder, held) ->
+                new TakenList(batchId, folder, held, sums.get(holder)).saveIn(storage, holder));
+  }
+
+  private static <T> Map<String, Map<String, T>> byHolder(Map<String, T> files) {
+    Map<String, Map<String, T>> byHolder = new TreeMap<>();
     files.forEach(
-        (path, status) -> {
+        (path, value) -> {
           int end = path.indexOf('/', Folders.UPLOADS.length() + 1);
           byHolder
               .computeIfAbsent(path.substring(0, end), holder -> new TreeMap<>())
-              .put(path.substring(end + 1), status);
+              .put(path.substring(end + 1), value);
         });
-    byHolder.forEach(
-        (holder, held) -> new TakenList(batchId, folder, held).saveIn(storage, holder));
+    return byHolder;
   }
 
   /** Checks the condition now, and has {@link #accept} see to it at the batch's place as well. */

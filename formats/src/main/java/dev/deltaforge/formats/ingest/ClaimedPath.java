@@ -1,9 +1,9 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -16,7 +16,8 @@ import java.util.Map;
  *
  * @param found where it was read
  * @param name what the upload calls it
- * @param place where it lies once it is taken, which is {@code found} if an earlier try took it
+ * @param place where it lies once it is taken, which is {@code found} if an earlier try took it, or
+ *     if it stays in the inbox
  * @param entries its data files, links and folders, by what follows {@code found} in their paths
  * @param files the files that were read, those behind links included
  */
@@ -41,6 +42,19 @@ record ClaimedPath(
     return !found.equals(place);
   }
 
+  /** Returns the checksums of its files, by the paths that they have once it is taken. */
+  Map<String, Long> checksums(Storage storage) {
+    Map<String, Long> checksums = new HashMap<>();
+    entries.forEach(
+        (rest, status) -> {
+          if (status.kind() == FileStatus.Kind.FILE) {
+            checksums.put(
+                place + rest, TakenList.checksumOf(storage, found + rest, status.bytes()));
+          }
+        });
+    return checksums;
+  }
+
   /** Throws if a file has come, gone or changed where it was read. */
   void checkUnchanged(Storage storage) {
     Map<String, FileStatus> now = entriesOf(storage, found);
@@ -59,10 +73,7 @@ record ClaimedPath(
   }
 
   DeltaForgeException changed() {
-    return new DeltaForgeException(
-        ErrorCode.BAD_USAGE,
-        "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
-            .formatted(found));
+    return FileSources.changed(found);
   }
 
   private boolean isAllIn(Map<String, FileStatus> now) {

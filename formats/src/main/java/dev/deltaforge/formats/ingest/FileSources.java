@@ -1,15 +1,20 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Storage;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
@@ -17,20 +22,70 @@ import java.util.TreeMap;
  * Finds a batch's files on this machine, in a storage or in the inbox, as {@link BatchFiles} says.
  */
 final class FileSources {
-  private FileSources() {}
+  /** What Java puts for the bytes of a name that it cannot decode. */
+  private static final int UNDECODABLE = 0xFFFD;
+
+  private final InboxClaim inbox;
+
+  /** The files at URLs outside the inbox as they were before they were read, by their storage. */
+  private final Map<String, Map<String, Optional<FileStatus>>> stored = new HashMap<>();
+
+  FileSources(InboxClaim inbox) {
+    this.inbox = inbox;
+  }
 
   /** Returns the files at local paths and at URLs, in the byte order of their full names. */
-  static List<FileSource> at(List<String> locations, InboxClaim inbox) {
+  List<FileSource> at(List<String> locations) {
     Map<String, FileSource> files = new TreeMap<>(BatchFiles.BYTE_ORDER);
     for (String location : locations) {
       inbox
-          .pathOf(location)
-          .map(inbox::claim)
+          .claim(location)
           .ifPresentOrElse(
               files::putAll,
               () -> outside(location).forEach(file -> files.put(fullName(file), file)));
     }
+    inbox.checkClosed();
     return List.copyOf(files.values());
+  }
+
+  /** Throws if a file is no longer what it was, since only as many bytes were read as it had. */
+  void checkUnchanged() {
+    inbox.checkUnchanged();
+    stored.forEach(
+        (location, files) -> {
+          try (Storage storage = Storage.at(location)) {
+            files.forEach(
+                (path, before) -> {
+                  if (!storage.status(path).equals(before)) {
+                    throw changed(location + "/" + path);
+                  }
+                });
+          }
+        });
+  }
+
+  /** Throws if one of the files has a writer. HDFS does not even know the size of such a file. */
+  static void checkClosed(Storage storage, List<StoredFile> files) {
+    List<String> open = storage.openForWriting(files.stream().map(StoredFile::path).toList());
+    if (!open.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %s is still open for writing. None of the batch was accepted. \
+          Submit it once its producer has closed it.%s"""
+              .formatted(
+                  open.get(0),
+                  BatchFiles.isUrl(storage.location())
+                      ? " If that has died, close it with `hdfs debug recoverLease -path FILE`."
+                      : ""));
+    }
+  }
+
+  static DeltaForgeException changed(String name) {
+    return new DeltaForgeException(
+        ErrorCode.BAD_USAGE,
+        "%s changed while it was read. None of the batch was accepted. Submit it once it is whole."
+            .formatted(name));
   }
 
   /** Returns the file at a path, or the files under it. */
@@ -42,11 +97,15 @@ final class FileSources {
     if (size.isPresent()) {
       return List.of(new StoredFile(storage.location(), path, size.getAsLong(), null));
     }
-    return storage.list(path).stream()
-        .filter(BatchFiles::isData)
-        .sorted()
-        .flatMap(name -> under(storage, path + "/" + name).stream())
-        .toList();
+    List<String> names = storage.list(path).stream().filter(BatchFiles::isData).sorted().toList();
+    for (String name : names) {
+      if (name.indexOf(UNDECODABLE) >= 0
+          && (Collections.frequency(names, name) > 1
+              || storage.stamp(path + "/" + name).isEmpty())) {
+        throw BatchFiles.badlyNamed(storage.location() + "/" + path + "/" + name);
+      }
+    }
+    return names.stream().flatMap(name -> under(storage, path + "/" + name).stream()).toList();
   }
 
   /** Returns whether a location gives its bytes only once. */
@@ -66,16 +125,26 @@ final class FileSources {
     return !Files.isRegularFile(file) && Files.exists(file);
   }
 
-  private static List<FileSource> outside(String location) {
+  private List<FileSource> outside(String location) {
     if (!BatchFiles.isUrl(location)) {
-      return BatchFiles.of(List.of(Path.of(location))).stream()
-          .<FileSource>map(file -> new LocalFile(file.toString()))
-          .toList();
+      List<Path> files = BatchFiles.of(List.of(Path.of(location)));
+      files.forEach(inbox::watch);
+      return files.stream().<FileSource>map(file -> new LocalFile(file.toString())).toList();
     }
     String url = location.replaceFirst("/+$", "");
     int name = url.lastIndexOf('/') + 1;
     try (Storage parent = Storage.at(url.substring(0, name))) {
-      return List.copyOf(under(parent, url.substring(name)));
+      List<StoredFile> files = under(parent, url.substring(name));
+      checkClosed(parent, files);
+      for (StoredFile file : files) {
+        Optional<FileStatus> status = parent.status(file.path());
+        // It may have been closed since its size was asked for.
+        if (status.isEmpty() || status.get().bytes() != file.size()) {
+          throw changed(file.name());
+        }
+        stored.computeIfAbsent(parent.location(), any -> new HashMap<>()).put(file.path(), status);
+      }
+      return List.copyOf(files);
     }
   }
 

@@ -14,7 +14,6 @@ import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Batch;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,9 +21,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What one batch takes from the store's inbox. Files are checked where they lie, so a refused batch
@@ -36,19 +38,28 @@ import java.util.UUID;
  * lists the files that it read, and clean-up deletes only those.
  */
 final class InboxClaim {
+  private static final Logger LOG = LoggerFactory.getLogger(InboxClaim.class);
+
   private final Store store;
   private final Storage storage;
   private final Upload upload;
   private final String id;
+  private final InboxPaths inbox;
+  private final Map<String, String> pathsByLocation = new HashMap<>();
   private final List<String> paths;
   private final List<ClaimedPath> claims = new ArrayList<>();
+  private final Map<String, Long> checksums = new HashMap<>();
 
   InboxClaim(Store store, Upload upload, String id, List<String> locations) {
     this.store = store;
     this.storage = store.storage();
     this.upload = upload;
     this.id = id;
-    this.paths = locations.stream().map(this::pathOf).flatMap(Optional::stream).sorted().toList();
+    this.inbox = new InboxPaths(storage);
+    locations.forEach(
+        location -> inbox.pathOf(location).ifPresent(path -> pathsByLocation.put(location, path)));
+    this.paths =
+        locations.stream().map(pathsByLocation::get).filter(Objects::nonNull).sorted().toList();
     for (String path : paths) {
       if (paths.stream().filter(other -> (other + "/").startsWith(path + "/")).count() > 1) {
         throw new DeltaForgeException(
@@ -59,9 +70,13 @@ final class InboxClaim {
 
   /** Returns the answer to a try whose files are gone, if that is because they were accepted. */
   Optional<Accepted> settled() {
-    return paths.isEmpty() || paths.stream().anyMatch(path -> find(path).isPresent())
-        ? Optional.empty()
-        : store.acceptedAs(id).map(inputVersion -> new Accepted(inputVersion, true));
+    List<String> left = paths.stream().map(this::find).flatMap(Optional::stream).toList();
+    return left.size() < paths.size()
+            && left.stream()
+                .allMatch(
+                    path -> isInInbox(path) && mustStay(path, ClaimedPath.entriesOf(storage, path)))
+        ? store.acceptedAs(id).map(inputVersion -> new Accepted(inputVersion, true))
+        : Optional.empty();
   }
 
   /**
@@ -78,63 +93,98 @@ final class InboxClaim {
     return places;
   }
 
-  /** Returns the path within the store of a location that is inside its inbox. */
-  Optional<String> pathOf(String location) {
-    String root = storage.location();
-    String full = location;
-    if (!BatchFiles.isUrl(root) && !BatchFiles.isUrl(location)) {
-      root = real(Path.of(root)).toString();
-      full = real(Path.of(location).toAbsolutePath()).toString();
-    }
-    String inbox = root + "/" + Folders.INBOX + "/";
-    return Optional.of(full.replaceFirst("/+$", "") + "/")
-        .filter(path -> path.startsWith(inbox))
-        .map(path -> path.substring(inbox.length()).replaceFirst("/$", ""))
-        .map(InboxClaim::pathOfEntry);
+  /**
+   * Returns the files at a location by their full names, if that is in the inbox. Those that cannot
+   * be made durable will be copied.
+   */
+  Optional<Map<String, FileSource>> claim(String location) {
+    return Optional.ofNullable(pathsByLocation.get(location))
+        .map(path -> claim(path, inbox.fullName(location, path)));
   }
 
-  /**
-   * Returns the files of a path in the inbox, by the full names that they had there. Those that
-   * cannot be made durable will be copied.
-   */
-  Map<String, FileSource> claim(String path) {
+  /** Has a file that will be copied checked like those that are taken, if it is in the inbox. */
+  void watch(Path file) {
+    inbox
+        .pathBehind(file)
+        .ifPresent(
+            path ->
+                claims.add(
+                    new ClaimedPath(
+                        path,
+                        "",
+                        path,
+                        ClaimedPath.entriesOf(storage, path),
+                        FileSources.under(storage, path))));
+  }
+
+  private Map<String, FileSource> claim(String path, String fullName) {
     String found = find(path).orElseThrow(() -> missing(path));
     Map<String, FileStatus> entries = ClaimedPath.entriesOf(storage, found);
     List<StoredFile> files = FileSources.under(storage, found);
     refuseIfPartlyTaken(path, found, entries);
     refuseIfPartlyLost(found, entries);
-    String place = found.startsWith(Folders.INBOX + "/") ? upload.placeOf(nameOf(path)) : found;
+    boolean stays = mustStay(found, entries);
+    String place = isInInbox(found) && !stays ? upload.placeOf(nameOf(path)) : found;
     claims.add(new ClaimedPath(found, nameOf(path), place, entries, files));
     Map<String, FileSource> claimed = new HashMap<>();
     Set<StoredFile> secured =
-        storage.confirm(
-            () -> files.stream().filter(file -> storage.secure(file.path())).collect(toSet()));
+        stays
+            ? Set.of()
+            : storage.confirm(
+                () -> files.stream().filter(file -> storage.secure(file.path())).collect(toSet()));
     for (StoredFile file : files) {
       String rest = file.path().substring(found.length());
-      claimed.put(
-          storage.location() + "/" + path + rest,
-          secured.contains(file) ? file.keptAs(place + rest) : file);
+      claimed.put(fullName + rest, secured.contains(file) ? file.keptAs(place + rest) : file);
     }
     return claimed;
   }
 
-  /** Throws if a file has come, gone or changed since it was claimed. */
+  /**
+   * Returns whether a path is to be copied, and left where it is. A writer that nobody sees could
+   * otherwise destroy an accepted batch, or add lines to a file that clean-up has deleted.
+   */
+  private boolean mustStay(String found, Map<String, FileStatus> entries) {
+    List<String> files =
+        entries.keySet().stream()
+            .filter(rest -> entries.get(rest).kind() == FileStatus.Kind.FILE)
+            .map(rest -> found + rest)
+            .toList();
+    return inbox.isRelativeLink(found) || !storage.mayHaveUnseenWriters(files).isEmpty();
+  }
+
+  private static boolean isInInbox(String path) {
+    return path.startsWith(Folders.INBOX + "/");
+  }
+
+  /** Throws if a file has come, gone or changed since it was claimed, and notes what each holds. */
   void checkUnchanged() {
-    claims.forEach(claim -> claim.checkUnchanged(storage));
+    for (ClaimedPath claim : claims) {
+      // On HDFS nobody holds a folder open, and so nobody replaces a file that has been taken.
+      if (!isInInbox(claim.place()) && !BatchFiles.isUrl(storage.location())) {
+        checksums.putAll(claim.checksums(storage));
+      }
+      claim.checkUnchanged(storage);
+    }
   }
 
   /** Moves what was claimed, and accepts the batch. If its id is in use, nothing is moved. */
   Accepted takeOver(Batch batch) {
-    if (claims.isEmpty() || store.acceptedAs(id).isPresent()) {
+    List<ClaimedPath> taken = claims.stream().filter(claim -> !isInInbox(claim.place())).toList();
+    if (taken.size() < paths.size()) {
+      LOG.warn(
+          "Batch '{}' copies files of the inbox and leaves them there, since they may have a writer that this process cannot see, or are relative links. Delete them once it is accepted.",
+          id);
+    }
+    if (taken.isEmpty() || store.acceptedAs(id).isPresent()) {
       return upload.accept(batch);
     }
     Map<String, FileStatus> read = new HashMap<>();
-    for (ClaimedPath claim : claims) {
+    for (ClaimedPath claim : taken) {
       claim.entries().forEach((rest, status) -> read.put(claim.place() + rest, status));
     }
-    upload.listTaken(id, read);
+    upload.listTaken(id, read, checksums);
     try {
-      claims.stream().filter(ClaimedPath::isInInbox).forEach(this::take);
+      taken.stream().filter(ClaimedPath::isInInbox).forEach(this::take);
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
       throw new DeltaForgeException(
@@ -192,20 +242,8 @@ final class InboxClaim {
 
   /** Throws if a producer could still write to a file that was claimed. */
   void checkClosed() {
-    List<String> open =
-        storage.openForWriting(
-            claims.stream()
-                .flatMap(claim -> claim.files().stream())
-                .map(StoredFile::path)
-                .toList());
-    if (!open.isEmpty()) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          """
-          %s is still open for writing. None of the batch was accepted. \
-          Submit it once its producer has closed it."""
-              .formatted(open.get(0)));
-    }
+    FileSources.checkClosed(
+        storage, claims.stream().flatMap(claim -> claim.files().stream()).toList());
   }
 
   /** Returns where a path's files are: in the inbox, or where an earlier try took them. */
@@ -230,23 +268,5 @@ final class InboxClaim {
         The store has no %s. If an earlier try took it, repeat that try with its id and paths. \
         What was taken but never accepted is back in the inbox after a day, as unaccepted-…"""
             .formatted(path));
-  }
-
-  private static String pathOfEntry(String entry) {
-    if (List.of(entry.split("/", -1)).stream().anyMatch(name -> name.matches("\\.{0,2}"))) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE,
-          "Name a file or folder inside the inbox, not '%s'.".formatted(entry));
-    }
-    return Folders.INBOX + "/" + entry;
-  }
-
-  /** Follows the links of as much of a path as exists: an earlier try may have taken its end. */
-  private static Path real(Path path) {
-    try {
-      return path.toRealPath();
-    } catch (IOException missing) {
-      return path.getParent() == null ? path : real(path.getParent()).resolve(path.getFileName());
-    }
   }
 }

@@ -123,11 +123,11 @@ public final class Ingest implements AutoCloseable {
     InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, locations);
     boolean isRead = false;
     try {
-      List<FileSource> files = FileSources.at(locations, inbox);
-      inbox.checkClosed();
+      FileSources sources = new FileSources(inbox);
+      List<FileSource> files = sources.at(locations);
       List<ParsedFile> parsed = parse(ingestion, files, runner);
       Batch batch = ingestion.batch(parsed.stream().map(ingestion::staged).toList());
-      inbox.checkUnchanged();
+      sources.checkUnchanged();
       isRead = true;
       return submitted(ingestion.accept(batch, inbox::takeOver), parsed);
     } catch (DeltaForgeException e) {

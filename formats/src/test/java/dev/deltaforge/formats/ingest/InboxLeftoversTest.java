@@ -6,14 +6,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.run.Phases;
+import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -35,7 +43,14 @@ class InboxLeftoversTest extends SiteTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"_temporary/b.jsonl", ".c.inprogress", "x/_d.parquet", "_SUCCESS", ".b.crc"})
+      strings = {
+        "_temporary/b.jsonl",
+        ".c.inprogress",
+        "x/_d.parquet",
+        "_SUCCESS",
+        ".b.crc",
+        "_p.jsonl.inprogress"
+      })
   void aFileThatWasPassedOverComesBack(String name) throws IOException {
     site.file(DAY + "/" + name, page("b", "passed over"));
 
@@ -77,6 +92,84 @@ class InboxLeftoversTest extends SiteTest {
 
     assertThat(site.publish()).containsOnlyKeys("a");
     assertThat(site.returned().get("a.jsonl")).endsWith(page("b", "late"));
+  }
+
+  @Test
+  void aFileThatIsReplacedByOneOfTheSameSizeComesBack() throws IOException {
+    site.submit(DAY);
+    Path taken = taken();
+    new Engine(site.store, site.runner, Phases.NONE).run(site.job, Mode.AUTO);
+    Files.move(site.file("new", page("b", "other")), taken, StandardCopyOption.REPLACE_EXISTING);
+
+    assertThat(site.publish()).containsOnlyKeys("a");
+    assertThat(site.returned()).containsExactly(entry("a.jsonl", page("b", "other")));
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aWriterIsSeenUnderAnyNameOfTheFile() throws IOException {
+    Path otherName = Files.createLink(site.folder.resolve("today.jsonl"), data);
+    Files.createSymbolicLink(site.folder.resolve("latest"), data.getParent());
+
+    try (var unused = Files.newOutputStream(otherName, StandardOpenOption.APPEND)) {
+      assertRefused(() -> site.submit(DAY), BAD_USAGE, "still open for writing");
+      assertRefused(() -> site.submit("latest"), BAD_USAGE, "still open for writing");
+    }
+  }
+
+  @Test
+  void aFileWhoseWritersCannotBeSeenIsCopiedAndStays() throws IOException {
+    Path own = site.file("store/inbox/own.jsonl", page("c", "taken"));
+    List<Path> paths = List.of(data.getParent(), own);
+    InvocationHandler blind =
+        (proxy, method, arguments) ->
+            method.getName().equals("mayHaveUnseenWriters")
+                ? ((List<?>) arguments[0]).stream().filter("inbox/day/a.jsonl"::equals).toList()
+                : method.invoke(site.store.storage(), arguments);
+    Object storage =
+        Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, blind);
+
+    try (Store store = Store.open((Storage) storage);
+        Ingest ingest = new Ingest(store, site.job, 1)) {
+      ingest.submit(MONDAY, paths);
+      assertThat(ingest.submit(MONDAY, paths).duplicate()).isTrue();
+    }
+    Files.writeString(data, page("b", "rewritten"), StandardOpenOption.WRITE);
+
+    assertThat(site.publish()).containsOnlyKeys("a", "c");
+    assertThat(data).hasContent(page("b", "rewritten"));
+    assertThat(own).doesNotExist();
+  }
+
+  @Test
+  void linksIntoTheInboxAreOrderedByTheirOwnNamesAndLeaveTheirTargets() throws IOException {
+    Path newer = site.file(DAY + "/0.jsonl", page("a", "newer"));
+    Path first = Files.createSymbolicLink(site.folder.resolve("store/inbox/1.jsonl"), data);
+    Files.createSymbolicLink(first.resolveSibling("2.jsonl"), Path.of("day/0.jsonl"));
+    String[] links = {"store/inbox/1.jsonl", "store/inbox/2.jsonl"};
+
+    site.submit(MONDAY, links);
+
+    assertThat(site.publish()).containsExactly(entry("a", "newer"));
+    assertThat(List.of(data, newer)).allMatch(Files::exists);
+    assertThat(first).doesNotExist();
+    assertThat(site.submit(MONDAY, links).duplicate()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DAY, "outside"})
+  @EnabledOnOs(OS.LINUX)
+  void namesThatAreNotUtf8AreRefused(String folder) throws Exception {
+    Path files = Files.createDirectories(site.folder.resolve(folder));
+    String script = "for n in 351 350; do echo > $(printf 'a\\'$n); done";
+    assertThat(new ProcessBuilder("sh", "-c", script).directory(files.toFile()).start().waitFor())
+        .isZero();
+
+    try {
+      assertRefused(() -> site.submit(folder), BAD_USAGE, "not valid UTF-8");
+    } finally {
+      new ProcessBuilder("sh", "-c", "rm a?").directory(files.toFile()).start().waitFor();
+    }
   }
 
   @Test

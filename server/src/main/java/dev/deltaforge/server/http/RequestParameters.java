@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeSet;
 import org.eclipse.jetty.util.UrlEncoded;
 
 /** Reads a request's path and query, and refuses a bad value by name. */
@@ -66,8 +67,9 @@ public final class RequestParameters {
     return parse(name, request.pathParam(name), 0, most);
   }
 
+  /** A flag that is there without a value, or with two, is not taken for a false one. */
   public boolean flag(String name) {
-    String value = text(name).orElse("false");
+    String value = all(name).isEmpty() ? "false" : String.join(",", new TreeSet<>(all(name)));
     if (!value.equals("true") && !value.equals("false")) {
       throw refuse(name, value, "true or false");
     }

@@ -154,6 +154,10 @@ public final class BatchRoutes {
   }
 
   private static StreamCompression compression(Context request) {
+    if (request.header(Header.CONTENT_RANGE) != null) {
+      throw new BadRequestResponse(
+          "A body must be a whole file, so it cannot have a Content-Range. Nothing was accepted. To send a batch in pieces, stage them as files.");
+    }
     String encoding = Optional.ofNullable(request.header(Header.CONTENT_ENCODING)).orElse("");
     return switch (encoding.toLowerCase(Locale.ROOT)) {
       case "", "identity" -> StreamCompression.UNSTATED;

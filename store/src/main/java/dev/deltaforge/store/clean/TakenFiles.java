@@ -49,7 +49,9 @@ public record TakenFiles(Storage storage, BatchLog batches) {
         .filter(upload -> !upload.equals(own))
         .sorted(Comparator.comparingLong(Folders::numberIn).reversed())
         .filter(upload -> storage.stamp(pathIn(upload, name)).isPresent())
-        .filter(upload -> !TakenList.acceptedIn(storage, batches, upload).containsKey(TAKEN + name))
+        .filter(
+            upload ->
+                !TakenList.acceptedIn(storage, batches, upload).files().containsKey(TAKEN + name))
         .map(upload -> pathIn(upload, name))
         .findFirst()
         .or(
@@ -74,7 +76,7 @@ public record TakenFiles(Storage storage, BatchLog batches) {
    * back, but not as "unaccepted": to submit them again would undo the batches that came later.
    */
   void notePublished(String upload) {
-    if (TakenList.acceptedIn(storage, batches, upload).isEmpty()) {
+    if (TakenList.acceptedIn(storage, batches, upload).files().isEmpty()) {
       storage.putIfAbsent(upload + "/" + PUBLISHED, new byte[1]);
     }
   }
@@ -116,8 +118,8 @@ public record TakenFiles(Storage storage, BatchLog batches) {
     String upload = Folders.parentOf(taken);
     String name = Folders.nameOf(taken);
     String pattern = "unaccepted-%s-" + TAKEN + "%s";
-    Map<String, FileStatus> accepted = TakenList.acceptedIn(storage, batches, upload);
-    if (accepted.containsKey(name)) {
+    TakenList accepted = TakenList.acceptedIn(storage, batches, upload);
+    if (accepted.files().containsKey(name)) {
       deleteAccepted(upload, name, accepted);
       if (storage.confirm(() -> storage.status(taken)).isEmpty()) {
         return true;
@@ -144,7 +146,8 @@ public record TakenFiles(Storage storage, BatchLog batches) {
         .toList();
   }
 
-  private void deleteAccepted(String upload, String name, Map<String, FileStatus> accepted) {
+  private void deleteAccepted(String upload, String name, TakenList list) {
+    Map<String, FileStatus> accepted = list.files();
     int start = upload.length() + 1;
     List<String> files = new ArrayList<>();
     List<String> folders = new ArrayList<>();
@@ -158,7 +161,7 @@ public record TakenFiles(Storage storage, BatchLog batches) {
           if (now.kind() == FileStatus.Kind.FOLDER) {
             folders.add(path);
           } else if (read != null
-              ? now.isUnchangedSince(read)
+              ? list.isUnchanged(storage, upload, path.substring(start), now)
               : now.bytes() == 0 || path.endsWith(CRC)) {
             files.add(path);
           }

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.clean;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
@@ -7,9 +8,12 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.zset.io.OpenFile;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.zip.CRC32C;
 
 /**
  * The taken files that one try at a batch has read. It is saved beside them before the batch is
@@ -17,9 +21,43 @@ import java.util.Optional;
  *
  * @param upload the try's own upload. A retry reads files that lie in an earlier try's upload
  * @param files the files, links and folders, by their paths within the upload that holds them
+ * @param checksums those of the files' contents. An earlier release saved none
  */
-public record TakenList(String batchId, String upload, Map<String, FileStatus> files) {
+public record TakenList(
+    String batchId,
+    String upload,
+    Map<String, FileStatus> files,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> checksums) {
   private static final String SUFFIX = ".taken";
+  private static final TakenList NONE = new TakenList("", "", Map.of(), Map.of());
+
+  public TakenList {
+    checksums = Objects.requireNonNullElse(checksums, Map.of());
+  }
+
+  /** Returns the CRC32C of a file's first bytes. */
+  public static long checksumOf(Storage storage, String path, long bytes) {
+    CRC32C crc = new CRC32C();
+    byte[] buffer = new byte[(int) Math.min(bytes, 1 << 20)];
+    try (OpenFile file = storage.open(path)) {
+      for (long at = 0; at < bytes; at += buffer.length) {
+        int length = (int) Math.min(buffer.length, bytes - at);
+        file.read(at, buffer, 0, length);
+        crc.update(buffer, 0, length);
+      }
+    }
+    return crc.getValue();
+  }
+
+  /** Returns whether a listed file, which has this status now, is the one that was read. */
+  boolean isUnchanged(Storage storage, String holder, String name, FileStatus now) {
+    FileStatus read = files.get(name);
+    Long checksum = checksums.get(name);
+    return now.equals(read)
+        || (now.mayBeUnchangedSince(read)
+            && (checksum == null
+                || checksum == checksumOf(storage, holder + "/" + name, now.bytes())));
+  }
 
   /** Saves the list, unless {@code holder} was given up, in which case its files go back. */
   public void saveIn(Storage storage, String holder) {
@@ -52,7 +90,7 @@ public record TakenList(String batchId, String upload, Map<String, FileStatus> f
   }
 
   /** Returns the files in {@code holder} that are known to be part of an accepted batch. */
-  static Map<String, FileStatus> acceptedIn(Storage storage, BatchLog batches, String holder) {
+  static TakenList acceptedIn(Storage storage, BatchLog batches, String holder) {
     for (String name : storage.list(holder)) {
       if (!isList(holder + "/" + name)) {
         continue;
@@ -63,9 +101,9 @@ public record TakenList(String batchId, String upload, Map<String, FileStatus> f
               .receipt(list.batchId)
               .filter(it -> it.upload().equals(list.upload))
               .isPresent()) {
-        return list.files;
+        return list;
       }
     }
-    return Map.of();
+    return NONE;
   }
 }

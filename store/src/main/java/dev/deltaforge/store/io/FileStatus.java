@@ -15,10 +15,10 @@ public record FileStatus(Kind kind, long bytes, long id, long modifiedNanos) {
   }
 
   /**
-   * Returns whether nothing was written to it since {@code earlier}. In a copy of the store, where
-   * every file has a new id and time, only the size can tell.
+   * Returns whether it may have the content that it had {@code earlier}. Under another id it is a
+   * file that has replaced that one, or the same in a copy of the store, and the size cannot tell.
    */
-  public boolean isUnchangedSince(FileStatus earlier) {
+  public boolean mayBeUnchangedSince(FileStatus earlier) {
     return kind == earlier.kind
         && bytes == earlier.bytes
         && (id != earlier.id || modifiedNanos == earlier.modifiedNanos);

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -171,8 +170,14 @@ public final class LocalStorage implements Storage {
 
   @Override
   public List<String> openForWriting(List<String> files) {
-    Set<Path> written = files.isEmpty() ? Set.of() : LocalWriters.files();
-    return files.stream().filter(file -> written.contains(realPathOf(file))).toList();
+    return files.isEmpty() ? files : those(files, LocalWriters.now()::hasWriter);
+  }
+
+  @Override
+  public List<String> mayHaveUnseenWriters(List<String> files) {
+    return files.isEmpty() || LocalWriters.isShared(resolve(files.get(0)))
+        ? files
+        : those(files, LocalWriters.now()::mayMissWriter);
   }
 
   /** A file that has another name, by a symbolic or a hard link, may be changed under that name. */
@@ -258,12 +263,22 @@ public final class LocalStorage implements Storage {
     return true;
   }
 
-  private Path realPathOf(String path) {
-    try {
-      return resolve(path).toRealPath();
-    } catch (IOException e) {
-      throw failure("look at", resolve(path), e);
+  private interface FileTest {
+    boolean holdsFor(Path file) throws IOException;
+  }
+
+  private List<String> those(List<String> files, FileTest test) {
+    List<String> found = new ArrayList<>();
+    for (String file : files) {
+      try {
+        if (test.holdsFor(resolve(file))) {
+          found.add(file);
+        }
+      } catch (IOException e) {
+        throw failure("look at", resolve(file), e);
+      }
     }
+    return found;
   }
 
   private Path resolve(String path) {

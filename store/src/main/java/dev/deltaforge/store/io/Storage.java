@@ -121,6 +121,11 @@ public interface Storage extends FileIO, AutoCloseable {
     return files.stream().filter(this::isUnfinished).toList();
   }
 
+  /** Returns those of the files that may have a writer which {@link #openForWriting} cannot see. */
+  default List<String> mayHaveUnseenWriters(List<String> files) {
+    return List.of();
+  }
+
   /**
    * Returns whether a file is known for certain not to be finished yet. If its writer has died it
    * may not even be readable.

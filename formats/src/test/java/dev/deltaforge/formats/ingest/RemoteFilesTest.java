@@ -1,0 +1,120 @@
+package dev.deltaforge.formats.ingest;
+
+import static dev.deltaforge.errors.ErrorCode.BAD_USAGE;
+import static dev.deltaforge.formats.ingest.Site.page;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.io.StorageProvider;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Batches from a storage that, like HDFS, has URLs and knows of every writer. */
+public class RemoteFilesTest extends SiteTest {
+  private Runnable whileParsing = () -> {};
+
+  /** Local folders under any host's name. A file has a writer if its name says so. */
+  public static final class Remote implements StorageProvider {
+    @Override
+    public String scheme() {
+      return "remote";
+    }
+
+    @Override
+    public Storage connect(String location) {
+      Storage local = new LocalStorage(Path.of(URI.create(location).getPath()));
+      InvocationHandler remote =
+          (proxy, method, arguments) -> {
+            try {
+              return switch (method.getName()) {
+                case "location" ->
+                    "remote://%s%s"
+                        .formatted(location.contains("alias") ? "alias" : "host", local.location());
+                case "openForWriting" ->
+                    ((List<?>) arguments[0])
+                        .stream().filter(it -> it.toString().endsWith("open.jsonl")).toList();
+                default -> method.invoke(local, arguments);
+              };
+            } catch (InvocationTargetException e) {
+              throw e.getCause();
+            }
+          };
+      return (Storage)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(), new Class<?>[] {Storage.class}, remote);
+    }
+  }
+
+  @BeforeEach
+  @Override
+  protected void open(@TempDir Path folder) {
+    Input<Site.Page> pages =
+        Site.PAGES.checkingKeys(
+            key -> {
+              whileParsing.run();
+              return Optional.empty();
+            });
+    site =
+        new Site(
+            folder, Store.create(Storage.at("remote://" + folder + "/store"), 2), pages, "url");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day", "store/inbox/day"})
+  void anOpenFileIsRefusedWhereverItLies(String folder) throws IOException {
+    site.file(folder + "/open.jsonl", page("a", "the first of many"));
+
+    assertRefused(() -> submit("", folder), BAD_USAGE, "still open for writing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "host", "alias"})
+  void theInboxIsKnownUnderAnyUrl(String host) throws IOException {
+    Path taken = site.file("store/inbox/a.jsonl", page("a", "taken"));
+    Path others = site.file("other/inbox/b.jsonl", page("b", "copied"));
+
+    submit(host, "store/inbox/a.jsonl");
+    submit(host, "other/inbox/b.jsonl");
+
+    assertThat(site.publish()).containsOnlyKeys("a", "b");
+    assertThat(taken).doesNotExist();
+    assertThat(others).exists();
+  }
+
+  @Test
+  void aFileThatGrowsWhileItIsReadIsRefused() throws IOException {
+    Path file = site.file("a.jsonl", page("a", "first"));
+    whileParsing =
+        () -> {
+          try {
+            Files.writeString(file, page("a", "first") + page("b", "second"));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+
+    assertRefused(() -> submit("", "a.jsonl"), BAD_USAGE, "changed while it was read");
+  }
+
+  private void submit(String host, String name) {
+    String url = "remote://" + host + site.folder.resolve(name);
+    site.ingest.submit(Submission.fresh(), List.of(url), Optional.empty());
+  }
+}

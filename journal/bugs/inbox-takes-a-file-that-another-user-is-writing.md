@@ -1,0 +1,15 @@
+# The inbox took a file that another user was writing
+
+**Found by** an independent trial of the known losses.
+
+**How it showed.** Lines that the producer appended were nowhere after clean-up, and a rewrite destroyed the accepted batch.
+
+**Cause.** A process that could not be inspected counted as one that does not write.
+
+**Fix.** `Storage.mayHaveUnseenWriters` names the files that a user with hidden processes may write to, and all on shared file systems or without Linux. Such a path is copied and stays in the inbox.
+
+A hidden process of the submitter's own user, as outside its container, is still missed, and so is root. To count those would end takeovers in every container and on every desktop.
+
+**Test.** `InboxLeftoversTest.aFileWhoseWritersCannotBeSeenIsCopiedAndStays`, and `LocalWritersTest`.
+
+**Cost.** With a producer of another user, bodies are copied and the producer must delete its files. Not measured.
