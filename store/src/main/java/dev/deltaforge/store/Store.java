@@ -98,6 +98,7 @@ public final class Store implements AutoCloseable {
 
   /** Replaces the description of the current job. */
   public void deploy(byte[] job) {
+    logs.raiseFormat();
     logs.deployment().update(before -> before.withJob(job));
   }
 
@@ -115,6 +116,7 @@ public final class Store implements AutoCloseable {
       Optional<byte[]> seenSchemas,
       byte[] job,
       Optional<byte[]> schemas) {
+    logs.raiseFormat();
     StoreLogs.Deployment after =
         logs.deployment()
             .update(

@@ -29,6 +29,10 @@ public final class BodyFormat {
     private final InputSchema schema;
     private final VersionTag tag;
     private final Converter[] toOlder;
+
+    /** Null if the current version has no {@linkplain InputSchema#limits limit}. */
+    private final Converter toLimit;
+
     private final RowWriter parsed = new RowWriter();
     private final RowReader in = new RowReader();
 
@@ -36,6 +40,9 @@ public final class BodyFormat {
       this.schema = schema;
       tag = new VersionTag(schema);
       Shape body = schema.bodyOf(schema.current());
+      Shape limit = schema.bodyOf(schema.limitOf(schema.number()));
+      toLimit =
+          limit.equals(body) ? null : Converter.between(body, limit, Converter.ExtraFields.DROP);
       toOlder = new Converter[schema.number()];
       Arrays.setAll(
           toOlder,
@@ -48,6 +55,12 @@ public final class BodyFormat {
 
     public InputSchema schema() {
       return schema;
+    }
+
+    /** Returns whether every job can read the fields from {@code start} on, as they were parsed. */
+    public boolean isWithinLimits(RowWriter row, int start) {
+      return toLimit == null
+          || toLimit.copy(row.bytes(), in.reset(row.bytes(), start), parsed.truncate(0));
     }
 
     /** Rewrites the fields from {@code start} on, which are in the current version, for storage. */

@@ -7,10 +7,10 @@ import dev.deltaforge.api.codec.Shape;
 /** Copies an encoded value from one schema to another, if it fits there. For one thread. */
 @FunctionalInterface
 interface Converter {
-  /** What becomes of a field that only the source has. */
+  /** What becomes of a field that only the source has, and of digits that a float cannot hold. */
   enum ExtraFields {
     DROP,
-    /** The value does not fit, unless that field is absent. */
+    /** The value does not fit, unless that field is absent and there are no such digits. */
     REFUSE
   }
 
@@ -48,7 +48,7 @@ interface Converter {
     } else if (from instanceof Shape.Choice old && to instanceof Shape.Choice now) {
       return constant(old.names().stream().mapToInt(now.names()::indexOf).toArray());
     }
-    return NumberConverter.between(from, to);
+    return NumberConverter.between(from, to, extra);
   }
 
   /** Converts a set's element or a map's key, which fits only with the bytes that it has. */

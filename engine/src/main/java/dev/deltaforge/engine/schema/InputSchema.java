@@ -8,8 +8,10 @@ import dev.deltaforge.errors.ErrorCode;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,17 +26,21 @@ import java.util.stream.Stream;
  * @param usage which versions are retired, and which may still be
  * @param deleteMarker the delete marker of its versions, if a deployment may have given it a new
  *     one; else null
+ * @param limits for each version that keeps a double where an older job reads a float, the schema
+ *     with that float. Its values are within a float's range, and that job reads them rounded
  */
 public record InputSchema(
     List<Shape.Struct> versions,
     int keyFields,
     Shape.Struct deployed,
     SchemaUsage usage,
-    @JsonInclude(JsonInclude.Include.NON_NULL) String deleteMarker)
+    @JsonInclude(JsonInclude.Include.NON_NULL) String deleteMarker,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Shape.Struct> limits)
     implements Serializable {
   public InputSchema {
     // An older release saved no usage. Its writers make no claims, so none of its versions can go.
     usage = Objects.requireNonNullElse(usage, SchemaUsage.NONE.writtenIn(versions.size() - 1));
+    limits = Objects.requireNonNullElse(limits, Map.of());
   }
 
   /** Returns the schema of an input that has never changed. */
@@ -43,14 +49,15 @@ public record InputSchema(
   }
 
   static InputSchema of(Shape.Struct shape, int keyFields) {
-    return new InputSchema(List.of(shape), keyFields, shape, SchemaUsage.OF_FIRST_VERSION, null);
+    return new InputSchema(
+        List.of(shape), keyFields, shape, SchemaUsage.OF_FIRST_VERSION, null, Map.of());
   }
 
   /** Returns the schema of an input that a deployment adds, and that so has no batch yet. */
   static InputSchema ofNew(Input<?> input) {
     Shape.Struct shape = input.shape();
     return new InputSchema(
-        List.of(shape), input.keyFields(), shape, SchemaUsage.NONE, input.deleteMarker());
+        List.of(shape), input.keyFields(), shape, SchemaUsage.NONE, input.deleteMarker(), Map.of());
   }
 
   /** Returns the number of the version for new batches. The first is 0. */
@@ -79,14 +86,14 @@ public record InputSchema(
 
   /** Returns whether new batches must still suit a job from before the last deployment. */
   public boolean servesAnOlderJob() {
-    return !current().equals(deployed);
+    return !current().equals(deployed) || limits.containsKey(number());
   }
 
   /** Returns the schema as it was while this version was the one for new batches. */
   public InputSchema asOf(int version) {
     Shape.Struct then = version(version);
     List<Shape.Struct> known = List.copyOf(versions.subList(0, version + 1));
-    return new InputSchema(known, keyFields, then, usage, deleteMarker);
+    return new InputSchema(known, keyFields, then, usage, deleteMarker, Map.of());
   }
 
   /** Returns whether lines that were parsed in this version have all that is kept now. */
@@ -96,7 +103,7 @@ public record InputSchema(
 
   /** Returns whether lines that were parsed in one version have all that another keeps. */
   public boolean losesNothingIn(int version, int other) {
-    return SchemaEvolution.hasAllFields(version(version), version(other));
+    return SchemaEvolution.keepsAllOf(version(version), version(other));
   }
 
   /** Returns whether a job that declares this input can read all versions. */
@@ -114,6 +121,11 @@ public record InputSchema(
     return versions.get(version);
   }
 
+  /** Returns the schema that a job must be able to read, if it is to read this version. */
+  Shape.Struct limitOf(int version) {
+    return limits.getOrDefault(version, versions.get(version));
+  }
+
   /** Returns the fields of a record type that follow its key. */
   Shape.Struct bodyOf(Shape.Struct record) {
     return new Shape.Struct(record.fields().subList(keyFields, record.fields().size()));
@@ -123,7 +135,7 @@ public record InputSchema(
   Optional<String> problemWith(Input<?> input) {
     return IntStream.range(0, versions.size())
         .filter(this::has)
-        .mapToObj(versions::get)
+        .mapToObj(this::limitOf)
         .flatMap(
             kept ->
                 SchemaEvolution.keyProblem(kept.first(keyFields), input.keyShape())
@@ -134,17 +146,17 @@ public record InputSchema(
 
   /** Returns the schema under which new batches suit this job as well as those before it. */
   InputSchema alsoFor(Shape.Struct declared) {
-    return then((Shape.Struct) SchemaEvolution.forBoth(current(), declared), declared);
+    return thenForBoth(declared, declared);
   }
 
   /** As {@link #alsoFor}, for a job that is not the last deployed. */
   InputSchema alsoKeeping(Shape.Struct live) {
-    return then((Shape.Struct) SchemaEvolution.forBoth(current(), live), deployed);
+    return thenForBoth(live, deployed);
   }
 
   /** Returns the schema under which new batches need suit only the last deployed job. */
   InputSchema afterCutover() {
-    return then(deployed, deployed);
+    return then(deployed, deployed, deployed);
   }
 
   /**
@@ -174,15 +186,17 @@ public record InputSchema(
   /** Starts again with the next number, once all versions are retired. */
   InputSchema restartedAs(Input<?> input) {
     List<Shape.Struct> all = Stream.concat(versions.stream(), Stream.of(input.shape())).toList();
-    return new InputSchema(all, input.keyFields(), input.shape(), usage, input.deleteMarker());
+    return new InputSchema(
+        all, input.keyFields(), input.shape(), usage, input.deleteMarker(), limits);
   }
 
   InputSchema with(SchemaUsage other) {
-    return new InputSchema(versions, keyFields, deployed, other, deleteMarker);
+    return new InputSchema(versions, keyFields, deployed, other, deleteMarker, limits);
   }
 
   private InputSchema retiringCurrent(Shape.Struct declared) {
-    return new InputSchema(versions, keyFields, declared, usage.retiring(number()), deleteMarker);
+    return new InputSchema(
+        versions, keyFields, declared, usage.retiring(number()), deleteMarker, limits);
   }
 
   /** Returns the last version before this one that is not retired, or -1. */
@@ -194,12 +208,23 @@ public record InputSchema(
     return last;
   }
 
-  private InputSchema then(Shape.Struct next, Shape.Struct declared) {
+  private InputSchema thenForBoth(Shape.Struct other, Shape.Struct declared) {
+    return then(
+        (Shape.Struct) SchemaEvolution.keepingBoth(current(), other),
+        (Shape.Struct) SchemaEvolution.forBoth(limitOf(number()), other),
+        declared);
+  }
+
+  private InputSchema then(Shape.Struct next, Shape.Struct limit, Shape.Struct declared) {
     List<Shape.Struct> all = new ArrayList<>(versions);
-    if (!next.equals(current())) {
+    Map<Integer, Shape.Struct> allLimits = new TreeMap<>(limits);
+    if (!next.equals(current()) || !limit.equals(limitOf(number()))) {
+      if (!limit.equals(next)) {
+        allLimits.put(all.size(), limit);
+      }
       all.add(next);
     }
-    return new InputSchema(List.copyOf(all), keyFields, declared, usage, deleteMarker);
+    return new InputSchema(List.copyOf(all), keyFields, declared, usage, deleteMarker, allLimits);
   }
 
   /**

@@ -4,12 +4,15 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import java.math.BigDecimal;
 
-/** Converts numbers between types. A number fits only if converting it back would give it. */
+/**
+ * Converts numbers between types. A number fits only if converting it back would give it, except
+ * that a job which declares a float reads a double rounded.
+ */
 final class NumberConverter {
   private NumberConverter() {}
 
   /** No value fits between types that cannot be widened one into the other. */
-  static Converter between(Shape from, Shape to) {
+  static Converter between(Shape from, Shape to, Converter.ExtraFields extra) {
     if (isWhole(from) && isWhole(to)) {
       return (source, in, out) -> writeWhole(in.readLong(), to, out);
     } else if (from == Shape.Scalar.INT && to == Shape.Scalar.DOUBLE) {
@@ -36,7 +39,8 @@ final class NumberConverter {
       return (source, in, out) -> {
         double value = in.readDouble();
         out.writeFloat((float) value);
-        return Double.compare(value, (float) value) == 0;
+        return Double.compare(value, (float) value) == 0
+            || (extra == Converter.ExtraFields.DROP && Float.isFinite((float) value));
       };
     } else if (from == Shape.Scalar.DECIMAL && isWhole(to)) {
       return (source, in, out) -> {

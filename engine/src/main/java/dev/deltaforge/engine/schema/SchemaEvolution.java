@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 
 /** The rules by which an input's schema may change. Fields and constants are matched by name. */
@@ -79,40 +81,69 @@ final class SchemaEvolution {
    * {@code wanted} can read {@code kept}, those are the values of {@code kept}.
    */
   static Shape forBoth(Shape kept, Shape wanted) {
+    return union(kept, wanted, (old, now) -> old);
+  }
+
+  /**
+   * As {@link #forBoth}, but with a double where either has one. Any other narrow type refuses what
+   * it cannot hold, but a float would round it.
+   */
+  static Shape keepingBoth(Shape kept, Shape wanted) {
+    return union(kept, wanted, (old, now) -> rounds(old, now) ? now : old);
+  }
+
+  private static Shape union(Shape kept, Shape wanted, BinaryOperator<Shape> scalar) {
     Shape to = ascending(wanted);
     if (kept instanceof Shape.Reversed old) {
-      return new Shape.Reversed(forBoth(old.value(), to));
+      return new Shape.Reversed(union(old.value(), to, scalar));
     } else if (kept instanceof Shape.Maybe old) {
-      return new Shape.Maybe(forBoth(old.value(), present(to)));
+      return new Shape.Maybe(union(old.value(), present(to), scalar));
     } else if (to instanceof Shape.Maybe now) {
-      return forBoth(kept, now.value());
+      return union(kept, now.value(), scalar);
     } else if (kept instanceof Shape.Many old && to instanceof Shape.Many now) {
-      return new Shape.Many(forBoth(old.element(), now.element()));
+      return new Shape.Many(union(old.element(), now.element(), scalar));
     } else if (kept instanceof Shape.MapOf old && to instanceof Shape.MapOf now) {
-      return new Shape.MapOf(old.key(), forBoth(old.value(), now.value()));
+      return new Shape.MapOf(old.key(), union(old.value(), now.value(), scalar));
     } else if (kept instanceof Shape.Struct old && to instanceof Shape.Struct now) {
       List<Shape.Field> fields = new ArrayList<>();
       for (Shape.Field field : now.fields()) {
         Shape both =
-            find(old, field.name()).map(it -> forBoth(it, field.shape())).orElse(field.shape());
+            find(old, field.name())
+                .map(it -> union(it, field.shape(), scalar))
+                .orElse(field.shape());
         fields.add(new Shape.Field(field.name(), both));
       }
       old.fields().stream().filter(field -> find(now, field.name()).isEmpty()).forEach(fields::add);
       return new Shape.Struct(List.copyOf(fields));
     }
-    return kept;
+    return scalar.apply(kept, to);
   }
 
   /** Returns whether {@code shape} has every field of {@code other}, at any depth. */
   static boolean hasAllFields(Shape shape, Shape other) {
+    return covers(shape, other, (own, theirs) -> true);
+  }
+
+  /** As {@link #hasAllFields}, and it rounds no number that {@code other} keeps. */
+  static boolean keepsAllOf(Shape shape, Shape other) {
+    return covers(shape, other, (own, theirs) -> !rounds(own, theirs));
+  }
+
+  private static boolean covers(Shape shape, Shape other, BiPredicate<Shape, Shape> scalar) {
     if (!(contents(shape) instanceof Shape.Struct own
         && contents(other) instanceof Shape.Struct all)) {
-      return true;
+      return scalar.test(contents(shape), contents(other));
     }
     return all.fields().stream()
         .allMatch(
             field ->
-                find(own, field.name()).filter(it -> hasAllFields(it, field.shape())).isPresent());
+                find(own, field.name())
+                    .filter(it -> covers(it, field.shape(), scalar))
+                    .isPresent());
+  }
+
+  private static boolean rounds(Shape shape, Shape other) {
+    return shape == Shape.Scalar.FLOAT && other == Shape.Scalar.DOUBLE;
   }
 
   static boolean isOptional(Shape shape) {

@@ -9,6 +9,7 @@ import dev.deltaforge.api.Keyed;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.ReplacesSurrogates;
 import dev.deltaforge.api.reduce.Reducers.Tally;
 import dev.deltaforge.examples.webindex.Tables.Domain;
 import dev.deltaforge.examples.webindex.Tables.DomainTerm;
@@ -23,6 +24,7 @@ import java.util.function.Consumer;
 
 /** Keeps the four {@link Tables} of a search engine's index equal to its crawl. */
 public final class WebIndex implements Job {
+  @ReplacesSurrogates
   record Fetched(String url, String html) {}
 
   record Mention(String domain, String term) {}

@@ -205,8 +205,8 @@ record BatchIngestion(
         throw new DeltaForgeException(
             codeIfOvertaken(file.schemaVersion()),
             """
-            The input '%s' gained a field while batch '%s' was being sent, and the batch would \
-            lack it. None of the batch was accepted. Send its files again."""
+            The input '%s' gained a field or a double while batch '%s' was being sent, and the \
+            batch would lack it. None of the batch was accepted. Send its files again."""
                 .formatted(input.name(), submission.id()));
       } else if (!now.losesNothingIn(version, file.schemaVersion())) {
         // A repeat is parsed in one version, and so could never give this batch's content.

@@ -25,7 +25,7 @@ interface Encoder {
 
   static Encoder of(Shape shape) {
     if (shape instanceof Shape.Struct struct) {
-      return new ObjectEncoder(struct, null);
+      return new ObjectEncoder(struct, 0, null);
     }
     if (shape instanceof Shape.Choice choice) {
       return (in, out) -> out.writeLong(choose(in, choice.names()));
@@ -57,6 +57,19 @@ interface Encoder {
     };
   }
 
+  /** Returns an encoder of values that tell records, entries or elements apart. */
+  static Encoder ofKey(Shape shape) {
+    Encoder key = of(shape);
+    return (in, out) -> {
+      int start = in.position;
+      key.encode(in, out);
+      if (in.strictness == Strictness.NEW && in.hasUnpairedSurrogate(start)) {
+        throw new TypeMismatchException(
+            "has an unpaired surrogate, which UTF-8 cannot hold, and so would be taken for another");
+      }
+    };
+  }
+
   private static Encoder optional(Encoder value) {
     return (in, out) -> {
       boolean present = !in.take(JsonScanner.NULL);
@@ -76,7 +89,7 @@ interface Encoder {
   }
 
   private static Encoder set(Shape.SetOf set) {
-    Encoder element = of(set.element());
+    Encoder element = ofKey(set.element());
     return (in, out) -> {
       int start = out.length();
       require(in.take('['), "a list");
@@ -120,13 +133,18 @@ interface Encoder {
     out.writeBoolean(value);
   }
 
-  private static <N> N floating(JsonScanner in, Function<String, N> parser) {
+  private static <N extends Number> N floating(JsonScanner in, Function<String, N> parser) {
     if (in.peek() == '"') {
       String text = text(in);
       require(NOT_FINITE.contains(text), "a number");
       return parser.apply(text);
     }
-    return number(in, "a number", parser);
+    N value = number(in, "a number", parser);
+    if (in.strictness != Strictness.ACCEPTED && Double.isInfinite(value.doubleValue())) {
+      throw new TypeMismatchException(
+          "is too large for a " + (value instanceof Float ? "float" : "double"));
+    }
+    return value;
   }
 
   private static void decimal(JsonScanner in, RowWriter out) {

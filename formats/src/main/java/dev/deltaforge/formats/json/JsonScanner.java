@@ -19,6 +19,7 @@ class JsonScanner {
   private final BitSet isObject = new BitSet();
   private final byte[] bytes;
   int position;
+  Strictness strictness = Strictness.ACCEPTED;
 
   JsonScanner(byte[] bytes) {
     this.bytes = bytes;
@@ -81,6 +82,11 @@ class JsonScanner {
     if (!take(':')) {
       throw expected("':'");
     }
+  }
+
+  /** Returns whether the JSON that was read since {@code start} escapes an unpaired surrogate. */
+  boolean hasUnpairedSurrogate(int start) {
+    return JsonStrings.hasUnpairedSurrogate(bytes, start, position);
   }
 
   boolean atNumber() {

@@ -70,6 +70,21 @@ final class JsonStrings {
     out.writeByte(0);
   }
 
+  /** Takes valid JSON, in which a backslash occurs only in a string. */
+  static boolean hasUnpairedSurrogate(byte[] bytes, int from, int to) {
+    boolean wantsLow = false;
+    for (int at = from; at < to; ) {
+      boolean isUnicode = bytes[at] == '\\' && bytes[at + 1] == 'u';
+      char unit = isUnicode ? hex(bytes, at + 2) : ' ';
+      if (Character.isLowSurrogate(unit) != wantsLow) {
+        return true;
+      }
+      wantsLow = Character.isHighSurrogate(unit);
+      at += isUnicode ? 6 : bytes[at] == '\\' ? 2 : 1;
+    }
+    return false;
+  }
+
   private static boolean hasByteBelowTwo(long word) {
     return ((word - 2 * ONES) & ~word & ONES << 7) != 0;
   }

@@ -17,6 +17,7 @@ public final class LineReader extends RecordReader {
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
     this(input.deleteMarker(), new BodyEncoder(schema), bytes, length);
+    in.strictness = Strictness.of(input);
   }
 
   /** Reads accepted upserts again, with an encoder that many short-lived readers share. */
@@ -28,6 +29,19 @@ public final class LineReader extends RecordReader {
     super(markerName, bodies);
     in = new JsonScanner(bytes);
     end = length;
+  }
+
+  @Override
+  public void readAsAccepted() {
+    in.strictness = Strictness.ACCEPTED;
+  }
+
+  /** Release 0.1 took a line with any other marker for an upsert. */
+  @Override
+  public boolean isDelete() {
+    return in.strictness == Strictness.ACCEPTED
+        ? object.flag() == ObjectEncoder.Flag.TRUE
+        : super.isDelete();
   }
 
   @Override

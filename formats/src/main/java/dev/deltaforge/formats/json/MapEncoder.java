@@ -32,9 +32,9 @@ final class MapEncoder implements Encoder {
 
   MapEncoder(Shape.MapOf map) {
     this.map = map;
-    key = Encoder.of(map.key());
+    key = Encoder.ofKey(map.key());
     value = Encoder.of(map.value());
-    entry = Encoder.of(map.entry());
+    entry = new ObjectEncoder(map.entry(), 1, null);
     hasUnquotedKeys = UNQUOTED.contains(map.key());
   }
 
@@ -75,7 +75,9 @@ final class MapEncoder implements Encoder {
     int start = in.position;
     String text = Encoder.text(in);
     if (LITERAL.matcher(text).matches()) {
-      return new JsonScanner((text + "\n").getBytes(StandardCharsets.US_ASCII));
+      JsonScanner literal = new JsonScanner((text + "\n").getBytes(StandardCharsets.US_ASCII));
+      literal.strictness = in.strictness;
+      return literal;
     }
     in.position = start;
     return in;

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Encodes a JSON object as a record. Fields come in any order, unknown ones are ignored, and of a
@@ -15,9 +16,15 @@ final class ObjectEncoder implements Encoder {
   private final byte[] marker;
   private Flag flag;
 
-  /** {@code markerName} names the field that {@link #flag} tells of, and may be null. */
-  ObjectEncoder(Shape.Struct shape, String markerName) {
-    fields = shape.fields().stream().map(Field::new).toArray(Field[]::new);
+  /**
+   * Makes an encoder of records whose key is their first {@code keyFields}. {@code markerName}
+   * names the field that {@link #flag} tells of, and may be null.
+   */
+  ObjectEncoder(Shape.Struct shape, int keyFields, String markerName) {
+    fields = new Field[shape.fields().size()];
+    Arrays.setAll(
+        fields,
+        i -> new Field(shape.fields().get(i), i < keyFields ? Encoder::ofKey : Encoder::of));
     marker = markerName == null ? null : encoded(markerName);
   }
 
@@ -111,10 +118,10 @@ final class ObjectEncoder implements Encoder {
     private boolean present;
     private TypeMismatchException mismatch;
 
-    Field(Shape.Field declared) {
+    Field(Shape.Field declared, Function<Shape, Encoder> encoders) {
       name = declared.name();
       encodedName = encoded(name);
-      encoder = Encoder.of(declared.shape());
+      encoder = encoders.apply(declared.shape());
       absent = absent(declared.shape());
     }
 

@@ -28,8 +28,8 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
     Shape.Struct shape = bodies.schema().current();
     this.bodies = bodies;
     this.markerName = markerName;
-    object = new ObjectEncoder(shape, markerName);
     keyFields = bodies.schema().keyFields();
+    object = new ObjectEncoder(shape, keyFields, markerName);
     fields = shape.fields().size();
     keyScales = new KeyScales(shape, bodies.schema().key());
     rest = new Shape.Struct(shape.fields().subList(keyFields, fields));
@@ -37,6 +37,9 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
 
   /** Reads the next line that is not blank, and returns whether there is one. */
   public abstract boolean next();
+
+  /** Has it pass the lines that any release has accepted, because it reads them again. */
+  public void readAsAccepted() {}
 
   /** Returns how many lines it has begun to read, blank ones included. */
   public int line() {
@@ -65,6 +68,9 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
   public void writeRest(RowWriter out) {
     int restStart = out.length();
     object.write(keyFields, fields, out);
+    if (!bodies.isWithinLimits(out, restStart)) {
+      throw new BadLineException("holds a number that is too large for a float");
+    }
     bodies.encode(out, restStart);
     if (keyScales.occur()) {
       int keyStart = out.length();

@@ -236,6 +236,9 @@ public final class Parser {
     private ChunkResult parse(Chunk chunk) {
       boolean good = false;
       RecordReader lines = chunk.reader(input, config.schema());
+      if (config.isRepeat()) {
+        lines.readAsAccepted();
+      }
       try (chunk) {
         // In a web archive the checks refuse no batch, but decide which pages it has.
         List<InputChecks<?>> checks =

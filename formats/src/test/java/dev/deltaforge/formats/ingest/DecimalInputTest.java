@@ -14,7 +14,10 @@ import dev.deltaforge.store.read.TableReader;
 import dev.deltaforge.store.read.TableReader.RowQuery;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -41,6 +44,26 @@ class DecimalInputTest {
       assertThat(publish(site, file, sale("1.50", "1.00") + sale("2", "1e3")))
           .containsExactly("1.50 1.00", "2 1E+3");
       assertThat(publish(site, file, "{\"id\":1.500,\"deleted\":true}")).containsExactly("2 1E+3");
+    }
+  }
+
+  /** A server of that release reads only these logs to accept a batch, or to clean up. */
+  @Test
+  void theFirstVersionShutsTheFirstReleaseOutOfEveryLog() throws IOException {
+    Site.unzip(folder, "store-0.1-decimals.zip");
+    try (Site site =
+        new Site(folder, Store.open(new LocalStorage(folder.resolve("store"))), SALES, "id")) {
+      new Engine(site.store, site.runner, Phases.NONE).run(site.job, Mode.AUTO);
+    }
+
+    for (String log : List.of("batches", "deployment", "upkeep")) {
+      List<Integer> formats = new ArrayList<>();
+      try (var entries = Files.newDirectoryStream(folder.resolve("store/logs/" + log + "/0"))) {
+        for (Path entry : entries) {
+          formats.add(ByteBuffer.wrap(Files.readAllBytes(entry)).getInt(4));
+        }
+      }
+      assertThat(formats).as(log).contains(1).anyMatch(format -> format > 2);
     }
   }
 

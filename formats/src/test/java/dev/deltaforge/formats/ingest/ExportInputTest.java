@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.ReplacesSurrogates;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.formats.export.Exporter;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ExportInputTest {
   record Point(int x, Optional<String> label) {}
 
+  @ReplacesSurrogates
   record Sale(
       @Descending String name,
       long id,

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.input.ReplacesSurrogates;
 import dev.deltaforge.engine.schema.InputSchema;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /** Random lines, some damaged, must mean to us what they mean to the JDK's UTF-8 and Jackson. */
 class AgainstJacksonTest {
+  @ReplacesSurrogates
   record Page(String url, String html) {}
 
   private static final Input<Page> PAGES = Input.of("pages", Page.class, "url");

@@ -99,6 +99,44 @@ class SchemaChangesTest {
             "{'id':'d','e':'A','n':1}");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CHANGES", "CONFIRMED_SNAPSHOT"})
+  void aDoubleIsKeptWhileTheOldJobStillReadsAFloat(Submission.Kind kind) {
+    String narrow = "public record Row(String id, List<Float> sizes) {}";
+    String wide = narrow.replace("Float", "Double");
+    String line = "{'id':'a','sizes':[0.1,1234567.89]}";
+    JobCode old = start(narrow, "{'id':'a','sizes':[]}");
+    StagedBatch early = stage(Submission.fresh(), line);
+    site.deploy(wide);
+    Submission batch = Submission.fresh().withKind(kind);
+    site.submit(batch, line);
+
+    assertThatThrownBy(() -> site.submit("{'id':'b','sizes':[1e39]}"))
+        .hasMessageContainingAll("too large for a float", "must also suit the job before");
+    assertThatThrownBy(() -> site.submit("{'id':'forbidden','sizes':[]}"))
+        .hasMessageContaining("forbidden");
+    assertThatThrownBy(() -> site.ingest.accept(Submission.fresh(), List.of(early)))
+        .hasMessageContaining("Send its files again");
+    site.run(old, Mode.INCREMENTAL);
+    assertThat(site.table()).containsExactly("{'id':'a','sizes':[0.1,1234567.9]}");
+    site.run();
+    assertThat(site.table()).containsExactly(line);
+
+    site.deploy(narrow);
+    site.run();
+    site.submit("{'id':'b','sizes':[0.5]}");
+    site.run();
+    assertThat(site.verify(Jobs.current(site.store))).isTrue();
+    assertThat(site.submit(batch, line).duplicate()).isTrue();
+
+    site.deploy(wide);
+    site.run();
+    site.submit("{'id':'b','sizes':[1e39]}");
+    site.run();
+    assertThat(site.table()).containsExactly(line, "{'id':'b','sizes':[1.0E39]}");
+    assertThatThrownBy(() -> site.deploy(narrow)).hasMessageContaining("may have it as double");
+  }
+
   @Test
   void aDropCanBeUndoneUntilABatchFollowsTheCutover() {
     start(PLAIN, "{'id':'a','size':1}");

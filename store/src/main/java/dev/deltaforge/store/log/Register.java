@@ -2,6 +2,7 @@ package dev.deltaforge.store.log;
 
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
@@ -68,11 +69,30 @@ public final class Register<T> {
     return commit(before -> before.next(before.format, change.apply(before.value, before.format)));
   }
 
-  private synchronized T commit(UnaryOperator<Held<T>> change) {
+  /** Returns whether an earlier release can read it. Only the first call costs a read. */
+  public boolean hasEarlierFormat() {
+    Held<T> last = held;
+    return (last == null || last.format < EntryFile.FORMAT)
+        && current(log::head).format < EntryFile.FORMAT;
+  }
+
+  /** Commits the same value in this release's format, unless it is in that. */
+  public void raiseFormat() {
+    commit(
+        before -> before.next(EntryFile.FORMAT, before.value),
+        (before, after) -> before.format == after.format);
+  }
+
+  private T commit(UnaryOperator<Held<T>> change) {
+    return commit(change, (before, after) -> after.value.equals(before.value));
+  }
+
+  private synchronized T commit(
+      UnaryOperator<Held<T>> change, BiPredicate<Held<T>, Held<T>> isNoChange) {
     while (true) {
       Held<T> before = current(log::head);
       Held<T> after = change.apply(before);
-      if (after.value.equals(before.value)) {
+      if (isNoChange.test(before, after)) {
         return before.value;
       }
       byte[] json = SavedJson.write(after.value);

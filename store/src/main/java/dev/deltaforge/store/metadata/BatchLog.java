@@ -164,6 +164,11 @@ public final class BatchLog implements AutoCloseable {
     committer.fenceUploads(fence);
   }
 
+  /** Returns once no earlier release can accept a batch. */
+  void raiseFormat() {
+    committer.raiseFormat();
+  }
+
   /** Deletes the entries whose ids are in the confirmed {@code archived}. */
   public void drop(ArchivedIds archived) {
     log.dropBefore(archived.slot());

@@ -65,6 +65,20 @@ final class GroupCommitter {
     }
   }
 
+  /** Returns once the log has one more entry of this release, which changes nothing. */
+  void raiseFormat() {
+    while (true) {
+      Map.Entry<Long, BatchEntry> last = tail.advanceTo(log.head());
+      BatchEntry before = last.getValue();
+      BatchEntry entry =
+          new BatchEntry(
+              before.accepted(), List.of(), before.uploadFence(), before.snapshots(), Set.of());
+      if (append(last.getKey() + 1, entry, List.of())) {
+        return;
+      }
+    }
+  }
+
   /**
    * The process that made the last entry learns of it first, and under load would win the race for
    * every next slot. So while more proposals wait here, it pauses for up to the time of one commit,

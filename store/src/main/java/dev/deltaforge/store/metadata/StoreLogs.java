@@ -109,12 +109,35 @@ public record StoreLogs(
     try (EntryFile metadata = new EntryFile(storage, logs + METADATA, 0)) {
       Register<RetentionState> retentionState =
           new Register<>(log(storage, logs + RETENTION), RetentionState.class);
+      BatchLog batches = new BatchLog(storage, log(storage, logs + BATCHES), retentionState);
+      Register<Deployment> deployment =
+          new Register<>(log(storage, logs + DEPLOYMENT), Deployment.class);
       return new StoreLogs(
           SavedJson.read(metadata.summary(), StoreMetadata.class),
-          new BatchLog(storage, log(storage, logs + BATCHES), retentionState),
-          new VersionLog(log(storage, logs + VERSIONS)),
+          batches,
+          new VersionLog(
+              log(storage, logs + VERSIONS),
+              () -> raiseFormat(batches, retentionState, deployment)),
           retentionState,
-          new Register<>(log(storage, logs + DEPLOYMENT), Deployment.class));
+          deployment);
+    }
+  }
+
+  /**
+   * Shuts out the processes of earlier releases, each of which stops only at a log that it reads.
+   * Publishing a version does this by itself.
+   */
+  public void raiseFormat() {
+    raiseFormat(batches, retentionState, deployment);
+  }
+
+  /** The deployment log comes last, and so tells whether this has been done. */
+  private static void raiseFormat(
+      BatchLog batches, Register<RetentionState> retentionState, Register<Deployment> deployment) {
+    if (deployment.hasEarlierFormat()) {
+      batches.raiseFormat();
+      retentionState.raiseFormat();
+      deployment.raiseFormat();
     }
   }
 

@@ -21,12 +21,18 @@ public final class VersionLog {
   private static final int CACHED_DELTAS = 2 * FullVersions.MOST_DELTAS;
 
   private final CommitLog log;
+  private final Runnable beforeAppend;
   private final Cache<Long, Version> versions;
   private final Cache<Long, State> states;
   private final Cache<Long, Optional<TableDelta>> deltas;
 
   VersionLog(CommitLog log) {
+    this(log, () -> {});
+  }
+
+  VersionLog(CommitLog log, Runnable beforeAppend) {
     this.log = log;
+    this.beforeAppend = beforeAppend;
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
     states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
     deltas = Caffeine.newBuilder().maximumSize(CACHED_DELTAS).build();
@@ -90,6 +96,7 @@ public final class VersionLog {
 
   /** Tries to publish a version. If this throws, the outcome is unknown. */
   public CommitLog.Outcome append(Version version, State state) {
+    beforeAppend.run();
     byte[] summary = SavedJson.write(version);
     byte[] body = StateCodec.encode(state);
     CommitLog.Outcome outcome = log.append(version.number(), summary, body);
