@@ -86,7 +86,8 @@ class SnapshotTest extends SiteTest {
     var staged = site.ingest.stage("pages", "dump", StreamCompression.UNSTATED, lines);
 
     try (BatchIngestion ingestion =
-        BatchIngestion.begin(site.store, site.job, Optional.empty(), Optional.empty(), dump)) {
+        BatchIngestion.begin(
+            site.store, site.job, Optional.empty(), Optional.empty(), dump, Optional.empty())) {
       Batch checked = ingestion.batch(List.of(staged));
       site.submit("others");
 
