@@ -38,8 +38,9 @@
       <version>1.17.1</version>
     </dependency>
     <dependency>
-      <groupId>org.xerial.snappy</groupId>
-      <artifactId>snappy-java</artifactId>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+      <version>2.0.3</version>
     </dependency>
     <!-- Parquet's signatures name Hadoop, so the compiler needs it. Nothing that runs does. -->
     <dependency>

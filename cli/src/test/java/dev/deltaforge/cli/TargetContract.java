@@ -112,6 +112,14 @@ abstract class TargetContract {
   }
 
   @Test
+  void aDeleteMarkerThatOnlyAFolderGivesIsRefused() throws IOException {
+    Path deletes = Files.createDirectories(folder.resolve("hive/deleted=true"));
+    Files.writeString(deletes.resolve("part-0.json"), "{\"id\": \"a\", \"text\": \"fox\"}");
+
+    run("submit", target, deletes.getParent()).failed(2, "its folder 'deleted=true'");
+  }
+
+  @Test
   void revisitRecordsAreReportedAndKeptOutOfSnapshots() throws IOException {
     String revisit =
         """

@@ -75,10 +75,21 @@ final class Uploads {
               .formatted(file));
     }
     try {
-      return request.with("name", file.getFileName()).sending(BodyPublishers.ofFile(file));
+      return request.with("name", nameOf(file)).sending(BodyPublishers.ofFile(file));
     } catch (FileNotFoundException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "Cannot read %s. Nothing was accepted.".formatted(file), e);
     }
+  }
+
+  /**
+   * A folder such as {@code deleted=true} may stand for a column, so the server must know of it.
+   */
+  private static String nameOf(Path file) {
+    StringBuilder name = new StringBuilder();
+    for (Path folder : file.toAbsolutePath().normalize().getParent()) {
+      name.append(folder.toString().contains("=") ? folder + "/" : "");
+    }
+    return name.append(file.getFileName()).toString();
   }
 }

@@ -54,7 +54,7 @@ final class ContentEncoding {
     return switch (coding) {
       // The chunks are joined already.
       case "", "identity", "none", "binary", "7bit", "8bit", "chunked" -> body;
-      case "gzip", "x-gzip" -> read(new GZIPInputStream(compressed));
+      case "gzip", "x-gzip" -> read(new WholeGzip(body));
       case "br" -> read(new BrotliInputStream(compressed));
       case "zstd" -> read(StreamCompression.ZSTD.decompress(compressed));
       case "deflate" -> inflate(body);
@@ -110,5 +110,37 @@ final class ContentEncoding {
       throw new IOException("it was truncated to nothing");
     }
     return out.toByteArray();
+  }
+
+  /**
+   * The JDK takes a later member whose header is cut or garbled for the end. Other bytes after the
+   * last member are common on the web, and do no harm.
+   */
+  private static final class WholeGzip extends GZIPInputStream {
+    private static final int TRAILER_BYTES = 8;
+
+    private final byte[] body;
+    private int unfilled;
+
+    WholeGzip(byte[] body) throws IOException {
+      super(new ByteArrayInputStream(body));
+      this.body = body;
+    }
+
+    @Override
+    protected void fill() throws IOException {
+      super.fill();
+      unfilled = in.available();
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int count = super.read(into, offset, length);
+      int next = body.length - unfilled - inf.getRemaining() + TRAILER_BYTES;
+      if (count < 0 && next < body.length && body[next] == (byte) GZIP_MAGIC) {
+        throw new IOException("its gzip data is cut short or garbled");
+      }
+      return count;
+    }
   }
 }

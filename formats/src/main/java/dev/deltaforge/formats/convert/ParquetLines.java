@@ -16,14 +16,17 @@ import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
 import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
 
 /**
  * Reads some columns of a Parquet file, holding one page of each. The library decodes the pages,
@@ -36,13 +39,19 @@ public final class ParquetLines extends Conversion {
   private final SeekableByteChannel file;
   private final Shape.Struct record;
   private final List<String> wanted;
+  private final PartitionFolders folders;
   private MessageType columns;
   private Iterator<BlockMetaData> groups;
   private RecordReader<Group> rows;
   private long rowsLeft;
 
   /** Takes over {@code file}. */
-  public ParquetLines(SeekableByteChannel file, Shape.Struct record, String deleteMarker) {
+  public ParquetLines(
+      SeekableByteChannel file,
+      Shape.Struct record,
+      String deleteMarker,
+      PartitionFolders folders) {
+    this.folders = folders;
     this.file = file;
     this.record = record;
     wanted = Stream.concat(record.names().stream(), Stream.of(deleteMarker)).toList();
@@ -60,7 +69,7 @@ public final class ParquetLines extends Conversion {
       start(groups.next());
     }
     rowsLeft--;
-    ParquetValues.writeObject(rows.read(), record, out);
+    ParquetValues.writeRow(rows.read(), record, out);
     return true;
   }
 
@@ -79,10 +88,9 @@ public final class ParquetLines extends Conversion {
       throw new IOException("it is cut short, encrypted, or not Parquet");
     }
     file.position(end - tail.getInt(0));
-    ParquetMetadata footer =
-        new ParquetMetadataConverter()
-            .fromParquetMetadata(
-                Util.readFileMetaData(new BufferedInputStream(Channels.newInputStream(file))));
+    FileMetaData stored =
+        Util.readFileMetaData(new BufferedInputStream(Channels.newInputStream(file)));
+    ParquetMetadata footer = new ParquetMetadataConverter().fromParquetMetadata(stored);
     MessageType all = footer.getFileMetaData().getSchema();
     columns =
         new MessageType(
@@ -91,7 +99,26 @@ public final class ParquetLines extends Conversion {
     if (columns.getFieldCount() == 0) {
       throw new IOException("it has none of the columns " + wanted);
     }
+    folders.checkColumns(columns.getFields().stream().map(Type::getName).toList());
+    checkRowCounts(stored.getNum_rows(), footer.getBlocks());
     groups = footer.getBlocks().iterator();
+  }
+
+  /** A footer has no checksum, but it states the number of rows in three ways. */
+  private void checkRowCounts(long total, List<BlockMetaData> blocks) throws IOException {
+    boolean agree = total == blocks.stream().mapToLong(BlockMetaData::getRowCount).sum();
+    for (BlockMetaData group : blocks) {
+      agree &= group.getRowCount() >= 0;
+      for (ColumnChunkMetaData chunk : group.getColumns()) {
+        String[] path = chunk.getPath().toArray();
+        if (columns.containsPath(path) && columns.getMaxRepetitionLevel(path) == 0) {
+          agree &= chunk.getValueCount() == group.getRowCount();
+        }
+      }
+    }
+    if (!agree) {
+      throw new IOException("it is corrupt: its footer has several numbers of rows");
+    }
   }
 
   private void start(BlockMetaData group) {

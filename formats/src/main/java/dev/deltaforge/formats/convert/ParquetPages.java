@@ -2,6 +2,7 @@ package dev.deltaforge.formats.convert;
 
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.formats.stream.StreamCompression;
+import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +24,6 @@ import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
-import org.xerial.snappy.Snappy;
 
 /** The pages of one column of one row group, read and decompressed as they are asked for. */
 final class ParquetPages implements PageReader {
@@ -126,11 +126,14 @@ final class ParquetPages implements PageReader {
     }
   }
 
+  /** Snappy's native library would stay broken if it once found no room to be unpacked. */
   private static byte[] unsnap(byte[] bytes, int size) throws IOException {
-    if (Snappy.uncompressedLength(bytes) != size) {
+    if (SnappyDecompressor.getUncompressedLength(bytes, 0) != size) {
       throw new IOException("a page is corrupt");
     }
-    return Snappy.uncompress(bytes);
+    byte[] page = new byte[size];
+    new SnappyDecompressor().decompress(bytes, 0, bytes.length, page, 0, size);
+    return page;
   }
 
   private static byte[] gunzip(byte[] bytes, int size) throws IOException {

@@ -12,6 +12,7 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -23,14 +24,16 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.VariantLogicalTypeAnnotation;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.apache.parquet.schema.Type;
 
 /**
  * Writes Parquet's values as JSON. Dates, timestamps and UUIDs become their usual strings.
  *
  * <p>The shape that the input declares for a value settles two things: binary is text unless a
- * {@code byte[]} is wanted, and a MAP is the group that it is made of unless a map is wanted. It is
- * the JSON's reader that checks types.
+ * {@code byte[]} is wanted, and a MAP may fill a map, a record, or the group that it is made of. It
+ * is the JSON's reader that checks types.
  */
 final class ParquetValues {
   /** Stands for the shape of a value that the input does not declare. */
@@ -40,12 +43,43 @@ final class ParquetValues {
 
   private ParquetValues() {}
 
-  static void writeObject(Group group, Shape wanted, JsonGenerator out) throws IOException {
+  /** Writes all columns of a row, which are the input's fields and its delete marker. */
+  static void writeRow(Group row, Shape wanted, JsonGenerator out) throws IOException {
+    writeObject(row, wanted, name -> true, out);
+  }
+
+  private static void writeObject(
+      Group group, Shape wanted, Predicate<String> isWritten, JsonGenerator out)
+      throws IOException {
     out.writeStartObject();
     for (int field = 0; field < group.getType().getFieldCount(); field++) {
       String name = group.getType().getFieldName(field);
-      out.writeFieldName(name);
-      writeField(group, field, fieldOf(wanted, name), out);
+      if (isWritten.test(name)) {
+        out.writeFieldName(name);
+        writeField(group, field, fieldOf(wanted, name), out);
+      }
+    }
+    out.writeEndObject();
+  }
+
+  /** Writes a MAP for a record, whose fields its keys name as they would in JSON. */
+  private static void writeAsRecord(Group map, Shape.Struct wanted, JsonGenerator out)
+      throws IOException {
+    out.writeStartObject();
+    for (int i = 0; i < map.getFieldRepetitionCount(0); i++) {
+      Group entry = map.getGroup(0, i);
+      Type key = entry.getType().getType(0);
+      if (!key.isPrimitive()
+          || key.asPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BINARY) {
+        throw new IOException(
+            "its MAP '%s' is for a record, but its keys are not text"
+                .formatted(map.getType().getName()));
+      }
+      String name = entry.getString(0, 0);
+      if (wanted.names().contains(name) && entry.getType().getFieldCount() > 1) {
+        out.writeFieldName(name);
+        writeField(entry, 1, fieldOf(wanted, name), out);
+      }
     }
     out.writeEndObject();
   }
@@ -75,8 +109,19 @@ final class ParquetValues {
         writeField(group.getGroup(field, i), 0, wanted, out);
       } else if (wanted instanceof Shape.MapOf map && isMap(meaning)) {
         writeEntries(group.getGroup(field, i), map, out);
+      } else if (wanted instanceof Shape.Struct record
+          && isMap(meaning)
+          && !sharesAField(type, record)) {
+        writeAsRecord(group.getGroup(field, i), record, out);
+      } else if (wanted instanceof Shape.Struct record) {
+        if (meaning instanceof VariantLogicalTypeAnnotation
+            && !record.names().contains("metadata")) {
+          throw new IOException(
+              "its column '%s' is a VARIANT, which is not read".formatted(type.getName()));
+        }
+        writeObject(group.getGroup(field, i), record, record.names()::contains, out);
       } else {
-        writeObject(group.getGroup(field, i), wanted, out);
+        writeObject(group.getGroup(field, i), wanted, name -> true, out);
       }
       return;
     }
@@ -116,6 +161,10 @@ final class ParquetValues {
       out.writeEndObject();
     }
     out.writeEndArray();
+  }
+
+  private static boolean sharesAField(Type group, Shape.Struct record) {
+    return record.names().stream().anyMatch(group.asGroupType()::containsField);
   }
 
   private static boolean isMap(LogicalTypeAnnotation meaning) {

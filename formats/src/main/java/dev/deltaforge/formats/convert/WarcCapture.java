@@ -83,19 +83,20 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
    * Reads a record whose URL is on the web. Only damage to the archive itself throws, or {@code
    * outgrow}, which is run before a large page is taken into memory.
    */
-  static WarcCapture of(WarcRecord record, Runnable outgrow) throws IOException {
+  static WarcCapture of(WarcRecord record, Runnable outgrow, BlockCheck check) throws IOException {
     return switch (record.headers().first("WARC-Type").orElse("")) {
-      case "response" -> ofResponse(record, false, outgrow);
-      case "revisit" -> ofResponse(record, true, outgrow);
+      case "response" -> ofResponse(record, false, outgrow, check);
+      case "revisit" -> ofResponse(record, true, outgrow, check);
       case "resource" ->
           HTML.contains(mediaType(record.headers())) ? failed("it has no HTTP response") : NO_PAGE;
       default -> NO_PAGE;
     };
   }
 
-  private static WarcCapture ofResponse(WarcRecord record, boolean isRevisit, Runnable outgrow)
-      throws IOException {
+  private static WarcCapture ofResponse(
+      WarcRecord record, boolean isRevisit, Runnable outgrow, BlockCheck check) throws IOException {
     byte[] block = blockOf(record, outgrow);
+    check.begin(block);
     // The response is in memory now, so whatever fails from here on is the web server's fault.
     try {
       Head head = Head.of(block);

@@ -57,8 +57,9 @@ public final class WarcPages implements FieldChunker.Records {
       }
       List<String> urls = urlsIn(record, "WARC-Target-URI");
       boolean isOnWeb = !urls.isEmpty() && urls.get(0).regionMatches(true, 0, "http", 0, 4);
-      List<NamedValue> fields = isOnWeb ? fieldsOf(record, urls, outgrow) : List.of();
-      record.body().consume();
+      BlockCheck check = new BlockCheck(record);
+      List<NamedValue> fields = isOnWeb ? fieldsOf(record, urls, outgrow, check) : List.of();
+      check.finish();
       return fields;
     } catch (RuntimeException e) {
       throw Corruption.of(e);
@@ -84,8 +85,8 @@ public final class WarcPages implements FieldChunker.Records {
     return archive.next().orElseThrow(() -> new IOException("it has no records"));
   }
 
-  private List<NamedValue> fieldsOf(WarcRecord record, List<String> urls, Runnable outgrow)
-      throws IOException {
+  private List<NamedValue> fieldsOf(
+      WarcRecord record, List<String> urls, Runnable outgrow, BlockCheck check) throws IOException {
     String url = urls.get(0);
     NamedValue key = NamedValue.ofText("url", url.getBytes(UTF_8));
     long size = record.body().size();
@@ -95,7 +96,7 @@ public final class WarcPages implements FieldChunker.Records {
           gather.accept(size + READ_AHEAD);
           outgrow.run();
         };
-    WarcCapture capture = WarcCapture.of(record, outgrowOnceArrived);
+    WarcCapture capture = WarcCapture.of(record, outgrowOnceArrived, check);
     if (capture.kind() != WarcCapture.Kind.NO_PAGE
         && (urls.size() > 1 || key.size() > LONGEST_URL)) {
       capture = WarcCapture.failed("its URL is too long, or it has several");

@@ -1,11 +1,8 @@
 package dev.deltaforge.formats.source;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.ParquetLines;
+import dev.deltaforge.formats.convert.PartitionFolders;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.stream.BufferPool;
@@ -17,9 +14,7 @@ import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
-import java.nio.file.Files;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -43,16 +38,7 @@ public interface Source {
   /** Returns its decompressed bytes, as a file that vanishes when it is closed. */
   default SeekableByteChannel openSeekable() throws IOException {
     try (InputStream in = decompress()) {
-      SeekableByteChannel copy =
-          Files.newByteChannel(
-              Files.createTempFile("deltaforge-", ".copy"), READ, WRITE, DELETE_ON_CLOSE);
-      try {
-        in.transferTo(Channels.newOutputStream(copy));
-        return copy;
-      } catch (IOException | RuntimeException e) {
-        copy.close();
-        throw e;
-      }
+      return TemporaryCopy.of(in);
     }
   }
 
@@ -106,16 +92,28 @@ public interface Source {
         Consumer<SkippedRecords> onSkipped,
         BufferPool buffers) {
       return switch (this) {
-        case JSON_LINES -> new LineChunker(() -> jsonLines(source), buffers);
+        case JSON_LINES ->
+            new LineChunker(
+                () -> foldersOf(source, schema, deleteMarker).checkFirstLine(jsonLines(source)),
+                buffers);
         case WARC ->
             new FieldChunker(
                 () -> new WarcPages(source.decompress(), source::gather, deleteMarker, onSkipped),
                 buffers);
         case PARQUET ->
             new LineChunker(
-                () -> new ParquetLines(source.openSeekable(), schema.current(), deleteMarker),
+                () ->
+                    new ParquetLines(
+                        source.openSeekable(),
+                        schema.current(),
+                        deleteMarker,
+                        foldersOf(source, schema, deleteMarker)),
                 buffers);
       };
+    }
+
+    private static PartitionFolders foldersOf(Source source, InputSchema schema, String marker) {
+      return new PartitionFolders(source.name(), schema.current(), marker);
     }
 
     /**

@@ -1,13 +1,17 @@
 package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
+import static dev.deltaforge.errors.ErrorCode.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -16,9 +20,13 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParquetTest extends SiteTest {
   record Item(String name, Optional<Integer> count) {}
@@ -34,6 +42,8 @@ class ParquetTest extends SiteTest {
       List<Long> tags,
       String day,
       String at) {}
+
+  private static final Path MAPS = Path.of("/proc/self/maps");
 
   private static final String ORDERS =
       """
@@ -93,6 +103,76 @@ class ParquetTest extends SiteTest {
     assertRefused(() -> upload(Arrays.copyOf(bytes, bytes.length - 1)), BAD_INPUT, "cut short");
     Arrays.fill(bytes, 4, 20, (byte) -1);
     assertRefused(() -> upload(bytes), BAD_INPUT, "row 1 of up.parquet cannot be read");
+  }
+
+  @Test
+  void aFooterThatDisagreesOnTheRowsIsRefused() throws Exception {
+    String rows = "select i::varchar as url, 'x' as html from range(1000) t(i)";
+    byte[] sound = Files.readAllBytes(copy(rows, "a.parquet", "format parquet"));
+    int end = sound.length - 8;
+    int start = end - ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(sound, start, end));
+    footer.getRow_groups().get(0).setNum_rows(488);
+    var damaged = new ByteArrayOutputStream();
+    damaged.write(sound, 0, start);
+    Util.writeFileMetaData(footer, damaged);
+    damaged.write(sound, end, 8);
+
+    assertRefused(() -> upload(damaged.toByteArray()), BAD_INPUT, "numbers of rows");
+    upload(sound);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"map {'colour': 'red', 'other': 'x'}", "{colour: 'red', other: '\\xFF'::blob}"})
+  void aRecordTakesItsFieldsFromAMapOrAStructAndNoOthers(String tags) throws Exception {
+    record Tags(Optional<String> colour) {}
+    record Tagged(long id, Tags tags) {}
+    try (Site shop =
+        new Site(site.folder.resolve("shop"), Input.of("in", Tagged.class, "id"), "id")) {
+      copy("select 1 as id, %s as tags".formatted(tags), "shop/a.parquet", "format parquet");
+      shop.file("a.jsonl", "{\"id\": 1, \"tags\": {\"colour\": \"red\"}}");
+      Submission same = Submission.fresh();
+
+      shop.submit(same, "a.parquet");
+
+      assertThat(shop.submit(same, "a.jsonl").duplicate()).isTrue();
+    }
+  }
+
+  @Test
+  void aColumnThatOnlyAFolderGivesIsRefused() throws Exception {
+    String rows =
+        "from (values ('a', 'x', true, 1), ('b', 'y', false, 1)) t(url, html, deleted, day)";
+    copy(rows, "moved", "format parquet, partition_by (deleted)");
+    copy(rows, "kept", "format parquet, partition_by (deleted), write_partition_columns true");
+    copy(rows, "undeclared", "format parquet, partition_by (day)");
+    site.file("lines/deleted=true/part-0.json", Site.page("a", "x"));
+    site.file("whole/html=x/part-0.json", Site.page("c", "x"));
+    site.file("whole/html=x/part-1.json", Site.delete("d"));
+
+    assertRefused(() -> site.submit("moved"), BAD_INPUT, "its folder 'deleted=true'");
+    assertRefused(() -> site.submit("lines"), BAD_INPUT, "its folder 'deleted=true'");
+    site.submit("kept", "undeclared", "whole");
+    assertThat(site.publish()).containsOnlyKeys("b", "c");
+  }
+
+  @Test
+  void aTemporaryFolderThatFailsIsNoFaultOfTheFile() throws Exception {
+    String rows = "from (values ('a', 'x')) t(url, html)";
+    byte[] bytes = Files.readAllBytes(copy(rows, "a.parquet", "compression snappy"));
+    String temporary = System.setProperty("java.io.tmpdir", site.folder + "/missing");
+    try {
+      assertRefused(() -> upload(bytes), UNAVAILABLE, "Make room");
+    } finally {
+      System.setProperty("java.io.tmpdir", temporary);
+    }
+
+    upload(bytes);
+    // A native library would have had to be unpacked into that folder, which is tried only once.
+    try (Stream<String> mapped = Files.exists(MAPS) ? Files.lines(MAPS) : Stream.empty()) {
+      assertThat(mapped).noneMatch(line -> line.contains("snappyjava"));
+    }
   }
 
   private void upload(byte[] bytes) {

@@ -36,6 +36,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -138,6 +139,9 @@ class WarcTest extends SiteTest {
         named("cut short", response(url("a"), "Content-Length: 9\r\n", "cut")),
         named("not gzip", response(url("a"), gzip, "plain")),
         named("cut gzip", response(url("a"), gzip, gzipped("text").substring(0, 13))),
+        named(
+            "cut in a later member",
+            response(url("a"), gzip, gzipped("te") + gzipped("xt").substring(0, 6))),
         named("cut deflate", response(url("a"), "Content-Encoding: deflate\r\n", "abc")),
         named("cut zstd", response(url("a"), "Content-Encoding: zstd\r\n", "abc")),
         named(
@@ -299,8 +303,26 @@ class WarcTest extends SiteTest {
     assertThat(site.publish()).containsOnlyKeys(url("1"));
   }
 
-  static Stream<Named<String>> sloppyFraming() {
+  @ParameterizedTest
+  @ValueSource(strings = {"response", "metadata"})
+  void aCutRecordThatSwallowsTheNextIsRefused(String type) throws Exception {
+    String block = HTML + "\r\nWARC/1.0 is a format. " + "x".repeat(100_000);
+    byte[] digest = MessageDigest.getInstance("SHA-1").digest(block.getBytes(ISO_8859_1));
+    String stated = "\r\nWARC-Block-Digest: sha1:" + HexFormat.of().formatHex(digest);
+    String first = record(type, url("a") + stated, block);
+    String second = response(url("b"), "", "text");
+    site.file("cut.warc", first.substring(0, first.length() - second.length()) + second);
+    site.file("whole.warc", first + second);
+    site.file("wrong-digest.warc", record(type, url("a") + stated, HTML + "\r\ntext"));
+
+    assertRefused(() -> site.submit("cut.warc"), BAD_INPUT, "record 1 of", "cut short");
+    site.submit("whole.warc", "wrong-digest.warc");
+  }
+
+  static Stream<Named<String>> sloppyFraming() throws IOException {
+    String gzip = "Content-Encoding: gzip\r\n";
     return Stream.of(
+        named("two members", response(url("a"), gzip, gzipped("te") + gzipped("xt") + "\r\n")),
         named("line feeds", response(url("a"), CHUNKED, "2\nte\n2\nxt\n0\n\n")),
         named("a trailer", response(url("a"), CHUNKED, "4\r\ntext\r\n0\r\nX: \351\r\n\r\n")),
         named("an extension", response(url("a"), CHUNKED, "4 ; a = b\r\ntext\r\n0\r\n\r\n")),

@@ -1,0 +1,89 @@
+package dev.deltaforge.formats.convert;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Optional;
+import org.netpreserve.jwarc.WarcDigest;
+import org.netpreserve.jwarc.WarcRecord;
+
+/**
+ * Notices a record that was cut short and has swallowed those that were appended after it, as its
+ * length happens to end where one of them does. Such a block holds a record's first line, and fails
+ * its digest. Neither sign is enough alone: any page may hold that text, and some writers get
+ * digests wrong.
+ */
+final class BlockCheck {
+  private static final String FIRST_LINE = "WARC/1.";
+  private static final int PIECE_BYTES = 64 << 10;
+
+  private final WarcRecord record;
+  private byte[] start = {};
+
+  BlockCheck(WarcRecord record) {
+    this.record = record;
+  }
+
+  /** Takes the first bytes of the block, which another has read. */
+  void begin(byte[] read) {
+    start = read;
+  }
+
+  /** Reads the rest of the block, and throws if it has swallowed a record. */
+  void finish() throws IOException {
+    Optional<String> stated = record.headers().first("WARC-Block-Digest");
+    // Wget gives a revisit record the digest of the response that it leaves out.
+    if (stated.isPresent() && !record.headers().contains("WARC-Type", "revisit")) {
+      check(stated.get(), record.body().stream());
+    }
+    record.body().consume();
+  }
+
+  private void check(String stated, InputStream rest) throws IOException {
+    byte[] piece = rest.readNBytes(PIECE_BYTES);
+    if (piece.length == 0 && !hasFirstLine(start)) {
+      return;
+    }
+    MessageDigest digest;
+    byte[] expected;
+    try {
+      WarcDigest parsed = new WarcDigest(stated);
+      digest = parsed.getDigester();
+      expected = parsed.bytes();
+    } catch (NoSuchAlgorithmException | RuntimeException unknown) {
+      return;
+    }
+    digest.update(start);
+    boolean isSuspect = hasFirstLine(start);
+    for (byte[] before = start; piece.length > 0; piece = rest.readNBytes(PIECE_BYTES)) {
+      digest.update(piece);
+      isSuspect = isSuspect || hasFirstLine(piece) || hasFirstLine(seam(before, piece));
+      before = piece;
+    }
+    if (isSuspect && !Arrays.equals(digest.digest(), expected)) {
+      throw new IOException("it is cut short: it holds other records, and fails its digest");
+    }
+  }
+
+  private static byte[] seam(byte[] before, byte[] after) {
+    int from = Math.max(0, before.length - FIRST_LINE.length());
+    int more = Math.min(after.length, FIRST_LINE.length());
+    byte[] seam = Arrays.copyOfRange(before, from, before.length + more);
+    System.arraycopy(after, 0, seam, before.length - from, more);
+    return seam;
+  }
+
+  private static boolean hasFirstLine(byte[] bytes) {
+    for (int at = 0; at < bytes.length; at += PIECE_BYTES) {
+      int length = Math.min(bytes.length - at, PIECE_BYTES + FIRST_LINE.length());
+      if (new String(bytes, at, length, ISO_8859_1).contains(FIRST_LINE)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
