@@ -41,6 +41,7 @@ public final class ParquetLines extends Conversion {
   private final List<String> wanted;
   private final PartitionFolders folders;
   private MessageType columns;
+  private ParquetValues values;
   private Iterator<BlockMetaData> groups;
   private RecordReader<Group> rows;
   private long rowsLeft;
@@ -69,7 +70,7 @@ public final class ParquetLines extends Conversion {
       start(groups.next());
     }
     rowsLeft--;
-    ParquetValues.writeRow(rows.read(), record, out);
+    values.writeRow(rows.read(), record, out);
     return true;
   }
 
@@ -101,6 +102,7 @@ public final class ParquetLines extends Conversion {
     }
     folders.checkColumns(columns.getFields().stream().map(Type::getName).toList());
     checkRowCounts(stored.getNum_rows(), footer.getBlocks());
+    values = new ParquetValues(footer.getFileMetaData().getKeyValueMetaData());
     groups = footer.getBlocks().iterator();
   }
 

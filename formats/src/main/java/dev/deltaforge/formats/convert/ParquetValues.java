@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.parquet.example.data.Group;
@@ -41,14 +42,30 @@ final class ParquetValues {
 
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
 
-  private ParquetValues() {}
+  private static final LocalDate FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15);
+
+  /** Before this, the old calendar also has other offsets of time zones. */
+  private static final Instant FIRST_SAME_INSTANT = Instant.parse("1900-01-01T00:00:00Z");
+
+  private final boolean hasJulianDates;
+  private final boolean hasJulianInt96;
+
+  /** Takes the keys and values of the file's footer, where Spark notes its calendar. */
+  ParquetValues(Map<String, String> footer) {
+    boolean isSpark2 = footer.getOrDefault("org.apache.spark.version", "").matches("[12]\\..*");
+    hasJulianDates = isSpark2 || footer.containsKey("org.apache.spark.legacyDateTime");
+    hasJulianInt96 =
+        isSpark2
+            || footer.getOrDefault("org.apache.spark.version", "").startsWith("3.0.")
+            || footer.containsKey("org.apache.spark.legacyINT96");
+  }
 
   /** Writes all columns of a row, which are the input's fields and its delete marker. */
-  static void writeRow(Group row, Shape wanted, JsonGenerator out) throws IOException {
+  void writeRow(Group row, Shape wanted, JsonGenerator out) throws IOException {
     writeObject(row, wanted, name -> true, out);
   }
 
-  private static void writeObject(
+  private void writeObject(
       Group group, Shape wanted, Predicate<String> isWritten, JsonGenerator out)
       throws IOException {
     out.writeStartObject();
@@ -63,8 +80,7 @@ final class ParquetValues {
   }
 
   /** Writes a MAP for a record, whose fields its keys name as they would in JSON. */
-  private static void writeAsRecord(Group map, Shape.Struct wanted, JsonGenerator out)
-      throws IOException {
+  private void writeAsRecord(Group map, Shape.Struct wanted, JsonGenerator out) throws IOException {
     out.writeStartObject();
     for (int i = 0; i < map.getFieldRepetitionCount(0); i++) {
       Group entry = map.getGroup(0, i);
@@ -84,7 +100,7 @@ final class ParquetValues {
     out.writeEndObject();
   }
 
-  private static void writeField(Group group, int field, Shape wanted, JsonGenerator out)
+  private void writeField(Group group, int field, Shape wanted, JsonGenerator out)
       throws IOException {
     int count = group.getFieldRepetitionCount(field);
     if (group.getType().getType(field).isRepetition(Type.Repetition.REPEATED)) {
@@ -100,7 +116,7 @@ final class ParquetValues {
     }
   }
 
-  private static void writeValue(Group group, int field, int i, Shape wanted, JsonGenerator out)
+  private void writeValue(Group group, int field, int i, Shape wanted, JsonGenerator out)
       throws IOException {
     Type type = group.getType().getType(field);
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
@@ -141,13 +157,12 @@ final class ParquetValues {
           writeBytes(group.getBinary(field, i), meaning, out);
         }
       }
-      case INT96 -> out.writeString(instantOf(group.getInt96(field, i)).toString());
+      case INT96 -> writeInstant(instantOf(group.getInt96(field, i)), hasJulianInt96, out);
     }
   }
 
   /** Older writers name a map's parts as they like, so the key and the value go by position. */
-  private static void writeEntries(Group map, Shape.MapOf wanted, JsonGenerator out)
-      throws IOException {
+  private void writeEntries(Group map, Shape.MapOf wanted, JsonGenerator out) throws IOException {
     out.writeStartArray();
     for (int i = 0; i < map.getFieldRepetitionCount(0); i++) {
       Group entry = map.getGroup(0, i);
@@ -216,17 +231,36 @@ final class ParquetValues {
         && !type.getName().equals(parent.getType().getName() + "_tuple");
   }
 
-  private static void writeInteger(long value, LogicalTypeAnnotation meaning, JsonGenerator out)
+  private void writeInteger(long value, LogicalTypeAnnotation meaning, JsonGenerator out)
       throws IOException {
     if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
       out.writeNumber(BigDecimal.valueOf(value, decimal.getScale()));
     } else if (meaning instanceof DateLogicalTypeAnnotation) {
-      out.writeString(LocalDate.ofEpochDay(value).toString());
+      LocalDate date = LocalDate.ofEpochDay(value);
+      checkCalendar(hasJulianDates && date.isBefore(FIRST_GREGORIAN_DAY));
+      out.writeString(date.toString());
     } else if (meaning instanceof TimestampLogicalTypeAnnotation timestamp) {
       ChronoUnit unit = ChronoUnit.valueOf(timestamp.getUnit().name());
-      out.writeString(Instant.EPOCH.plus(value, unit).toString());
+      // Spark never shifts a timestamp without a zone.
+      writeInstant(
+          Instant.EPOCH.plus(value, unit), hasJulianDates && timestamp.isAdjustedToUTC(), out);
     } else {
       out.writeNumber(isUnsigned(meaning) ? Long.toUnsignedString(value) : Long.toString(value));
+    }
+  }
+
+  private static void writeInstant(Instant time, boolean isJulian, JsonGenerator out)
+      throws IOException {
+    checkCalendar(isJulian && time.isBefore(FIRST_SAME_INSTANT));
+    out.writeString(time.toString());
+  }
+
+  private static void checkCalendar(boolean wouldShift) throws IOException {
+    if (wouldShift) {
+      throw new IOException(
+          """
+          it has a date before 1582-10-15 or a time before 1900 in Spark's legacy calendar, which \
+          would be read as another. Write it with Spark 3 or later in the rebase mode CORRECTED""");
     }
   }
 

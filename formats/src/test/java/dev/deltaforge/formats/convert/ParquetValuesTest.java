@@ -50,7 +50,7 @@ class ParquetValuesTest {
   private static String json(Group row, Class<?> type) throws IOException {
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try (JsonGenerator out = new JsonFactory().createGenerator(text)) {
-      ParquetValues.writeRow(row, Codec.of(type).shape(), out);
+      new ParquetValues(Map.of()).writeRow(row, Codec.of(type).shape(), out);
     }
     return text.toString(StandardCharsets.UTF_8);
   }

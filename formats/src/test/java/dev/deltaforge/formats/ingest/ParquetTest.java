@@ -175,6 +175,22 @@ class ParquetTest extends SiteTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "date '1500-06-15', date '1582-10-15'",
+    "timestamptz '1899-06-15 00:00:00Z', timestamptz '1900-01-01 00:00:00Z'"
+  })
+  void anEarlyTimeInSparksLegacyCalendarIsRefused(String early, String later) throws Exception {
+    String row = "select 'a' as url, %s as html";
+    String legacy = "format parquet, kv_metadata {'org.apache.spark.legacyDateTime': ''}";
+    copy(row.formatted(early), "early.parquet", legacy);
+    copy(row.formatted(later), "later.parquet", legacy);
+    copy(row.formatted(early), "corrected.parquet", "format parquet");
+
+    assertRefused(() -> site.submit("early.parquet"), BAD_INPUT, "legacy calendar");
+    site.submit("later.parquet", "corrected.parquet");
+  }
+
   private void upload(byte[] bytes) {
     site.ingest.submit(
         Submission.fresh(),

@@ -64,6 +64,15 @@ class SnapshotTest extends SiteTest {
   }
 
   @Test
+  void manyPendingLinesOfFewKeysDoNotBlindTheGuard() throws IOException {
+    site.file("hot", pages(0, 5, "").repeat(100_000));
+    site.file("none", "");
+    site.submit("hot");
+
+    assertRefused(() -> snapshot("none"), BAD_USAGE, "5 of the 5 records");
+  }
+
+  @Test
   void guardReadsEveryFileOfASnapshot() throws IOException {
     site.file("all", pages(0, 19_000, ""));
     site.submit("all");
