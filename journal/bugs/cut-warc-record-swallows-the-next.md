@@ -8,6 +8,6 @@
 
 **Fix.** `BlockCheck` refuses the file if a block holds the first line of a record and fails its `WARC-Block-Digest`. A record without a digest, or a revisit record, cannot be told from a page that quotes an archive.
 
-**Test.** `WarcTest.aCutRecordThatSwallowsTheNextIsRefused`.
+**Test.** `WarcTest.aCutRecordThatSwallowsTheNextIsRefused`. It replaces the trial's script, which cannot end once the file is refused, since it then reads a table that no run has made.
 
 **Cost.** Each block with a digest is searched once, and those that are not read whole as a response are hashed too. Not measured.
