@@ -3,10 +3,12 @@ package dev.deltaforge.dist;
 import static dev.deltaforge.dist.Product.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.dist.Product.Outcome;
 import dev.deltaforge.launcher.catchup.LocalDisks;
+import dev.deltaforge.launcher.daemon.Program;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Role;
@@ -260,6 +262,55 @@ class ClusterIT {
 
   @Test
   @Order(10)
+  void aRestoreShutsOutTheServersOfTheOldStore() throws Exception {
+    ClusterStatus before = status();
+    String store = before.json().get("store").asText();
+    JsonNode hadoop = product.run("cluster", "env", cluster).json().get("HADOOP_CONF_DIR");
+    product.environment.put("HADOOP_CONF_DIR", hadoop.asText());
+    product.run("backup", store, "hdfs://deltaforge/restored").json();
+    describeStore("restored");
+    before.kill("server-2");
+
+    // The other two servers were missed, and run on.
+    System.setProperty("deltaforge.home", product.lib("core").resolve("../..").toString());
+    ClusterFolder restored = ClusterFolder.open(cluster);
+    Program.of(restored, restored.topology().of(Role.SERVER).get(1))
+        .prepare(new LocalDisks(restored));
+
+    Path batch =
+        Files.writeString(folder.resolve("lost.jsonl"), "{\"id\": \"x\", \"text\": \"x\"}");
+    HttpRequest put =
+        HttpRequest.newBuilder(URI.create(before.server() + "/v1/inputs/documents/batches/lost"))
+            .PUT(BodyPublishers.ofFile(batch))
+            .build();
+    assertThat(HttpClient.newHttpClient().send(put, BodyHandlers.ofString()).statusCode())
+        .isGreaterThanOrEqualTo(500);
+    assertThat(status().json().get("problems").toString())
+        .contains("server-1 names the store /store, but the cluster's is /restored");
+
+    before.kill("server-1", "server-3");
+    for (String wrong : List.of("store", "mistyped")) {
+      describeStore(wrong);
+      ClusterFolder stale = ClusterFolder.open(cluster);
+      Program server = Program.of(stale, stale.topology().of(Role.SERVER).get(0));
+      assertThatThrownBy(() -> server.prepare(new LocalDisks(stale)))
+          .hasMessageContainingAll("/restored", "cluster.toml");
+    }
+
+    describeStore("restored");
+    ClusterStatus after = new ClusterStatus(up().json());
+    submit(after);
+    assertAllBatchesArePublished(after);
+  }
+
+  private static void describeStore(String name) throws IOException {
+    Path file = ClusterFolder.descriptionIn(cluster);
+    String rest = Files.readString(file).replaceAll("(?m)^store *=.*\\R", "");
+    Files.writeString(file, "store = \"" + name + "\"\n" + rest);
+  }
+
+  @Test
+  @Order(11)
   void downLeavesNoProcessAndLostImagesAreNeverFormattedOver() throws Exception {
     ClusterStatus before = status();
     product.run("cluster", "down", cluster).json();

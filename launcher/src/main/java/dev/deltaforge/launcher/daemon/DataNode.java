@@ -22,6 +22,8 @@ final class DataNode extends Program {
   @Override
   public JavaCommand prepare(Disks disks) throws IOException {
     HadoopSettings.writeForDaemon(cluster, daemon);
+    // The status waits for the count of block reports, which is otherwise up to 10 s old.
+    DiskFiles.write(cluster.conf(daemon).resolve("hadoop-metrics2.properties"), "*.period=1\n");
     forgetFormatIfUnused();
     return JavaCommand.onHdfs(cluster, daemon)
         .tuned(JavaCommand.QUIET + " -Xmx384m -XX:ActiveProcessorCount=2")

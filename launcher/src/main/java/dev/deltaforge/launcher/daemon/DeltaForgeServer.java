@@ -17,7 +17,9 @@ import dev.deltaforge.launcher.settings.SparkSettings;
 import dev.deltaforge.launcher.settings.ZooKeeperSettings;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** DeltaForge's own server. The first of them also makes the store. */
 public final class DeltaForgeServer extends Program {
@@ -26,7 +28,7 @@ public final class DeltaForgeServer extends Program {
   private static final String DRAFT = ".draft";
   private static final int BAD_USAGE = 2;
 
-  DeltaForgeServer(ClusterFolder cluster, Daemon daemon) {
+  public DeltaForgeServer(ClusterFolder cluster, Daemon daemon) {
     super(cluster, daemon);
   }
 
@@ -39,6 +41,8 @@ public final class DeltaForgeServer extends Program {
     if (!hasStore(nameNode)) {
       makeStore(nameNode);
     }
+    new CurrentStore(nameNode).claim(cluster.topology().storePath());
+    DiskFiles.write(servedStoreFile(), cluster.topology().storePath());
     DiskFiles.delete(cluster.scratch(daemon).resolve("shuffle"));
     JavaCommand serve =
         deltaforge("serve", cluster.topology().storeUrl())
@@ -75,6 +79,30 @@ public final class DeltaForgeServer extends Program {
     return Probe.get(daemon, "/healthz").path("leader").asBoolean() ? ACTIVE : "follower";
   }
 
+  @Override
+  public boolean canGetStuck() {
+    return true;
+  }
+
+  /** A store that was replaced takes no batches, but its server would still answer reads. */
+  @Override
+  public Optional<String> reasonToRestart(Disks disks) throws IOException {
+    Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
+    return new CurrentStore(nameNode)
+        .otherThan(servedStore())
+        .map(current -> "the cluster's store is now " + current);
+  }
+
+  /** Returns the path of the store on which this machine last started the server. */
+  public String servedStore() throws IOException {
+    Path file = servedStoreFile();
+    return Files.exists(file) ? Files.readString(file) : cluster.topology().storePath();
+  }
+
+  private Path servedStoreFile() {
+    return cluster.scratch(daemon).resolve("served-store");
+  }
+
   private boolean hasStore(Daemon nameNode) throws IOException {
     return Probe.answer(hdfs(nameNode, "GET", "/?op=LISTSTATUS"))
         .findValuesAsText("pathSuffix")
@@ -83,13 +111,20 @@ public final class DeltaForgeServer extends Program {
 
   /** The store is made under another name and then renamed, so one that exists is whole. */
   private void makeStore(Daemon nameNode) throws IOException, InterruptedException {
+    String path = cluster.topology().storePath();
+    // An empty store under a mistyped name would replace the real one.
+    Optional<String> current = new CurrentStore(nameNode).otherThan(path);
+    if (current.isPresent()) {
+      throw new IOException(
+          "a store at %s. The cluster's is %s: correct cluster.toml, or make the other with `backup` or `init`"
+              .formatted(path, current.get()));
+    }
     if (daemon.number() != 1) {
       throw new IOException("the first server to make the store");
     }
     if (new NameNode(cluster, nameNode).liveDataNodes() < REPLICAS) {
       throw new IOException(REPLICAS + " DataNodes");
     }
-    String path = cluster.topology().storePath();
     Probe.answer(hdfs(nameNode, "DELETE", path + DRAFT + "?op=DELETE&recursive=true"));
     Description description = cluster.description();
     JavaCommand init =
@@ -123,8 +158,7 @@ public final class DeltaForgeServer extends Program {
         .arguments("dev.deltaforge.cli.Main", command, store);
   }
 
-  private static HttpURLConnection hdfs(Daemon nameNode, String method, String request)
-      throws IOException {
+  static HttpURLConnection hdfs(Daemon nameNode, String method, String request) throws IOException {
     return Probe.request(nameNode, method, "/webhdfs/v1" + request + "&user.name=deltaforge");
   }
 }

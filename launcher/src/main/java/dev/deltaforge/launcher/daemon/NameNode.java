@@ -66,12 +66,6 @@ public final class NameNode extends Program {
     return attribute("FSNamesystemState", "NumLiveDataNodes").asInt();
   }
 
-  /** Returns how many blocks are waiting for another replica, or getting one. */
-  public int blocksShortOfReplicas() throws IOException {
-    return attribute("FSNamesystemState", "LowRedundancyBlocks").asInt()
-        + attribute("FSNamesystemState", "PendingReplicationBlocks").asInt();
-  }
-
   private JsonNode attribute(String bean, String name) throws IOException {
     return Probe.attribute(daemon, "NameNode", bean, name);
   }

@@ -27,13 +27,28 @@ public final class Probe {
   /** Returns one attribute of a management bean in one of Hadoop's daemons. */
   public static JsonNode attribute(Daemon daemon, String service, String bean, String name)
       throws IOException {
+    return attribute(daemon.host(), daemon.port("http"), service, bean, name);
+  }
+
+  public static JsonNode attribute(String host, int port, String service, String bean, String name)
+      throws IOException {
     String path = "/jmx?get=Hadoop:service=%s,name=%s::%s".formatted(service, bean, name);
-    return get(daemon, path).path("beans").path(0).path(name);
+    return answer(request(host, port, "GET", path)).path("beans").path(0).path(name);
+  }
+
+  /** Reads an attribute that holds JSON as text. */
+  public static JsonNode parse(JsonNode attribute) throws IOException {
+    return JSON.readTree(attribute.asText());
   }
 
   public static HttpURLConnection request(Daemon daemon, String method, String path)
       throws IOException {
-    URL url = new URL("http", daemon.host(), daemon.port("http"), path);
+    return request(daemon.host(), daemon.port("http"), method, path);
+  }
+
+  private static HttpURLConnection request(String host, int port, String method, String path)
+      throws IOException {
+    URL url = new URL("http", host, port, path);
     var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
     connection.setRequestMethod(method);
     connection.setConnectTimeout(TIMEOUT_MILLIS);

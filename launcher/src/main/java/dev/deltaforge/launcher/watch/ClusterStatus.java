@@ -10,7 +10,8 @@ import java.util.Map;
  *
  * @param problems what keeps it from being {@code healthy}
  * @param blocksShortOfReplicas what HDFS has yet to copy. The cluster works meanwhile, and so
- *     counts as healthy, but no further disk should be taken away
+ *     counts as healthy, but no further disk should be taken away. While HDFS counts on a DataNode
+ *     that may be gone, it is all blocks, and the cluster is not healthy
  * @param processes those that run on this machine, executors included
  * @param others the daemons that are stopped, and the control daemons of other machines
  */

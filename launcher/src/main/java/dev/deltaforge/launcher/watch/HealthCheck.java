@@ -1,6 +1,7 @@
 package dev.deltaforge.launcher.watch;
 
 import dev.deltaforge.launcher.daemon.ClientAccess;
+import dev.deltaforge.launcher.daemon.CurrentStore;
 import dev.deltaforge.launcher.daemon.DeltaForgeServer;
 import dev.deltaforge.launcher.daemon.NameNode;
 import dev.deltaforge.launcher.daemon.Program;
@@ -19,7 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Asks daemons how they are, all at once. Other machines' workers are counted, and not asked. */
+/** Asks daemons how they are, all at once. Other machines' Spark workers are only counted. */
 final class HealthCheck {
   private final ClusterFolder cluster;
   private final Topology topology;
@@ -51,12 +52,9 @@ final class HealthCheck {
       (process.isPresent() ? running : others).add(entry(daemon, process, state));
       processes.executorsOf(daemon).forEach(executor -> running.add(executor(daemon, executor)));
     }
-    int dataNodes =
-        count(
-            Role.DATANODE,
-            Role.NAMENODE,
-            NameNode.ACTIVE,
-            by -> new NameNode(cluster, by).liveDataNodes());
+    Optional<Daemon> nameNode = find(Role.NAMENODE, NameNode.ACTIVE);
+    Replicas replicas = replicas(nameNode);
+    nameNode.ifPresent(this::checkStore);
     int workers =
         count(
             Role.WORKER,
@@ -66,16 +64,15 @@ final class HealthCheck {
     if (!ClientAccess.usesTls(cluster)) {
       find(Role.SERVER, DeltaForgeServer.ACTIVE);
     }
-    int shortBlocks = blocksShortOfReplicas();
     return new ClusterStatus(
         problems.isEmpty(),
         problems,
         ClientAccess.servers(cluster),
         topology.storeUrl(),
         topology.sparkUrl(),
-        dataNodes,
+        replicas.dataNodes(),
         workers,
-        shortBlocks,
+        replicas.shortBlocks(),
         running,
         others);
   }
@@ -129,18 +126,45 @@ final class HealthCheck {
     }
   }
 
-  /** Without an answer from an active NameNode this is 0, and the cluster is not healthy. */
-  private int blocksShortOfReplicas() {
-    for (Daemon nameNode : topology.of(Role.NAMENODE)) {
-      try {
-        if (NameNode.ACTIVE.equals(states.get(nameNode))) {
-          return new NameNode(cluster, nameNode).blocksShortOfReplicas();
-        }
-      } catch (IOException e) {
-        problems.add(nameNode + " is waiting for " + e.getMessage());
+  /** Without an answer from an active NameNode the counts are 0, and the cluster is not healthy. */
+  private Replicas replicas(Optional<Daemon> nameNode) throws InterruptedException {
+    Replicas replicas = Replicas.UNKNOWN;
+    try {
+      if (nameNode.isPresent()) {
+        replicas = Replicas.of(nameNode.get());
       }
+    } catch (IOException e) {
+      problems.add(nameNode.get() + " is waiting for " + e.getMessage());
     }
-    return 0;
+    int all = topology.of(Role.DATANODE).size();
+    if (replicas.dataNodes() < all) {
+      problems.add("%d of %d %ss are live".formatted(replicas.dataNodes(), all, Role.DATANODE));
+    }
+    if (replicas.hasDoubt()) {
+      problems.add("HDFS still counts replicas on a DataNode that may be gone");
+    }
+    return replicas;
+  }
+
+  private void checkStore(Daemon nameNode) {
+    CurrentStore current = new CurrentStore(nameNode);
+    String wrong = "%s names the store %s, but the cluster's is %s";
+    try {
+      String described = topology.storePath();
+      current
+          .otherThan(described)
+          .ifPresent(it -> problems.add(wrong.formatted("cluster.toml", described, it)));
+      for (Daemon server : topology.of(Role.SERVER)) {
+        if (processes.find(server).isPresent()) {
+          String served = new DeltaForgeServer(cluster, server).servedStore();
+          current
+              .otherThan(served)
+              .ifPresent(it -> problems.add(wrong.formatted(server, served, it)));
+        }
+      }
+    } catch (IOException e) {
+      problems.add(nameNode + " is waiting for " + e.getMessage());
+    }
   }
 
   private Entry entry(Daemon daemon, Optional<ProcessHandle> process, String state) {

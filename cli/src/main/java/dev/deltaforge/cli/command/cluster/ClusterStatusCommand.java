@@ -33,7 +33,7 @@ final class ClusterStatusCommand extends FolderCommand {
     status.problems().forEach(problem -> text.append("  ").append(problem).append('\n'));
     if (status.blocksShortOfReplicas() > 0) {
       text.append(
-          "HDFS is still copying %s, so take no other worker away yet.\n"
+          "HDFS may still have to copy %s, so take no other worker away yet.\n"
               .formatted(Words.count(status.blocksShortOfReplicas(), "block")));
     }
     return text + "Servers: " + String.join(",", status.servers());

@@ -1,0 +1,97 @@
+package dev.deltaforge.launcher.daemon;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.launcher.description.Daemon;
+import dev.deltaforge.launcher.description.Topology;
+import dev.deltaforge.launcher.process.Probe;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The record in HDFS of which store a cluster serves. A machine's own description cannot say that,
+ * since it may have come back on an old disk.
+ *
+ * <p>Before a server starts, it leaves a <em>claim</em>: an empty folder that is named after its
+ * store, and after the number that HDFS gave to that store's logs. Those numbers only grow, so a
+ * restored store has a higher one than the store that it replaces. The highest claim is current.
+ *
+ * <p>Invariant: once a server has started on a store, no store of a lower claim commits anything.
+ * The NameNode sees to that, through a quota on their logs, so it holds for a process that sleeps.
+ */
+public final class CurrentStore {
+  private static final String CLAIMS = "/.served-stores";
+
+  private record Claim(long number, String path) {
+    static Claim parse(String name) {
+      String[] parts = name.split("-", 2);
+      return new Claim(Long.parseLong(parts[0]), "/" + parts[1]);
+    }
+
+    String folder() {
+      return CLAIMS + "/" + number + "-" + path.substring(1);
+    }
+  }
+
+  private final Daemon nameNode;
+
+  public CurrentStore(Daemon activeNameNode) {
+    nameNode = activeNameNode;
+  }
+
+  /** Returns the current store's path in HDFS, if there is one and it is not {@code path}. */
+  public Optional<String> otherThan(String path) throws IOException {
+    return claims().stream().findFirst().map(Claim::path).filter(it -> !it.equals(path));
+  }
+
+  /** Makes the store at {@code path} the current one, or throws if a later one has replaced it. */
+  void claim(String path) throws IOException {
+    JsonNode logs =
+        ask("GET", path + "/logs?op=GETFILESTATUS")
+            .orElseThrow(() -> new IOException("the store " + path + " to be copied whole"));
+    Claim mine = new Claim(logs.at("/FileStatus/fileId").asLong(), path);
+    // The claim comes before the listing, so of two at once, at least one sees the other.
+    ask("PUT", mine.folder() + "?op=MKDIRS");
+    List<Claim> claims = claims();
+    if (claims.isEmpty() || !claims.get(0).path().equals(path)) {
+      throw new IOException(replaced(path, claims.isEmpty() ? "another" : claims.get(0).path()));
+    }
+    for (Claim earlier : claims) {
+      if (!earlier.path().equals(path)) {
+        ask("PUT", earlier.path() + "/logs?op=SETQUOTA&namespacequota=1");
+      }
+    }
+  }
+
+  private static String replaced(String path, String current) {
+    return """
+        a description that names the cluster's store, which is %s and not %s. Correct \
+        cluster.toml on this machine, and start again. To return to the older store, `backup` \
+        hdfs://%s%s to a new name, and serve that"""
+        .formatted(current, path, Topology.NAME_SERVICE, path);
+  }
+
+  /** Returns the claims, the current one first. */
+  private List<Claim> claims() throws IOException {
+    return ask("GET", CLAIMS + "?op=LISTSTATUS").stream()
+        .flatMap(listing -> listing.findValuesAsText("pathSuffix").stream())
+        .filter(name -> name.matches("[0-9]{1,18}-.+"))
+        .map(Claim::parse)
+        .sorted(Comparator.comparingLong(Claim::number).reversed())
+        .toList();
+  }
+
+  /** Returns nothing if the path is missing. */
+  private Optional<JsonNode> ask(String method, String request) throws IOException {
+    try {
+      return Optional.of(Probe.answer(DeltaForgeServer.hdfs(nameNode, method, request)));
+    } catch (IOException e) {
+      if (e.getCause() instanceof FileNotFoundException) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+}
