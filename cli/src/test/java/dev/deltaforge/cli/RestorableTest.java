@@ -20,7 +20,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code verify} fails on each kind of damage that would stop a restored store later. */
+/**
+ * {@code verify} and {@code backup} fail on each kind of damage that would stop a restored store
+ * later.
+ */
 class RestorableTest {
   @TempDir Path folder;
   private Notebook book;
@@ -121,6 +124,9 @@ class RestorableTest {
 
     Cli.Result verdict = run("verify", book.store);
 
+    Path copy = Files.createTempDirectory(folder, "copy");
+    run("backup", book.store, copy).failed(1, "damaged");
+    run("status", copy).failed(2, "no store");
     Files.write(file, sound);
     assertThat(verdict.code()).as("%s: %s", file, verdict).isOne();
     assertThat(verdict.out() + verdict.err()).contains(book.store.relativize(file).toString());

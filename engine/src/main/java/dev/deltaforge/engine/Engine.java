@@ -212,7 +212,8 @@ public final class Engine {
   }
 
   private Run runAfter(Version head, JobCode job, Progress progress) {
-    return Run.on(store, runner, job, new ProgressTracker(head.number() + 1, progress));
+    return Run.on(
+        store, runner, job, new ProgressTracker(store.numberAfter(head.number()), progress));
   }
 
   private List<Batch> pendingAfter(Version head) {

@@ -133,7 +133,7 @@ public final class NextVersion implements AutoCloseable {
       Run run, List<Batch> pending, RunResult result, List<String> warnings, long startNanos) {
     List<Batch> batches = Stream.concat(pending.stream(), result.laterBatches().stream()).toList();
     JobCode job = run.job();
-    long number = base.number() + 1;
+    long number = draft.number();
     long inputVersion = base.inputVersion() + batches.size();
     Duration wall = Duration.ofNanos(System.nanoTime() - startNanos);
     RunReport report =

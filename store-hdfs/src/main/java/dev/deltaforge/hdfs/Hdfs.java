@@ -28,6 +28,12 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  * @param failoversAtBarrier what the count of failovers was at the last barrier
  */
 record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarrier) {
+  /**
+   * Stands for a colon, as in Cygwin. HDFS allows none in a name, but a store that is copied from a
+   * local disk may have one in a file that it took from its inbox.
+   */
+  private static final char COLON = '\uF03A';
+
   private static final String FAILOVER = "dfs.client.failover.proxy.provider.";
 
   interface Call<T> {
@@ -72,7 +78,14 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
   }
 
   Path resolve(String path) {
-    return path.isEmpty() ? root : new Path(root + "/" + Folders.checkInside(path));
+    return path.isEmpty()
+        ? root
+        : new Path(root + "/" + Folders.checkInside(path).replace(':', COLON));
+  }
+
+  /** Returns the name by which {@link #resolve} knows a file. */
+  static String nameOf(Path file) {
+    return file.getName().replace(COLON, ':');
   }
 
   String absolute(String path) {

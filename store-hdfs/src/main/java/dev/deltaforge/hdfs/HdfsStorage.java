@@ -169,7 +169,7 @@ final class HdfsStorage implements Storage {
         List.of(),
         () ->
             Arrays.stream(hdfs.client().listStatus(hdfs.resolve(folder)))
-                .map(child -> child.getPath().getName())
+                .map(child -> Hdfs.nameOf(child.getPath()))
                 .toList());
   }
 

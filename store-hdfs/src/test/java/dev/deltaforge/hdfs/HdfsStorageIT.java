@@ -7,6 +7,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Fixtures;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.SharedFiles;
+import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.StorageContract;
@@ -102,5 +103,22 @@ class HdfsStorageIT extends StorageContract {
   @Override
   protected Storage connect() {
     return hdfs.connect(directory);
+  }
+
+  @Test
+  void aBackupKeepsTheColonsInTheNamesOfTakenFiles(@TempDir Path folder) {
+    String taken = TakenFiles.pathIn("uploads/u", "09:00:00.jsonl");
+    Store local = Store.create(Storage.at(folder.resolve("local").toString()), 1);
+    local.storage().makeFolder("uploads/u");
+    local.storage().putIfAbsent(taken, new byte[10]);
+    Storage back = Storage.at(folder.resolve("back").toString());
+
+    try (Storage storage = hdfs.connect(directory + "/copy")) {
+      local.copyTo(storage);
+      assertThat(storage.size(taken)).hasValue(10);
+      Store.open(storage).copyTo(back);
+    }
+
+    assertThat(back.size(taken)).hasValue(10);
   }
 }

@@ -11,6 +11,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.metadata.ArchivedIds;
+import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.FullVersions;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
@@ -18,6 +19,7 @@ import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.Version;
+import java.time.Clock;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Copies a store that is being written to: the logs first, and then the files that they name.
@@ -34,9 +37,15 @@ import java.util.function.BooleanSupplier;
  * copied versions reflect. If it archives ids, or the halt lapses, or a rollback arrives, they are
  * copied again, which costs only what is new. The logs get their name last: a copy is whole, or no
  * store.
+ *
+ * @param check reads the files of the copy, just before that becomes a store
  */
-record Backup(Store store, StoreLogs logs, Storage target) {
+record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer<Store> check) {
   private static final int ATTEMPTS = 1000;
+
+  /** Matters only if the clock has gone back since an earlier restore. */
+  private static final long LEAST_JUMP = 1_000_000;
+
   private static final String STAGED_LOGS = ".new-" + Folders.LOGS;
   private static final List<String> FILES_OF_VERSIONS =
       List.of(Folders.JOBS, Folders.INPUT, Folders.STATE);
@@ -74,9 +83,9 @@ record Backup(Store store, StoreLogs logs, Storage target) {
       FILES_OF_VERSIONS.forEach(it -> copier.update(it, it));
       store.kept().require(pin.version());
       requireSameFullVersions();
-      publish(head);
-      Register<RetentionState> copied = StoreLogs.open(target).retentionState();
+      Register<RetentionState> copied = StoreLogs.open(target, STAGED_LOGS).retentionState();
       List.of(pin, halt).forEach(held -> held.endIn(copied));
+      publish(head);
       return head;
     }
   }
@@ -127,7 +136,26 @@ record Backup(Store store, StoreLogs logs, Storage target) {
 
   private void publish(Version head) {
     checkCopy(head);
-    target.move(STAGED_LOGS, Folders.LOGS);
+    StoreCheck.run(target, StoreLogs.open(target, STAGED_LOGS));
+    StoreLogs copied = StoreLogs.open(target, STAGED_LOGS);
+    try (BatchLog unused = copied.batches()) {
+      check.accept(new Store(target, copied, clock));
+    }
+    StoreLogs.sealCopy(target, STAGED_LOGS, firstOwnNumber(head));
+    if (!target.move(STAGED_LOGS, Folders.LOGS)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "Something else has written to %s meanwhile, so it holds no backup. Empty it, and try again."
+              .formatted(target.location()));
+    }
+  }
+
+  /**
+   * Returns a number that neither the original nor an earlier copy will reach. It is the time in
+   * microseconds, which outruns any store, and which a JSON number holds exactly.
+   */
+  private long firstOwnNumber(Version head) {
+    return Math.max(clock.millis() * 1000, head.number() + LEAST_JUMP);
   }
 
   /**

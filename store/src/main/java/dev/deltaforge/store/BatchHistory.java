@@ -70,7 +70,7 @@ record BatchHistory(Store store, StoreLogs logs) {
   private Map<String, Long> versionsByBatch(Version head, long after) {
     Map<String, Long> versions = new HashMap<>();
     long oldest = store.kept().oldest();
-    for (long number = head.number(); number >= oldest; number--) {
+    for (long number = head.number(); number >= oldest; number = logs.versions().before(number)) {
       Version version = logs.versions().version(number).orElse(null);
       if (version == null || version.inputVersion() <= after) {
         break;

@@ -65,7 +65,9 @@ public final class Branch implements AutoCloseable {
     releaser = new LeaseReleaser(storage);
     base = leaseHead();
     // A cleaner that has not seen the lease knows no later version than this, so it stays away.
-    folders = new DraftFolders(storage, drafts, (logs.versions().head().number() + 1) + "-" + name);
+    folders =
+        new DraftFolders(
+            storage, drafts, logs.versions().after(logs.versions().head().number()) + "-" + name);
     long period = RENEWAL.toMillis();
     var unused = timer.scheduleWithFixedDelay(this::renew, period, period, TimeUnit.MILLISECONDS);
   }

@@ -53,7 +53,7 @@ final class Cleaner {
     Retention retention = options.over(before.policyOrDefault());
     before.holds().forEach(this::shortenIfAbandoned);
     // Version 0 is the empty one of a new store, and nobody counts it.
-    long keptBefore = Math.max(1, before.oldestKept());
+    long keptBefore = Math.max(logs.versions().after(0), before.oldestKept());
     Version head = logs.versions().head();
     long wanted = oldestWanted(retention, before.oldestKept(), head.number());
     LeaseReleaser releaser = new LeaseReleaser(storage);
@@ -69,7 +69,7 @@ final class Cleaner {
                   return retentionState
                       .lapsing(released)
                       .expiringBefore(stands ? wanted : 0, now, head.inputVersion())
-                      .sparingFullVersions(head.number(), this::hasDelta);
+                      .sparingFullVersions(head.number(), this::hasDelta, logs.versions()::after);
                 });
     releaser.forget(released);
     if (!fenced.haltsCleanUp()) {
@@ -83,19 +83,19 @@ final class Cleaner {
           new Progress(fenced.oldestKept(), newest, head.inputVersion(), fenced.checkpoints()),
           new DraftSweep.Branches(branchesBefore, fenced.branches().keySet()));
     }
-    long expired = Math.max(0, fenced.oldestKept() - keptBefore);
+    long expired = Math.max(0, logs.versions().countBetween(keptBefore, fenced.oldestKept()));
     return new CleanUp(fenced.oldestKept(), expired, deleted);
   }
 
   /** A version's age counts from when the next one replaced it. */
   private long oldestWanted(Retention retention, long oldestKept, long head) {
-    long byCount = head - retention.versions() + 1;
+    long byCount = logs.versions().step(head, 1L - retention.versions());
     if (retention.age().isZero()) {
       return byCount;
     }
     long oldest = oldestKept;
-    while (oldest < byCount && isOlderThan(retention.age(), oldest + 1)) {
-      oldest++;
+    while (oldest < byCount && isOlderThan(retention.age(), logs.versions().after(oldest))) {
+      oldest = logs.versions().after(oldest);
     }
     return oldest;
   }

@@ -41,6 +41,11 @@ public final class Draft implements AutoCloseable {
     return base;
   }
 
+  /** Returns the number of the version that it is to publish. */
+  public long number() {
+    return versions.after(base.number());
+  }
+
   /**
    * Lets another process {@linkplain OpenDrafts take this draft for dead} and delete its files. It
    * then loses as if its version had been published. This costs three more calls to the storage.
@@ -69,7 +74,7 @@ public final class Draft implements AutoCloseable {
   public void checkNotOvertaken() {
     if (branch != null) {
       branch.checkHeld();
-    } else if (versions.has(base.number() + 1)) {
+    } else if (versions.has(number())) {
       throw lostRace();
     } else if (folders.areLost()) {
       throw abandoned();
@@ -126,7 +131,7 @@ public final class Draft implements AutoCloseable {
     if (offered) {
       throw new IllegalStateException("A draft is committed only once.");
     }
-    if (version.number() != base.number() + 1 || version.inputVersion() < base.inputVersion()) {
+    if (version.number() != number() || version.inputVersion() < base.inputVersion()) {
       throw new IllegalArgumentException(
           "Version %d of input %d cannot follow version %d of input %d."
               .formatted(
@@ -152,7 +157,7 @@ public final class Draft implements AutoCloseable {
     return new DeltaForgeException(
         ErrorCode.LOST_RACE,
         "Version %d has been published meanwhile. Nothing is lost: run again from the newest version."
-            .formatted(base.number() + 1));
+            .formatted(number()));
   }
 
   /**

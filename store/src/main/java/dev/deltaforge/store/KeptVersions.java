@@ -128,7 +128,8 @@ public final class KeptVersions {
     long oldest = Math.max(1, oldest());
     long head = logs.versions().head().number();
     List<Version> history = new ArrayList<>();
-    for (long number = head; number >= oldest && number > head - limit; number--) {
+    long first = Math.max(oldest, logs.versions().step(head, 1L - limit));
+    for (long number = head; number >= first; number = logs.versions().before(number)) {
       logs.versions().version(number).ifPresent(history::add);
     }
     return history;
@@ -152,7 +153,9 @@ public final class KeptVersions {
   private SignedSegments tableFrom(long base, long version, String name) {
     String set = Table.setOf(name);
     List<Segment> since = new ArrayList<>();
-    for (long later = version + 1; later <= base; later++) {
+    for (long later = logs.versions().after(version);
+        later <= base;
+        later = logs.versions().after(later)) {
       since.addAll(entryFor(version, later, logs.versions()::delta).segments(set));
     }
     List<Segment> ofBase = entryFor(version, base, logs.versions()::state).segments(set);
@@ -165,6 +168,14 @@ public final class KeptVersions {
       throw new DeltaForgeException(
           ErrorCode.NOT_FOUND,
           "There is no version %d; the newest is %d.".formatted(number, newest));
+    }
+    if (logs.versions().isSkipped(number)) {
+      throw new DeltaForgeException(
+          ErrorCode.EXPIRED,
+          """
+          There is no version %d here: this store was restored from a backup of version %d, and \
+          went on at %d. Whoever has read a version in between must start from a fresh read."""
+              .formatted(number, logs.versions().step(number, 0), logs.versions().after(number)));
     }
   }
 

@@ -19,6 +19,7 @@ import java.time.Clock;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -39,10 +40,10 @@ public final class Store implements AutoCloseable {
   private final KeptVersions kept;
   private final OpenDrafts drafts;
 
-  private Store(Storage storage, Clock clock) {
+  Store(Storage storage, StoreLogs logs, Clock clock) {
     this.storage = storage;
     this.clock = clock;
-    this.logs = StoreLogs.open(storage);
+    this.logs = logs;
     this.kept = new KeptVersions(logs, new LeaseReleaser(storage), clock);
     this.drafts = new OpenDrafts(storage, logs);
   }
@@ -60,7 +61,7 @@ public final class Store implements AutoCloseable {
 
   /** Opens a store with a clock for its leases. No promise depends on that clock being right. */
   public static Store open(Storage storage, Clock clock) {
-    return new Store(storage, clock);
+    return new Store(storage, StoreLogs.open(storage), clock);
   }
 
   public Storage storage() {
@@ -245,7 +246,7 @@ public final class Store implements AutoCloseable {
 
   /** Reads the logs and all batch ids from the storage, and throws if anything is damaged. */
   public void checkLogs() {
-    StoreCheck.run(storage);
+    StoreCheck.run(storage, StoreLogs.open(storage));
   }
 
   /** Returns the confirmed newest version. */
@@ -291,9 +292,19 @@ public final class Store implements AutoCloseable {
     return kept;
   }
 
+  /** Returns the number of the version after this one, which in a restored store may be far off. */
+  public long numberAfter(long version) {
+    return logs.versions().after(version);
+  }
+
+  /** Returns the number of the version before this one, or a negative one if there is none. */
+  public long numberBefore(long version) {
+    return logs.versions().before(version);
+  }
+
   /** Starts an attempt at the version after {@code base}. */
   public Draft draft(Version base) {
-    String name = Folders.uniqueName(base.number() + 1);
+    String name = Folders.uniqueName(numberAfter(base.number()));
     return new Draft(new DraftFolders(storage, drafts, name), logs.versions(), base, null);
   }
 
@@ -345,8 +356,13 @@ public final class Store implements AutoCloseable {
     return backupTo(target).make();
   }
 
+  /** As {@link #copyTo(Storage)}, but the copy becomes a store only if {@code check} returns. */
+  public Version copyTo(Storage target, Consumer<Store> check) {
+    return new Backup(this, logs, target, clock, check).make();
+  }
+
   Backup backupTo(Storage target) {
-    return new Backup(this, logs, target);
+    return new Backup(this, logs, target, clock, copy -> {});
   }
 
   @Override

@@ -15,9 +15,8 @@ import dev.deltaforge.store.metadata.VersionLog;
  * from the caches of an open {@link Store}.
  */
 record StoreCheck(Storage storage, StoreLogs logs) {
-  /** Throws at the first damage. */
-  static void run(Storage storage) {
-    StoreLogs logs = StoreLogs.open(storage);
+  /** Throws at the first damage. The logs must be newly opened, and are closed. */
+  static void run(Storage storage, StoreLogs logs) {
     try (BatchLog batches = logs.batches()) {
       StoreCheck check = new StoreCheck(storage, logs);
       logs.deployment().get();
@@ -34,7 +33,7 @@ record StoreCheck(Storage storage, StoreLogs logs) {
     if (oldest > head) {
       throw new DamagedFileException(Folders.LOGS, "it lacks version " + oldest);
     }
-    for (long number = oldest; number <= head; number++) {
+    for (long number = oldest; number <= head; number = versions.after(number)) {
       boolean isThere = versions.version(number).isPresent() && versions.state(number).isPresent();
       if (!isThere && number >= logs.retentionState().get().oldestKept()) {
         throw new DamagedFileException(Folders.LOGS, "it lacks version " + number);

@@ -14,11 +14,16 @@ import dev.deltaforge.store.faults.Crash;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -281,5 +286,51 @@ class BackupTest {
     long head = run(copy).number();
     assertThat(wordsOf(copy, head)).containsAll(accepted).hasSize((int) copy.accepted());
     assertThat(copy.clean(1).oldestKept()).isEqualTo(head);
+  }
+
+  @Test
+  void aRestoredStoreReadsAndCleansUpAcrossItsJump() {
+    Store original = Store.create(new Disk(1).connect(), 1);
+    submit(original, "first");
+    Fixtures.runWithTable(original);
+    advance(original, "old", 3);
+    Disk disk = new Disk(2);
+    original.copyTo(disk.connect());
+    Store copy = Store.open(disk.connect());
+
+    for (int i = 0; i < 40; i++) {
+      advance(copy, "new" + i + "-", 1);
+      copy.clean(5);
+      Store fresh = Store.open(disk.connect());
+      assertThat(fresh.kept().history(100))
+          .hasSize(5)
+          .allSatisfy(
+              it -> assertThat(wordsOf(fresh, it.number())).hasSize((int) it.inputVersion()));
+      Fixtures.assertNoGarbage(fresh, disk);
+    }
+  }
+
+  /** An earlier release knows of no jump, as if the copy had its original's metadata. */
+  @Test
+  void aBackupOnWhichAnEarlierReleaseHasPublishedGoesOnWithoutAJump(@TempDir Path folder)
+      throws IOException {
+    Store original = Store.create(new LocalStorage(folder.resolve("original")), 1);
+    advance(original, "old", 2);
+    LocalStorage copy = new LocalStorage(folder.resolve("copy"));
+    original.copyTo(copy);
+    Path metadata = folder.resolve("copy/logs/charter");
+    byte[] sealed = Files.readAllBytes(metadata);
+    Files.write(metadata, Files.readAllBytes(folder.resolve("original/logs/charter")));
+    advance(Store.open(copy), "earlier", 2);
+    Files.write(metadata, sealed);
+
+    assertThat(wordsOf(Store.open(copy), 3)).hasSize(3);
+    assertThat(run(Store.open(copy)).number()).isEqualTo(5);
+  }
+
+  @Test
+  void aSizeThatCannotBeReadIsAFailure(@TempDir Path folder) throws IOException {
+    Files.createSymbolicLink(folder.resolve("loop"), Path.of("loop"));
+    assertThatThrownBy(() -> new LocalStorage(folder).size("loop")).hasMessageContaining("loop");
   }
 }

@@ -209,8 +209,12 @@ class BranchEveryStepTest {
     Store store = openLater(disk);
     advance(store, "after", 1);
     long head = store.head().number();
-    for (long keep = head - store.kept().oldest(); keep >= 1; keep--) {
-      for (long version = store.clean((int) keep).oldestKept(); version <= head; version++) {
+    for (long keep = store.kept().history(1000).size() - (store.kept().oldest() == 0 ? 0 : 1);
+        keep >= 1;
+        keep--) {
+      for (long version = store.clean((int) keep).oldestKept();
+          version <= head;
+          version = store.numberAfter(version)) {
         assertThat(wordsOf(store, version)).hasSize((int) store.version(version).inputVersion());
       }
     }

@@ -40,7 +40,8 @@ class EarlierFormatsTest {
   @CsvSource({
     "1, version until halts",
     "2, version until halts freezes",
-    "3, version until halts freezes"
+    "3, version until halts freezes",
+    "4, version until halts freezes"
   })
   void pinsAndBackupsAddNothingThatTheFormatLacks(int format, String fieldsOfAPin)
       throws IOException {

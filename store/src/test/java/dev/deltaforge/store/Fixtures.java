@@ -99,7 +99,9 @@ public final class Fixtures {
         draft.checkNotOvertaken();
         throw e;
       }
-      Version next = after(base, batches.stream().map(Batch::id).toList());
+      Version next =
+          numbered(
+              store.numberAfter(base.number()), base, batches.stream().map(Batch::id).toList());
       draft.commit(next, state, written);
       Assertions.assertThat(next.batchIds().stream().skip(1))
           .as("rollbacks that undid a pending batch")
@@ -157,7 +159,9 @@ public final class Fixtures {
   /** Checks that the data files are exactly those that the kept versions need. */
   static void assertNoGarbage(Store store, Disk disk) {
     Set<String> named = new HashSet<>();
-    for (long version = store.kept().oldest(); version <= store.head().number(); version++) {
+    for (long version = store.kept().oldest();
+        version <= store.head().number();
+        version = store.numberAfter(version)) {
       Set<String> files = store.state(version).files();
       if (store.kept().baseOf(version) != version) {
         String ownDelta =
@@ -172,8 +176,12 @@ public final class Fixtures {
   }
 
   public static Version after(Version base, List<String> ids) {
+    return numbered(base.number() + 1, base, ids);
+  }
+
+  private static Version numbered(long number, Version base, List<String> ids) {
     return new Version(
-        base.number() + 1,
+        number,
         base.inputVersion() + ids.size(),
         Instant.EPOCH,
         ids,

@@ -43,7 +43,8 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
    */
   public RunReport to(Request request, Progress progress) {
     try (Branch branch = store.branch();
-        ProgressTracker tracker = new ProgressTracker(branch.base().number() + 1, progress)) {
+        ProgressTracker tracker =
+            new ProgressTracker(store.numberAfter(branch.base().number()), progress)) {
       if (isOf(request, branch.base())) {
         return RunReport.none(branch.base().number(), branch.base().inputVersion());
       }

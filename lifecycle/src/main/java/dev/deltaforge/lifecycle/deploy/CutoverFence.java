@@ -26,11 +26,14 @@ final class CutoverFence {
   static Version decide(Store store, Deployment newest) {
     Long claimed = newest.rollout().claimed();
     return store.atHead(
-        head -> claimed != null && claimed == head.number() + 1 ? repeat(store, head) : head);
+        head ->
+            claimed != null && claimed == store.numberAfter(head.number())
+                ? repeat(store, head)
+                : head);
   }
 
   private static Version repeat(Store store, Version head) {
-    long number = head.number() + 1;
+    long number = store.numberAfter(head.number());
     ObjectNode report = (ObjectNode) WIRE.tree(RunReport.none(number, head.inputVersion()));
     report.put("reason", "a deployment ended just before its cutover, whose place this takes");
     for (String total : List.of("records", "quarantined_records", "segments")) {

@@ -147,7 +147,11 @@ public record Deployments(Store store) {
           return granted.get()
                   && phaseOf(newest) == Phase.BUILDING
                   && newest.isDeploymentOf(job.identity())
-              ? newest.with(newest.rollout().of(job.identity()).claiming(store.head().number() + 1))
+              ? newest.with(
+                  newest
+                      .rollout()
+                      .of(job.identity())
+                      .claiming(store.numberAfter(store.head().number())))
               : newest;
         });
     return granted.get();

@@ -106,7 +106,7 @@ public final class EngineWork implements LeaderWork {
 
   @Override
   public void noteFailure(Failure failure) {
-    new FailedRuns(store).add(store.peekHead() + 1, failure);
+    new FailedRuns(store).add(store.numberAfter(store.peekHead()), failure);
   }
 
   @Override

@@ -7,7 +7,6 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
-import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -148,8 +147,15 @@ public final class LocalStorage implements Storage {
 
   @Override
   public OptionalLong size(String path) {
-    File file = resolve(path).toFile();
-    return file.isFile() ? OptionalLong.of(file.length()) : OptionalLong.empty();
+    Path file = resolve(path);
+    try {
+      var found = Files.readAttributes(file, BasicFileAttributes.class);
+      return found.isRegularFile() ? OptionalLong.of(found.size()) : OptionalLong.empty();
+    } catch (NoSuchFileException missing) {
+      return OptionalLong.empty();
+    } catch (IOException e) {
+      throw failure("look for", file, e);
+    }
   }
 
   @Override

@@ -25,7 +25,15 @@ public final class FolderLog implements CommitLog {
   private final CoalescedCall<Void, Long> barriers = new CoalescedCall<>(waiting -> confirm());
   private final AtomicLong confirmed = new AtomicLong(-1);
 
+  private final long leastHead;
+
   public FolderLog(Storage storage, String folder) {
+    this(storage, folder, 0);
+  }
+
+  /** Opens a log that is known to have reached the entry {@code leastHead}. */
+  public FolderLog(Storage storage, String folder, long leastHead) {
+    this.leastHead = leastHead;
     this.storage = storage;
     this.slots = new Slots(storage, folder);
   }
@@ -121,6 +129,11 @@ public final class FolderLog implements CommitLog {
           ErrorCode.DAMAGED_FILE,
           "The log entry %s was confirmed and has vanished. Restore the store's directory."
               .formatted(slots.path(known)));
+    }
+    if (seen.number() < leastHead) {
+      throw new DamagedFileException(
+          slots.path(seen.number() + 1),
+          "it is missing, though the backup that made this store had it");
     }
     return confirmed.accumulateAndGet(seen.number(), Math::max);
   }

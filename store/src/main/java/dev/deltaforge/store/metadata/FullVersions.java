@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Lists the <em>full versions</em>: the kept versions that still have all their derived files. The
@@ -39,18 +40,25 @@ public record FullVersions(long revision, long allFrom, List<Long> lasting, List
    *
    * @param pins the pinned versions, none of which changes its base
    * @param hasDelta whether a version's tables are those of the one before plus a recorded delta
+   * @param after gives the number of the next version
    */
   FullVersions advancedTo(
-      long head, long oldestKept, Collection<Long> pins, LongPredicate hasDelta) {
+      long head,
+      long oldestKept,
+      Collection<Long> pins,
+      LongPredicate hasDelta,
+      LongUnaryOperator after) {
     // Waiting for a delta spares a store that makes only full runs from reading old entries.
     long from = head > Math.max(allFrom, oldestKept) && hasDelta.test(head) ? head : allFrom;
     List<Long> kept = new ArrayList<>(lasting);
     kept.removeIf(version -> version < oldestKept);
     long firstDependant = kept.isEmpty() ? oldestKept : kept.get(kept.size() - 1) + 1;
-    for (long version = Math.max(allFrom, oldestKept); version < from; version++) {
-      if (version - firstDependant >= MOST_DELTAS || !hasDelta.test(version + 1)) {
+    for (long version = Math.max(allFrom, oldestKept);
+        version < from;
+        version = after.applyAsLong(version)) {
+      if (version - firstDependant >= MOST_DELTAS || !hasDelta.test(after.applyAsLong(version))) {
         kept.add(version);
-        firstDependant = version + 1;
+        firstDependant = after.applyAsLong(version);
       }
     }
     List<Long> bases =

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 
 /**
  * What clean-up may delete, and how far it has come. Pins and the fence share this one record, so
@@ -115,12 +116,13 @@ public record RetentionState(
   }
 
   /** Gives up the full versions before {@code head} that no pin and no bound on reads needs. */
-  public RetentionState sparingFullVersions(long head, LongPredicate hasDelta) {
+  public RetentionState sparingFullVersions(
+      long head, LongPredicate hasDelta, LongUnaryOperator after) {
     if (pins.values().stream().anyMatch(Lease::freezes)) {
       return this;
     }
     List<Long> pinned = pins.values().stream().map(Lease::version).toList();
-    FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, pinned, hasDelta);
+    FullVersions fewer = fullVersionsOrAll().advancedTo(head, oldestKept, pinned, hasDelta, after);
     return fewer.equals(fullVersionsOrAll())
         ? this
         : new RetentionState(oldestKept, pins, done, ids, holds, fewer, policy);

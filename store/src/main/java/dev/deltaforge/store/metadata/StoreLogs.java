@@ -1,6 +1,7 @@
 package dev.deltaforge.store.metadata;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.FolderCopier;
@@ -20,7 +21,10 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** All that one store has on record: what was fixed when it was made, and its four logs. */
@@ -60,6 +64,16 @@ public record StoreLogs(
     public Optional<byte[]> schemaBytes() {
       return Optional.ofNullable(schemas).map(Base64.getDecoder()::decode);
     }
+  }
+
+  /**
+   * What a backup knows of its making. It is the body of the metadata's file, which no store can
+   * lack, and which earlier releases do not read.
+   *
+   * @param heads the last entry that each log had
+   */
+  record Origin(Map<String, Long> heads, VersionNumbers numbers) {
+    static final Origin NEW = new Origin(Map.of(), VersionNumbers.PLAIN);
   }
 
   /** Has {@code listener} hear when any process adds to the log of batches. */
@@ -105,18 +119,23 @@ public record StoreLogs(
     return open(storage, Folders.LOGS);
   }
 
-  private static StoreLogs open(Storage storage, String logs) {
+  /** Opens logs that were {@linkplain #copy copied} to a folder. */
+  public static StoreLogs open(Storage storage, String logs) {
     try (EntryFile metadata = new EntryFile(storage, logs + METADATA, 0)) {
+      byte[] body = metadata.body();
+      Origin origin = body.length == 0 ? Origin.NEW : SavedJson.read(body, Origin.class);
+      Function<String, CommitLog> log =
+          name -> log(storage, logs + name, origin.heads().getOrDefault(name, 0L));
       Register<RetentionState> retentionState =
-          new Register<>(log(storage, logs + RETENTION), RetentionState.class);
-      BatchLog batches = new BatchLog(storage, log(storage, logs + BATCHES), retentionState);
-      Register<Deployment> deployment =
-          new Register<>(log(storage, logs + DEPLOYMENT), Deployment.class);
+          new Register<>(log.apply(RETENTION), RetentionState.class);
+      BatchLog batches = new BatchLog(storage, log.apply(BATCHES), retentionState);
+      Register<Deployment> deployment = new Register<>(log.apply(DEPLOYMENT), Deployment.class);
       return new StoreLogs(
           SavedJson.read(metadata.summary(), StoreMetadata.class),
           batches,
           new VersionLog(
-              log(storage, logs + VERSIONS),
+              log.apply(VERSIONS),
+              origin.numbers(),
               () -> raiseFormat(batches, retentionState, deployment)),
           retentionState,
           deployment);
@@ -153,7 +172,28 @@ public record StoreLogs(
 
   /** Returns the newest version in logs that were {@linkplain #copy copied} to a folder. */
   public static Version headOfCopy(Storage storage, String folder) {
-    return new VersionLog(log(storage, folder + VERSIONS)).head();
+    return open(storage, folder).versions().head();
+  }
+
+  /**
+   * Records, in logs that were copied to a folder, how long each is, and the number of their next
+   * version. They refuse to open if they ever get shorter.
+   */
+  public static void sealCopy(Storage storage, String folder, long nextVersion) {
+    Map<String, Long> heads = new TreeMap<>();
+    for (String name : List.of(RETENTION, VERSIONS, BATCHES, DEPLOYMENT)) {
+      heads.put(name, log(storage, folder + name).head());
+    }
+    Origin origin =
+        new Origin(heads, open(storage, folder).versions().numbersGoingOnAt(nextVersion));
+    byte[] sealed;
+    try (EntryFile metadata = new EntryFile(storage, folder + METADATA, 0)) {
+      sealed = metadata.withBody(0, SavedJson.write(origin));
+    }
+    storage.delete(List.of(folder + METADATA));
+    if (!storage.putIfAbsent(folder + METADATA, sealed)) {
+      throw new DamagedFileException(folder + METADATA, "something else is writing to this copy");
+    }
   }
 
   /** Returns the retention state in logs that were copied to a folder. */
@@ -186,9 +226,13 @@ public record StoreLogs(
     return true;
   }
 
-  /** This is the only place that chooses how a store commits. */
   private static CommitLog log(Storage storage, String folder) {
-    return new FolderLog(storage, folder);
+    return log(storage, folder, 0);
+  }
+
+  /** This is the only place that chooses how a store commits. */
+  private static CommitLog log(Storage storage, String folder, long leastHead) {
+    return new FolderLog(storage, folder, leastHead);
   }
 
   private static boolean exists(Storage storage) {

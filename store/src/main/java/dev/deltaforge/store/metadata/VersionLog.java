@@ -26,13 +26,16 @@ public final class VersionLog {
   private final Cache<Long, State> states;
   private final Cache<Long, Optional<TableDelta>> deltas;
 
-  VersionLog(CommitLog log) {
-    this(log, () -> {});
-  }
+  private volatile VersionNumbers numbers;
 
-  VersionLog(CommitLog log, Runnable beforeAppend) {
-    this.log = log;
+  /** Whether an entry has shown the last jump to be right. */
+  private volatile boolean isSettled;
+
+  VersionLog(CommitLog log, VersionNumbers numbers, Runnable beforeAppend) {
     this.beforeAppend = beforeAppend;
+    this.log = log;
+    this.numbers = numbers;
+    isSettled = numbers.jumps().isEmpty();
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
     states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
     deltas = Caffeine.newBuilder().maximumSize(CACHED_DELTAS).build();
@@ -54,10 +57,10 @@ public final class VersionLog {
     return last(log::headUnshared);
   }
 
-  private Version last(LongSupplier number) {
+  private Version last(LongSupplier slot) {
     Optional<Version> head;
     do {
-      head = version(number.getAsLong());
+      head = version(numberIn(slot.getAsLong()));
     } while (head.isEmpty());
     return head.get();
   }
@@ -66,22 +69,56 @@ public final class VersionLog {
    * Returns the number of a confirmed version, almost always the last. See {@link CommitLog#peek}.
    */
   public long peek() {
-    return log.peek();
+    return numberIn(log.peek());
   }
 
-  /** Returns whether the version has been published. Costs nothing if it is known to be. */
+  /**
+   * Returns whether this version or a later one has been published. Costs nothing if it is known to
+   * be.
+   */
   public boolean has(long number) {
-    return number >= 0 && (number <= log.knownHead() || number <= log.head());
+    return number >= 0 && (number <= numberIn(log.knownHead()) || number <= numberIn(log.head()));
   }
 
   /** Returns whether this process knows of a later version. Costs nothing. */
   public boolean isSuperseded(long number) {
-    return number < log.knownHead();
+    return number < numberIn(log.knownHead());
+  }
+
+  /** Returns the number of the version after this one. Only a restored store skips any. */
+  public long after(long number) {
+    return step(number, 1);
+  }
+
+  /** Returns the number of the version before this one, which is negative for version 0. */
+  public long before(long number) {
+    return step(number, -1);
+  }
+
+  /** Returns the number that is so many versions later, or earlier if that is negative. */
+  public long step(long number, long versions) {
+    return numberIn(slotOf(number) + versions);
+  }
+
+  /** Returns how many versions there are after one, up to and with another. */
+  public long countBetween(long after, long upTo) {
+    return slotOf(upTo) - slotOf(after);
+  }
+
+  /** Returns whether a restore skipped this number, so that no version here has it. */
+  public boolean isSkipped(long number) {
+    return step(number, 0) != number;
+  }
+
+  /** Returns the numbers of a copy of this log, whose next version is to be {@code next}. */
+  VersionNumbers numbersGoingOnAt(long next) {
+    long slot = log.head() + 1;
+    return numbers().jumpingAt(slot, next);
   }
 
   /** Returns a published version, unless its entry is gone. */
   public Optional<Version> version(long number) {
-    return cached(versions, number, entry -> SavedJson.read(entry.summary(), Version.class));
+    return cached(versions, number, VersionLog::versionIn);
   }
 
   /** Returns a published version's state, unless its entry is gone. */
@@ -99,7 +136,7 @@ public final class VersionLog {
     beforeAppend.run();
     byte[] summary = SavedJson.write(version);
     byte[] body = StateCodec.encode(state);
-    CommitLog.Outcome outcome = log.append(version.number(), summary, body);
+    CommitLog.Outcome outcome = log.append(slotOf(version.number()), summary, body);
     if (outcome == CommitLog.Outcome.WON) {
       // Copies, which the caller cannot change, and which equal what any other process reads.
       versions.put(version.number(), SavedJson.read(summary, Version.class));
@@ -110,10 +147,48 @@ public final class VersionLog {
 
   /** Deletes old entries, but none from {@code number} on. */
   public void dropBefore(long number) {
-    log.dropBefore(number);
+    log.dropBefore(slotOf(number));
   }
 
   private <T> Optional<T> cached(Cache<Long, T> cache, long number, Function<EntryFile, T> reader) {
-    return Optional.ofNullable(cache.get(number, absent -> log.read(number, reader).orElse(null)));
+    if (isSkipped(number)) {
+      return Optional.empty();
+    }
+    long slot = slotOf(number);
+    return Optional.ofNullable(cache.get(number, absent -> log.read(slot, reader).orElse(null)));
+  }
+
+  private long numberIn(long slot) {
+    return numbers().numberIn(slot);
+  }
+
+  private long slotOf(long number) {
+    return numbers().slotAtOrBefore(number);
+  }
+
+  /**
+   * An earlier release can open a backup, and publishes there without the jump. So once there is an
+   * entry at or after the last jump, that entry decides.
+   */
+  private VersionNumbers numbers() {
+    if (isSettled) {
+      return numbers;
+    }
+    long jump = numbers.lastJumpSlot();
+    long slot = log.knownHead() < 0 ? log.head() : log.knownHead();
+    while (slot >= jump && !isSettled) {
+      Optional<Version> found = log.read(slot, VersionLog::versionIn);
+      if (found.isPresent()) {
+        numbers = numbers.jumpingAt(jump, found.get().number() - (slot - jump));
+        isSettled = true;
+      } else {
+        slot = log.head();
+      }
+    }
+    return numbers;
+  }
+
+  private static Version versionIn(EntryFile entry) {
+    return SavedJson.read(entry.summary(), Version.class);
   }
 }

@@ -72,7 +72,9 @@ public final class TableReader implements AutoCloseable {
 
   /** Returns a table's changes, unread. Fails at once if the table or a version is not there. */
   public TableChanges changes(String table, long from, long to) {
-    return new TableChanges(table, at(store.version(from)), at(store.version(to)), this::reader);
+    // "One less" is how clients name the version before, also across a restore's jump.
+    long start = from == to - 1 && store.numberAfter(from) == to ? store.numberBefore(to) : from;
+    return new TableChanges(table, at(store.version(start)), at(store.version(to)), this::reader);
   }
 
   @Override

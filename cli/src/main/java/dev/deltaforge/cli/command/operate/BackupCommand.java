@@ -1,6 +1,7 @@
 package dev.deltaforge.cli.command.operate;
 
 import dev.deltaforge.cli.command.Subcommand;
+import dev.deltaforge.lifecycle.BackupCheck;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Version;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Parameters;
     header = "Copy a store, even while it is in use.",
     description = {
       "The copy has every kept version, and every batch that was accepted before it began.",
+      "It is read back against its checksums, and damage fails the command.",
       "It is a store itself: to restore it, use it as it is, or copy it back with this command."
     })
 public final class BackupCommand extends Subcommand {
@@ -27,7 +29,7 @@ public final class BackupCommand extends Subcommand {
   public Integer call() {
     try (Store store = Store.open(Storage.at(source));
         Storage target = Storage.at(copy)) {
-      Version head = store.copyTo(target);
+      Version head = store.copyTo(target, BackupCheck::run);
       return report(
           new Copied(head.number(), head.inputVersion(), target.location()),
           () ->

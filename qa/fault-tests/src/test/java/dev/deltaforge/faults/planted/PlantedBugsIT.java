@@ -126,8 +126,8 @@ class PlantedBugsIT {
             new Bug(
                 "store",
                 "Backup",
-                "target.move(STAGED_LOGS,",
-                "target.delete(List.of(Folders.INPUT)); target.move(STAGED_LOGS,"),
+                "StoreLogs.sealCopy(",
+                "target.delete(List.of(Folders.INPUT)); StoreLogs.sealCopy("),
             new Bug(
                 "cli",
                 "DeployCommand",

@@ -1,0 +1,102 @@
+package dev.deltaforge.lifecycle;
+
+import dev.deltaforge.engine.batch.BodyReader;
+import dev.deltaforge.engine.input.BodyCheck;
+import dev.deltaforge.engine.input.InputStores;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.deploy.Jobs;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.SegmentReader;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a fresh copy of a store against its checksums, without running the job: the jars and
+ * schemas, the pending batches, all of the newest version, and the input of every kept version.
+ * Nothing else may be using the copy.
+ */
+public final class BackupCheck {
+  private final Store copy;
+
+  private BackupCheck(Store copy) {
+    this.copy = copy;
+  }
+
+  /** Throws at the first damage. */
+  public static void run(Store copy) {
+    try {
+      new BackupCheck(copy).all();
+    } catch (DeltaForgeException e) {
+      if (e.code().blame() != ErrorCode.Blame.DATA) {
+        throw e;
+      }
+      throw new DeltaForgeException(
+          e.code(),
+          """
+          %s
+          So no backup was made. Keep the earlier ones, and delete %s. If only older versions name \
+          that file, `clean --keep` can expire them."""
+              .formatted(e.getMessage(), copy.storage().location()),
+          e);
+    }
+  }
+
+  private void all() {
+    InputStores.checkSchemas(copy);
+    Jobs.checkJars(copy);
+    Version head = copy.head();
+    List<Batch> pending = copy.batches(head.inputVersion(), copy.accepted());
+    pending.stream()
+        .flatMap(batch -> batch.parts().stream())
+        .parallel()
+        .forEach(part -> reading(reader -> BodyReader.check(reader, part)));
+
+    // A plain copy may leave out all derived files, and must still be able to go to HDFS.
+    boolean hasDerived = !copy.storage().list(Folders.STATE).isEmpty();
+    State later = State.EMPTY;
+    long oldest = copy.kept().oldest();
+    for (long number = head.number(); number >= oldest; number = copy.numberBefore(number)) {
+      State state = copy.state(number);
+      State needed = hasDerived && number == head.number() ? state : StateEdit.inputOf(state);
+      checkBeyond(later, needed);
+      later = needed;
+    }
+  }
+
+  /** Reads what a state has, and the one that was checked before it has not. */
+  private void checkBeyond(State checked, State state) {
+    Set<Segment> segments = new HashSet<>();
+    state.sets().values().forEach(segments::addAll);
+    checked.sets().values().forEach(ofSet -> ofSet.forEach(segments::remove));
+    segments.parallelStream().forEach(this::checkSegment);
+    IntStream.range(0, copy.partitions())
+        .parallel()
+        .forEach(partition -> reading(it -> BodyCheck.beyond(checked, state, partition, it)));
+  }
+
+  private void checkSegment(Segment segment) {
+    reading(
+        reader -> {
+          for (Cursor rows = reader.cursor(segment); rows.next(); ) {
+            // Each block is checked as it is read.
+          }
+        });
+  }
+
+  private void reading(Consumer<SegmentReader> read) {
+    try (SegmentReader reader = new SegmentReader(copy.storage())) {
+      read.accept(reader);
+    }
+  }
+}
