@@ -7,6 +7,9 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,19 +24,9 @@ class ExportDownloadTest {
   @CsvSource({"jsonl, 1 rows came", "parquet, cut short"})
   void exportThatLacksRowsIsRefused(String format, String problem, @TempDir Path out)
       throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          boolean split = exchange.getRequestURI().getPath().contains("/splits/");
-          byte[] body = (split ? "{\"word\":\"a\"}\n{\"wo" : VERSION).getBytes(UTF_8);
-          exchange.sendResponseHeaders(200, body.length);
-          exchange.getResponseBody().write(body);
-          exchange.close();
-        });
-    server.start();
+    HttpServer server = serving("{\"word\":\"a\"}\n{\"wo");
     try {
-      String url = "http://127.0.0.1:" + server.getAddress().getPort();
+      String url = urlOf(server);
 
       Cli.run("export", url, "--out", out, "--format", format, "--version", 1)
           .failed(1, "'words' is not whole", problem);
@@ -42,5 +35,44 @@ class ExportDownloadTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  /** The JVM's flight recorder sees the sync of a file. */
+  @Test
+  void everyFileIsSyncedBeforeItsFolderAppears(@TempDir Path folder) throws IOException {
+    HttpServer server = serving("{\"word\":\"a\"}\n{\"word\":\"b\"}\n");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      Cli.json("export", urlOf(server), "--out", folder.resolve("out"), "--version", 1);
+      recording.stop();
+      recording.dump(folder.resolve("syncs.jfr"));
+    } finally {
+      server.stop(0);
+    }
+
+    Path file = Folders.files(folder.resolve("out/words")).get(0).getFileName();
+    assertThat(RecordingFile.readAllEvents(folder.resolve("syncs.jfr")))
+        .map(sync -> String.valueOf(sync.getString("path")))
+        .anyMatch(path -> path.endsWith("-open-words/" + file));
+  }
+
+  private static HttpServer serving(String rows) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          boolean split = exchange.getRequestURI().getPath().contains("/splits/");
+          byte[] body = (split ? rows : VERSION).getBytes(UTF_8);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    return server;
+  }
+
+  private static String urlOf(HttpServer server) {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 }

@@ -12,7 +12,9 @@ import dev.deltaforge.formats.export.Staging;
 import dev.deltaforge.protocol.Export;
 import dev.deltaforge.protocol.Format;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -97,10 +99,11 @@ public record ExportDownload(Client client, long version, Format format, Source 
     } else {
       client.downloadInputSplit(table, version, split, splits, path);
     }
-    try {
+    try (FileChannel written = FileChannel.open(path, StandardOpenOption.WRITE)) {
+      written.force(true);
       return new Fetched(table, file, RowCount.of(path, format));
     } catch (IOException e) {
-      throw incomplete(table, "%s cannot be read (%s)".formatted(file, e.getMessage()));
+      throw incomplete(table, "%s cannot be saved or read (%s)".formatted(file, e.getMessage()));
     }
   }
 

@@ -4,7 +4,12 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.export.Staging.Phase;
 import dev.deltaforge.protocol.Format;
+import dev.deltaforge.store.io.FileStatus;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -14,7 +19,12 @@ import java.util.UUID;
  *
  * <p>Invariant: each table's folder in it is whole, and all are of one version. An earlier export
  * of the same tables goes before the first new one appears. Files that no export wrote are never
- * deleted. Of two exports at once, the later one takes the earlier one's hidden folders away.
+ * deleted.
+ *
+ * <p>Every rename of a table's folder leads into or out of one hidden folder of this export, its
+ * <em>gate</em>. An export first makes its own gate, and then renames away those of all others. So
+ * of two at once at least one loses its gate, and however long that one sleeps, it changes nothing
+ * more.
  */
 public final class ExportFolder implements AutoCloseable {
   private final Storage storage;
@@ -28,7 +38,12 @@ public final class ExportFolder implements AutoCloseable {
    */
   public ExportFolder(
       String location, long version, Format format, List<String> tables, List<String> chosen) {
-    this.storage = Storage.at(location);
+    this(Storage.at(location), version, format, tables, chosen);
+  }
+
+  ExportFolder(
+      Storage storage, long version, Format format, List<String> tables, List<String> chosen) {
+    this.storage = storage;
     this.staging = new Staging(storage.location(), UUID.randomUUID().toString(), version, format);
     this.tables = tables;
     this.chosen = chosen;
@@ -38,48 +53,128 @@ public final class ExportFolder implements AutoCloseable {
   public Staging begin() {
     storage.makeRoot();
     refuseToMix();
-    deleteFolders(Staging.HIDDEN);
+    storage.makeFolder(staging.gate());
+    shutOutOthers();
     chosen.forEach(table -> storage.makeFolder(staging.folder(Phase.OPEN, table)));
     return staging;
   }
 
   /** Publishes these finished files, and no other attempt's, in place of an earlier export's. */
   public void publish(Set<String> files) {
-    for (String table : chosen) {
-      String open = staging.folder(Phase.OPEN, table);
-      String closed = staging.folder(Phase.CLOSED, table);
-      // From here on, a late attempt cannot add a file.
-      move(open, closed);
-      storage.delete(
-          storage.list(closed).stream()
-              .filter(name -> !files.contains(open + "/" + name))
-              .map(name -> closed + "/" + name)
-              .toList());
+    try {
+      chosen.forEach(table -> seal(table, files));
+      refuseToMix();
+      chosen.forEach(table -> move(staging.folder(Phase.CLOSED, table), incoming(table)));
+      swap();
+    } catch (DeltaForgeException e) {
+      throw storage.stamp(staging.gate()).isPresent() ? e : lostRace();
     }
-    refuseToMix();
-    chosen.forEach(table -> storage.move(table, staging.folder(Phase.OLD, table)));
-    chosen.forEach(table -> move(staging.folder(Phase.CLOSED, table), table));
   }
 
   @Override
   public void close() {
     try (storage) {
-      deleteFolders(Staging.HIDDEN + staging.id());
+      hiddenFolders().stream().filter(this::isOwn).forEach(this::delete);
     }
   }
 
+  /** Leaves exactly the table's files in a folder to which no late attempt can add, durably. */
+  private void seal(String table, Set<String> files) {
+    String open = staging.folder(Phase.OPEN, table);
+    String closed = staging.folder(Phase.CLOSED, table);
+    move(open, closed);
+    Set<String> found = new HashSet<>(storage.list(closed));
+    for (String file : files) {
+      if (Folders.parentOf(file).equals(open) && !found.remove(Folders.nameOf(file))) {
+        throw lostRace();
+      }
+    }
+    storage.delete(found.stream().map(name -> closed + "/" + name).toList());
+    storage.confirm(
+        () -> {
+          storage.sync(closed);
+          return closed;
+        });
+  }
+
+  private void swap() {
+    try {
+      chosen.forEach(table -> storage.move(table, outgoing(table)));
+      chosen.forEach(table -> move(incoming(table), table));
+    } catch (DeltaForgeException failure) {
+      try {
+        swapBack();
+      } catch (DeltaForgeException e) {
+        failure.addSuppressed(e);
+      }
+      throw failure;
+    }
+  }
+
+  /** Puts the earlier export back. Without the gate, the first rename fails. */
+  private void swapBack() {
+    for (String table : chosen) {
+      if (storage.stamp(incoming(table)).isEmpty()) {
+        move(table, incoming(table));
+      }
+    }
+    chosen.forEach(table -> storage.move(outgoing(table), table));
+  }
+
+  private String incoming(String table) {
+    return staging.gate() + "/new-" + table;
+  }
+
+  private String outgoing(String table) {
+    return staging.gate() + "/old-" + table;
+  }
+
+  /** No file of another export is deleted while that could still publish its folder. */
+  private void shutOutOthers() {
+    List<String> others =
+        storage.confirm(this::hiddenFolders).stream()
+            .filter(folder -> !isOwn(folder))
+            .sorted(Comparator.comparing(folder -> !Staging.isGate(folder)))
+            .toList();
+    List<String> taken = new ArrayList<>();
+    for (String folder : others) {
+      String ours = staging.folder(Phase.OLD, Integer.toString(taken.size()));
+      if (storage.move(folder, ours)) {
+        taken.add(ours);
+      }
+    }
+    taken.forEach(this::delete);
+  }
+
+  /** An earlier export may have had tables that this version lacks. */
   private void refuseToMix() {
-    for (String table : tables) {
-      for (String file : storage.list(table)) {
+    for (String folder : storage.list("")) {
+      for (String file : filesIn(folder)) {
         long version = Staging.versionOf(file);
-        if (chosen.contains(table) && version < 0) {
-          throw refusal(table + "/" + file + " is no export's file", "Move it away");
+        if (chosen.contains(folder) && version < 0) {
+          throw refusal(folder + "/" + file + " is no export's file", "Move it away");
         }
-        if (!chosen.contains(table) && version >= 0 && version != staging.version()) {
+        if (!chosen.contains(folder) && version >= 0 && version != staging.version()) {
           throw refusal(
-              "its table '%s' is of version %d".formatted(table, version), "Export that one too");
+              "its table '%s' is of version %d".formatted(folder, version),
+              tables.contains(folder) ? "Export that one too" : "Move that one away");
         }
       }
+    }
+  }
+
+  private List<String> filesIn(String name) {
+    if (tables.contains(name) || chosen.contains(name)) {
+      return storage.list(name);
+    }
+    try {
+      return name.startsWith(".") || storage.size(name).isPresent()
+          ? List.of()
+          : storage.list(name);
+    } catch (DeltaForgeException e) {
+      // Such as lost+found. If the storage itself is at fault, this fails too.
+      var unused = storage.list("");
+      return List.of();
     }
   }
 
@@ -92,20 +187,35 @@ public final class ExportFolder implements AutoCloseable {
 
   private void move(String from, String to) {
     if (!storage.move(from, to)) {
-      throw new DeltaForgeException(
-          ErrorCode.LOST_RACE,
-          "Another export is writing to %s, so this one has stopped."
-              .formatted(staging.location()));
+      throw lostRace();
     }
   }
 
-  private void deleteFolders(String prefix) {
-    for (String folder : storage.list("")) {
-      if (folder.startsWith(prefix) && Staging.isStagingFolder(folder)) {
-        // A folder that is empty goes without a trace.
-        storage.delete(storage.list(folder).stream().map(name -> folder + "/" + name).toList());
-        storage.delete(List.of(folder));
-      }
-    }
+  private DeltaForgeException lostRace() {
+    return new DeltaForgeException(
+        ErrorCode.LOST_RACE,
+        "Another export is writing to %s, so this one has stopped.".formatted(staging.location()));
+  }
+
+  private List<String> hiddenFolders() {
+    return storage.list("").stream().filter(Staging::isStagingFolder).toList();
+  }
+
+  private boolean isOwn(String folder) {
+    return folder.startsWith(Staging.HIDDEN + staging.id());
+  }
+
+  /** Empties each folder first, since one that is empty goes without a trace. */
+  private void delete(String path) {
+    List<String> children = storage.list(path).stream().map(name -> path + "/" + name).toList();
+    children.stream()
+        .filter(child -> Folders.nameOf(child).matches("(new|old)-.+") && isFolder(child))
+        .forEach(this::delete);
+    storage.delete(children);
+    storage.delete(List.of(path));
+  }
+
+  private boolean isFolder(String path) {
+    return storage.status(path).filter(it -> it.kind() == FileStatus.Kind.FOLDER).isPresent();
   }
 }

@@ -12,6 +12,9 @@ public record Staging(String location, String id, long version, Format format)
     implements Serializable {
   static final String HIDDEN = ".exporting-";
 
+  /** Has the form of a table's folder, so that earlier releases take it away too. */
+  private static final String GATE = "-old-.gate";
+
   private static final Pattern FILE = Pattern.compile("v(\\d{1,18})-\\d+-[0-9a-f]{8}\\.\\w+");
 
   /** What a table's hidden folder holds. */
@@ -20,7 +23,7 @@ public record Staging(String location, String id, long version, Format format)
     OPEN,
     /** The same, where no attempt can add to them. */
     CLOSED,
-    /** An earlier export's files, on their way out. */
+    /** Other exports' files, on their way out. */
     OLD
   }
 
@@ -39,6 +42,15 @@ public record Staging(String location, String id, long version, Format format)
 
   String folder(Phase phase, String table) {
     return HIDDEN + id + "-" + phase.name().toLowerCase(Locale.ROOT) + "-" + table;
+  }
+
+  /** Returns the folder through which tables come and go. See {@link ExportFolder}. */
+  String gate() {
+    return HIDDEN + id + GATE;
+  }
+
+  static boolean isGate(String stagingFolder) {
+    return stagingFolder.endsWith(GATE);
   }
 
   /** Returns whether an export made the folder of this name. */
