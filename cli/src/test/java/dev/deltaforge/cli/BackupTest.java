@@ -29,7 +29,8 @@ class BackupTest {
     json("backup", book.store, folder.resolve("copy"));
     Files.move(book.store, folder.resolve("lost"));
     Files.delete(book.jar);
-    json("backup", folder.resolve("copy"), book.store);
+    assertThat(run("backup", folder.resolve("copy"), book.store).succeeded().out())
+        .contains("repeat later deployments");
 
     assertThat(json("submit", book.store, pending, "--id", "pending").get("duplicate").asBoolean())
         .isTrue();
@@ -59,7 +60,7 @@ class BackupTest {
     long first = json("run", restored).get("version").asLong();
 
     run("changes", restored, "words", "--from", 2).failed(2, "no version 2", "restored");
-    run("rollback", restored, "--to", 2).failed(2, "version 2");
+    run("rollback", restored, "--to", 2).failed(2, "version 2", "restored");
     run("pin", restored, "--version", 2).failed(2, "restored");
     assertThat(run("changes", restored, "words").out()).contains("fox").hasLineCount(1);
     json("submit", restored, book.batch("d", "hen"));

@@ -160,6 +160,15 @@ record RollbackRequest(
     if (refused.code() != ErrorCode.EXPIRED) {
       return refused;
     }
+    if (logs.versions().isSkipped(toVersion)) {
+      return new DeltaForgeException(
+          ErrorCode.EXPIRED,
+          """
+          Cannot roll back to version %d: this store was restored from a backup that was made before \
+          it. Nothing was accepted. `batches` shows which version here published the last good batch."""
+              .formatted(toVersion),
+          refused);
+    }
     return new DeltaForgeException(
         ErrorCode.EXPIRED,
         """

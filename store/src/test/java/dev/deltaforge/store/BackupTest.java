@@ -9,13 +9,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.faults.Crash;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -332,5 +335,29 @@ class BackupTest {
   void aSizeThatCannotBeReadIsAFailure(@TempDir Path folder) throws IOException {
     Files.createSymbolicLink(folder.resolve("loop"), Path.of("loop"));
     assertThatThrownBy(() -> new LocalStorage(folder).size("loop")).hasMessageContaining("loop");
+  }
+
+  @Test
+  void aDerivedFileThatTheDiskCannotReadIsLeftOut() {
+    Disk disk = new Disk(1);
+    Store store = Store.create(disk.connect(), 1);
+    List<String> accepted = advance(store, "old", 2);
+    String bad = store.state(1).segments(Fixtures.COUNT).get(0).file();
+    Storage real = disk.connect();
+    Object failing =
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(),
+            new Class<?>[] {Storage.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("open") && arguments[0].equals(bad)) {
+                throw new DamagedFileException(bad, "the disk cannot read byte 0");
+              }
+              return method.invoke(real, arguments);
+            });
+    Disk spare = new Disk(2);
+
+    Store.open((Storage) failing).copyTo(spare.connect());
+
+    assertThat(wordsOf(Store.open(spare.connect()), 2)).isEqualTo(accepted);
   }
 }

@@ -166,7 +166,7 @@ class RandomSchemasTest {
   }
 
   private void rollBack() {
-    long version = 1 + random.nextInt(published.size());
+    long version = List.copyOf(published.keySet()).get(random.nextInt(published.size()));
     site.store.rollBack(Submission.fresh().id(), version, true);
     records = new TreeMap<>(published.get(version));
   }

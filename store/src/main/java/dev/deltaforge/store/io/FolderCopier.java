@@ -1,5 +1,6 @@
 package dev.deltaforge.store.io;
 
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
@@ -82,6 +83,11 @@ public record FolderCopier(Storage source, Storage target, Predicate<String> lef
       out.finish();
       return true;
     } catch (DeltaForgeException e) {
+      if (e instanceof DamagedFileException && Folders.isDerived(from)) {
+        // A repair leaves such a file to older versions. If the newest needs it, the check says so.
+        target.delete(List.of(to));
+        return true;
+      }
       if (source.stamp(from).isPresent()) {
         throw e;
       }

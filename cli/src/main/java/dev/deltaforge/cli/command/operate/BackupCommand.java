@@ -33,7 +33,7 @@ public final class BackupCommand extends Subcommand {
       return report(
           new Copied(head.number(), head.inputVersion(), target.location()),
           () ->
-              "Copied the store at version %d. To check the copy: deltaforge verify %s"
+              "Copied the store at version %d. To check the copy: deltaforge verify %s%nTo restore it, repeat later deployments as well as later batches, in their order."
                   .formatted(head.number(), copy));
     }
   }
