@@ -10,6 +10,7 @@ import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.task.DamagedBlockException;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
@@ -26,6 +27,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /**
  * A version that is being computed: the place for its files, and the state that its run starts
@@ -37,6 +39,7 @@ import java.util.stream.Stream;
  */
 public final class NextVersion implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int ATTEMPTS = 3;
 
   private final Version base;
   private final Draft draft;
@@ -101,9 +104,22 @@ public final class NextVersion implements AutoCloseable {
 
   /**
    * Makes the run inside its phases. Damaged state turns it into a full run; damaged input stops
-   * it.
+   * it. A damaged block that no retry of a task could replace makes it start again.
    */
   public RunResult compute(Start start, RunPhase phases) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return attempt(start, phases);
+      } catch (DamagedBlockException e) {
+        if (attempt == ATTEMPTS) {
+          throw e;
+        }
+        LoggerFactory.getLogger(NextVersion.class).warn("The run starts again. {}", e.getMessage());
+      }
+    }
+  }
+
+  private RunResult attempt(Start start, RunPhase phases) {
     ModeChoice choice = start.choice();
     try {
       if (!choice.isFull()) {
@@ -117,7 +133,7 @@ public final class NextVersion implements AutoCloseable {
       if (choice.isFull() || !Folders.isDerived(e.path())) {
         throw e;
       }
-      return compute(
+      return attempt(
           start.with(ModeChoice.full("saved state is damaged: " + e.getMessage())), phases);
     } catch (DeltaForgeException e) {
       // A task cannot create a file in a folder that another process has deleted.

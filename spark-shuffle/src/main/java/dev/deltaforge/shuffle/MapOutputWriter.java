@@ -6,6 +6,7 @@ import dev.deltaforge.shuffle.fetch.Fetching;
 import dev.deltaforge.shuffle.fetch.Peer;
 import dev.deltaforge.shuffle.fetch.ReplicaLocations;
 import dev.deltaforge.shuffle.fetch.Replicas;
+import dev.deltaforge.shuffle.fetch.ShuffleRecords;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.File;
@@ -85,9 +86,8 @@ final class MapOutputWriter<K, V> extends ShuffleWriter<K, V> {
     }
     lastPartition = partition;
     byte[] bytes = (byte[]) record._2();
-    out.writeInt(bytes.length);
-    out.write(bytes);
-    sizes[partition] += Integer.BYTES + bytes.length;
+    ShuffleRecords.write(partition, bytes, out);
+    sizes[partition] += ShuffleRecords.HEADER_BYTES + bytes.length;
   }
 
   private void writeFile(Iterator<Product2<K, V>> records) {

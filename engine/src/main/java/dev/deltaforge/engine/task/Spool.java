@@ -2,20 +2,24 @@ package dev.deltaforge.engine.task;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.zip.CRC32C;
 
 /**
  * Holds blocks until it is closed: in memory while a budget lasts, and then in a temporary file
- * that not even a crash leaves behind. Thread-safe.
+ * that not even a crash leaves behind. Each page of that file has a checksum, which stays in
+ * memory. Thread-safe.
  */
 public final class Spool implements AutoCloseable {
+  private static final int PAGE = 4 << 10;
+
   private final Path folder;
   private final AtomicLong budget;
   private final AtomicLong taken = new AtomicLong();
@@ -41,7 +45,7 @@ public final class Spool implements AutoCloseable {
       for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
         channel.write(rest, start + rest.position());
       }
-      return new Spilled(channel, start, bytes.length);
+      return new Spilled(channel, start, bytes);
     } catch (IOException e) {
       throw failure(e);
     }
@@ -82,11 +86,14 @@ public final class Spool implements AutoCloseable {
     private final FileChannel channel;
     private final long start;
     private final int size;
+    private final int[] checksums;
 
-    Spilled(FileChannel channel, long start, int size) {
+    Spilled(FileChannel channel, long start, byte[] bytes) {
       this.channel = channel;
       this.start = start;
-      this.size = size;
+      size = bytes.length;
+      checksums = new int[size / PAGE + 1];
+      Arrays.setAll(checksums, page -> checksum(page, bytes, page * PAGE));
     }
 
     @Override
@@ -96,15 +103,43 @@ public final class Spool implements AutoCloseable {
 
     @Override
     public void read(int position, byte[] into, int offset, int length) {
+      int from = position / PAGE * PAGE;
+      int to = (int) Math.min(size, (position + length + PAGE - 1L) / PAGE * PAGE);
+      if (to - from == length) {
+        readPages(from, into, offset, length);
+      } else {
+        byte[] pages = new byte[to - from];
+        readPages(from, pages, 0, pages.length);
+        System.arraycopy(pages, position - from, into, offset, length);
+      }
+    }
+
+    private int checksum(int page, byte[] bytes, int offset) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(bytes, offset, Math.min(PAGE, size - page * PAGE));
+      return (int) checksum.getValue();
+    }
+
+    private void readPages(int position, byte[] into, int offset, int length) {
       try {
         for (ByteBuffer rest = ByteBuffer.wrap(into, offset, length); rest.hasRemaining(); ) {
           if (channel.read(rest, start + position + rest.position() - offset) < 0) {
-            throw new EOFException("it ends early");
+            throw damaged();
           }
         }
       } catch (IOException e) {
         throw failure(e);
       }
+      for (int done = 0; done < length; done += PAGE) {
+        int page = (position + done) / PAGE;
+        if (checksum(page, into, offset + done) != checksums[page]) {
+          throw damaged();
+        }
+      }
+    }
+
+    private DamagedBlockException damaged() {
+      return new DamagedBlockException("A temporary file in " + folder);
     }
   }
 }

@@ -27,7 +27,7 @@ import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.unsafe.Platform;
 
 /**
- * The records that one task fetches, each a size and so many bytes, in no particular order.
+ * The {@link ShuffleRecords} that one task fetches, in no particular order.
  *
  * <p>It stands in for Spark's shuffle reader, which connects to one peer at a time and fails the
  * task as soon as one block fails. Confined to the task's thread.
@@ -43,6 +43,7 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
   private final Queue<BlockRequest> waiting;
   private final Map<Future<Download>, BlockRequest> inFlight = new HashMap<>();
   private long bytesInFlight;
+  private BlockRequest currentRequest;
   private Download current;
   private DataInputStream records;
   private long bytesLeft;
@@ -78,11 +79,14 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
       throw new NoSuchElementException();
     }
     try {
-      byte[] record = new byte[records.readInt()];
-      records.readFully(record);
-      bytesLeft -= Integer.BYTES + record.length;
+      byte[] record =
+          ShuffleRecords.read(currentRequest.block().startReduceId(), records, bytesLeft);
+      bytesLeft -= ShuffleRecords.HEADER_BYTES + record.length;
       return record;
     } catch (IOException e) {
+      // A damaged block counts as lost, unless the read failed only as the attempt was killed.
+      task.killTaskIfInterrupted();
+      Platform.throwException(fetchFailed(currentRequest, e));
       throw unreadable(e);
     }
   }
@@ -118,6 +122,7 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
       Future<Download> arrived = arrivals.take();
       wanted = inFlight.remove(arrived);
       bytesInFlight -= wanted.bytes();
+      currentRequest = wanted;
       current = arrived.get();
       bytesLeft = current.data().size();
       metrics.incRemoteBytesRead(bytesLeft);
@@ -150,7 +155,7 @@ final class Fetcher implements Iterator<byte[]>, AutoCloseable {
     }
   }
 
-  private static FetchFailedException fetchFailed(BlockRequest wanted, Transfers.Lost cause) {
+  private static FetchFailedException fetchFailed(BlockRequest wanted, Exception cause) {
     var block = wanted.block();
     return new FetchFailedException(
         wanted.location(),

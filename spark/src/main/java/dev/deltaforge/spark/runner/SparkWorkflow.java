@@ -10,6 +10,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
+import dev.deltaforge.spark.shuffle.Checksummed;
 import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.shuffle.ShufflePlanner;
 import dev.deltaforge.spark.shuffle.ShuffleStage;
@@ -56,7 +57,8 @@ final class SparkWorkflow implements Workflow {
   private final List<Long> stageIds = new ArrayList<>();
 
   /** The outcomes of the finished stages, to which reruns still add. */
-  private final List<CollectionAccumulator<? extends Outcome<?>>> finished = new ArrayList<>();
+  private final List<CollectionAccumulator<? extends Checksummed<? extends Outcome<?>>>> finished =
+      new ArrayList<>();
 
   private int jobs;
   private long tasks;
@@ -132,7 +134,7 @@ final class SparkWorkflow implements Workflow {
   }
 
   private <R extends Serializable> List<R> runNow(Stage<R> stage) {
-    CollectionAccumulator<Outcome<R>> outcomes = new CollectionAccumulator<>();
+    CollectionAccumulator<Checksummed<Outcome<R>>> outcomes = new CollectionAccumulator<>();
     ShuffleStage output;
     SparkJob running;
     try {
@@ -215,7 +217,7 @@ final class SparkWorkflow implements Workflow {
   }
 
   private <R extends Serializable> StageFunction<R> work(
-      Stage<R> stage, CollectionAccumulator<Outcome<R>> outcomes) {
+      Stage<R> stage, CollectionAccumulator<Checksummed<Outcome<R>>> outcomes) {
     return new StageFunction<>(
         job,
         shards,
@@ -229,10 +231,10 @@ final class SparkWorkflow implements Workflow {
   }
 
   private static <R extends Serializable> Map<Integer, Outcome.Done<R>> firstsOf(
-      CollectionAccumulator<Outcome<R>> outcomes) {
+      CollectionAccumulator<Checksummed<Outcome<R>>> outcomes) {
     Map<Integer, Outcome.Done<R>> firsts = new HashMap<>();
-    for (Outcome<R> outcome : outcomes.value()) {
-      if (outcome instanceof Outcome.Done<R> done) {
+    for (Checksummed<Outcome<R>> outcome : outcomes.value()) {
+      if (outcome.get() instanceof Outcome.Done<R> done) {
         firsts.putIfAbsent(done.shard(), done);
       }
     }
@@ -241,10 +243,10 @@ final class SparkWorkflow implements Workflow {
 
   /** Poison records wait for the stage to end, so that one run names all of them. */
   private static void throwFailure(
-      CollectionAccumulator<? extends Outcome<?>> outcomes, boolean ended) {
+      CollectionAccumulator<? extends Checksummed<? extends Outcome<?>>> outcomes, boolean ended) {
     PoisonRecordException all = null;
-    for (Outcome<?> outcome : outcomes.value()) {
-      if (outcome instanceof Outcome.Failed<?> failed) {
+    for (Checksummed<? extends Outcome<?>> outcome : outcomes.value()) {
+      if (outcome.get() instanceof Outcome.Failed<?> failed) {
         if (!(failed.failure() instanceof PoisonRecordException poison)) {
           throw failed.failure();
         }

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.shuffle;
 
+import dev.deltaforge.engine.task.DamagedBlockException;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import scala.Tuple2;
@@ -17,12 +19,15 @@ import scala.Tuple2;
  * The bytes of a bundle: blocks for one shard of one stage.
  *
  * <pre>
- * bundle = shard (2), size of the frames (4), the frames, in LZ4 if that is shorter
+ * bundle = CRC32C of the rest (4), shard (2), size of the frames (4),
+ *          the frames, in LZ4 if that is shorter
  * frame  = size (4), a block
  * </pre>
  */
 public final class Bundles {
-  private static final int HEADER_BYTES = 6;
+  private static final int SHARD_AT = 4;
+  private static final int SIZE_AT = 6;
+  private static final int HEADER_BYTES = 10;
   private static final int MIN_COMPRESSED_BYTES = 1 << 10;
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
@@ -41,12 +46,19 @@ public final class Bundles {
       bundle = new byte[HEADER_BYTES + size];
       System.arraycopy(frames.bytes(), 0, bundle, HEADER_BYTES, size);
     }
-    ByteBuffer.wrap(bundle).putShort((short) shard).putInt(size);
+    ByteBuffer.wrap(bundle).putShort(SHARD_AT, (short) shard).putInt(SIZE_AT, size);
+    ByteBuffer.wrap(bundle).putInt(checksum(bundle));
     return bundle;
   }
 
+  private static int checksum(byte[] bundle) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bundle, SHARD_AT, bundle.length - SHARD_AT);
+    return (int) checksum.getValue();
+  }
+
   static int shard(byte[] bundle) {
-    return ByteBuffer.wrap(bundle).getChar(0);
+    return ByteBuffer.wrap(bundle).getChar(SHARD_AT);
   }
 
   /** Returns spooled bundles with their partitions. Each is read only when it is asked for. */
@@ -68,9 +80,12 @@ public final class Bundles {
     return bytes;
   }
 
-  /** Hands over each block in the bundle. */
+  /** Hands over each block in the bundle, or none if the bundle is damaged. */
   public static void unpack(byte[] bundle, Consumer<byte[]> blocks) {
-    int size = ByteBuffer.wrap(bundle).getInt(2);
+    if (bundle.length < HEADER_BYTES || ByteBuffer.wrap(bundle).getInt() != checksum(bundle)) {
+      throw new DamagedBlockException("A block of the shuffle");
+    }
+    int size = ByteBuffer.wrap(bundle).getInt(SIZE_AT);
     int packed = bundle.length - HEADER_BYTES;
     if (packed == size) {
       Frames.split(bundle, HEADER_BYTES, blocks);

@@ -29,7 +29,7 @@ final class ShardRdd<D> extends RDD<Tuple2<Integer, byte[]>> {
    *
    * @param carried the bundles that come with it, in frames
    */
-  record TaskPartition<D>(int index, int shard, D description, byte[] carried)
+  record TaskPartition<D>(int index, int shard, Checksummed<D> description, byte[] carried)
       implements Partition {}
 
   private final TaskFunction<D> work;
@@ -79,7 +79,7 @@ final class ShardRdd<D> extends RDD<Tuple2<Integer, byte[]>> {
         CollectionConverters.asScala(carried.iterator())
             .concat(() -> ShuffleRange.read(ranges, task.shard(), context));
     return CollectionConverters.asScala(
-            work.run(task.description(), CollectionConverters.asJava(bundles), context))
+            work.run(task.description().get(), CollectionConverters.asJava(bundles), context))
         .concat(() -> relayed);
   }
 

@@ -75,7 +75,8 @@ public final class ShufflePlanner implements AutoCloseable {
     List<TaskPartition<Task<R>>> partitions = new ArrayList<>();
     for (Task<R> task : interleaved(stage.tasks())) {
       byte[] carried = delivery.carried()[task.shard()].toByteArray();
-      partitions.add(new TaskPartition<>(partitions.size(), task.shard(), task, carried));
+      partitions.add(
+          new TaskPartition<>(partitions.size(), task.shard(), new Checksummed<>(task), carried));
     }
     Optional<Integer> later = stageToRelayFor(stage, partitions);
     if (later.isPresent()) {
@@ -211,7 +212,9 @@ public final class ShufflePlanner implements AutoCloseable {
   private ShuffleStage relay(List<StageOutput> parts) {
     List<TaskPartition<Void>> partitions =
         IntStream.range(0, shards)
-            .mapToObj(shard -> new TaskPartition<Void>(shard, shard, null, new byte[0]))
+            .mapToObj(
+                shard ->
+                    new TaskPartition<Void>(shard, shard, new Checksummed<>(null), new byte[0]))
             .toList();
     ShardRdd<?> tasks =
         new ShardRdd<>(

@@ -8,6 +8,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.spark.shuffle.BundleWriter;
 import dev.deltaforge.spark.shuffle.Bundles;
+import dev.deltaforge.spark.shuffle.Checksummed;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import dev.deltaforge.spark.shuffle.Routing;
 import dev.deltaforge.spark.shuffle.Sent;
@@ -43,7 +44,7 @@ public record StageFunction<R extends Serializable>(
     int tasksPerHeap,
     Reads reads,
     FaultInjection faults,
-    CollectionAccumulator<Outcome<R>> outcomes)
+    CollectionAccumulator<Checksummed<Outcome<R>>> outcomes)
     implements TaskFunction<Task<R>> {
 
   @Override
@@ -74,8 +75,9 @@ public record StageFunction<R extends Serializable>(
       List<Traffic> destinations = writer.finish(routing.driverBytesOfEach(tasks));
       BitSet twoHops = twoHops(task.shard(), destinations, resources.driver());
       outcomes.add(
-          new Outcome.Done<>(
-              task.shard(), result, writer.blocks(), new Sent(destinations, twoHops)));
+          new Checksummed<>(
+              new Outcome.Done<>(
+                  task.shard(), result, writer.blocks(), new Sent(destinations, twoHops))));
       return writer.bundles(twoHops);
     } catch (DeltaForgeException e) {
       // To kill an attempt, Spark interrupts it, and what it throws then means nothing.
@@ -84,7 +86,7 @@ public record StageFunction<R extends Serializable>(
       if (failure.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
         throw failure;
       }
-      outcomes.add(new Outcome.Failed<>(failure));
+      outcomes.add(new Checksummed<>(new Outcome.Failed<>(failure)));
       return Collections.emptyIterator();
     }
   }

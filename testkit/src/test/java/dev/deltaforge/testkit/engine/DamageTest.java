@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.DamagedBlockException;
+import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Task;
+import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
@@ -15,11 +19,13 @@ import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.zset.Segment;
 import java.io.IOException;
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +90,34 @@ class DamageTest {
       Files.move(backup, folder.resolve(victim));
 
       assertThat(driver.run().version()).isEqualTo(2);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void aRunWhoseSpilledBlockIsDamagedStartsAgain() {
+    AtomicInteger workflows = new AtomicInteger();
+    store = Drivers.newStore(folder, 7);
+    ThreadRunner threads = new ThreadRunner(store.storage(), 2);
+    Runner runner =
+        new InterceptingRunner(
+            new BeforeEachWorkflow(threads, workflows::incrementAndGet),
+            new InterceptingRunner.Interceptor() {
+              @Override
+              public <R extends Serializable> R attempt(
+                  int stage, Task<R> task, TaskContext context) {
+                if (workflows.get() == 1 && !context.inbox().isEmpty()) {
+                  throw new DamagedBlockException("A spilled block");
+                }
+                return task.run(context);
+              }
+            });
+    try (threads;
+        JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      driver.submit("pages", Pages.range(0, 100, Change::upsert));
+
+      assertThat(driver.run().version()).isEqualTo(1);
+      assertThat(workflows.get()).isGreaterThan(1);
       driver.checkAgainstRerun();
     }
   }

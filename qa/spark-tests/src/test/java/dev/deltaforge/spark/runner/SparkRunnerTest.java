@@ -23,6 +23,7 @@ import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.SegmentWriter.Layout;
+import java.io.File;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -537,6 +538,29 @@ class SparkRunnerTest {
 
     JobsOwn() {
       super("no such page");
+    }
+  }
+
+  @ParameterizedTest(name = "byte {0}")
+  @ValueSource(ints = {0, 2, 9, 30, 500})
+  void aDamagedShuffleFileIsMadeAgain(int damagedByte) throws Exception {
+    start("shuffle.driverBytes=0");
+    try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 1, new Load(20, 200))) {
+      synthetic.run(0, 1);
+      File data =
+          SparkEnv.get()
+              .blockManager()
+              .diskBlockManager()
+              .getAllFiles()
+              .find(file -> file.getName().endsWith(".data"))
+              .get();
+      byte[] bytes = Files.readAllBytes(data.toPath());
+      bytes[damagedByte] ^= 0x40;
+      Files.write(data.toPath(), bytes);
+
+      synthetic.run(1);
+
+      assertThat(synthetic.counts().retried()).isPositive();
     }
   }
 }
