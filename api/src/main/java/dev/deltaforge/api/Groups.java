@@ -181,19 +181,11 @@ public final class Groups<K, T> {
 
   /**
    * Pairs each row with the value that {@code right} has for its key, such as its group's total.
-   *
-   * <p>A reducer takes 1.5 and 1.50 for two keys, but a join matches both, so a row would get both
-   * values. Give a decimal key one scale before grouping by it.
    */
   public <V, R> Rows<R> join(
       String name, Keyed<K, V> right, Class<R> result, BiFunction<T, V, R> pair) {
     return right.joinedTo(
-        name,
-        Node.JoinKind.INNER,
-        groupedByNumber(),
-        rows.codec(),
-        result,
-        new Adapters.JoinRows<>(pair));
+        name, Node.JoinKind.INNER, grouped(), rows.codec(), result, new Adapters.JoinRows<>(pair));
   }
 
   /** As {@link #join}, and a row here that has no partner is paired with nothing. */
@@ -208,7 +200,7 @@ public final class Groups<K, T> {
     return right.joinedTo(
         name,
         Node.JoinKind.LEFT,
-        groupedByNumber(),
+        grouped(),
         rows.codec(),
         result,
         new Adapters.LeftJoinRows<>(pair));
@@ -245,8 +237,7 @@ public final class Groups<K, T> {
 
   private Rows<T> semiJoin(String name, Node.Keep keep, Groups<K, ?> right) {
     return new Rows<>(
-        new Node.SemiJoin<>(name, keep, groupedByNumber(), rows.codec(), right.groupedByNumber()),
-        rows.type());
+        new Node.SemiJoin<>(name, keep, grouped(), rows.codec(), right.grouped()), rows.type());
   }
 
   private <U, R> Rows<R> join(
@@ -257,13 +248,7 @@ public final class Groups<K, T> {
       BiFunction<Optional<T>, Optional<U>, R> pair) {
     return new Rows<>(
         new Node.Join<>(
-            name,
-            kind,
-            groupedByNumber(),
-            rows.codec(),
-            right.groupedByNumber(),
-            right.rows.codec(),
-            pair),
+            name, kind, grouped(), rows.codec(), right.grouped(), right.rows.codec(), pair),
         result);
   }
 
@@ -275,10 +260,5 @@ public final class Groups<K, T> {
 
   private Node.Grouped<K, T> grouped() {
     return new Node.Grouped<>(rows.node(), keyCodec, key);
-  }
-
-  /** A join never shows its key to the job, so it loses nothing by dropping the key's scales. */
-  private Node.Grouped<K, T> groupedByNumber() {
-    return new Node.Grouped<>(rows.node(), Scales.dropped(keyCodec), key);
   }
 }

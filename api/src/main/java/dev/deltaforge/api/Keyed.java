@@ -1,7 +1,6 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.graph.Pair;
 import java.util.ArrayList;
@@ -63,17 +62,13 @@ public final class Keyed<K, V> {
         Codec.of(type));
   }
 
-  /**
-   * Makes one row for each key that {@code right} has too, from the key and the two values.
-   * Decimals in keys match by number, as in any join, and the function gets the key of this side.
-   * So if {@code right} has both 1.5 and 1.50, such a key gives two rows.
-   */
+  /** Makes one row for each key that {@code right} has too, from the key and the two values. */
   public <W, R> Rows<R> join(
       String name, Keyed<K, W> right, Class<R> result, TriFunction<K, V, W, R> row) {
     return right.joinedTo(
         name,
         Node.JoinKind.INNER,
-        groupedByNumber(),
+        grouped(),
         entries(),
         result,
         new Adapters.JoinRows<>(new Adapters.WithKey<>(row)));
@@ -85,7 +80,7 @@ public final class Keyed<K, V> {
     return right.joinedTo(
         name,
         Node.JoinKind.LEFT,
-        groupedByNumber(),
+        grouped(),
         entries(),
         result,
         new Adapters.LeftJoinRows<>(new Adapters.WithKey<>(row)));
@@ -122,11 +117,11 @@ public final class Keyed<K, V> {
       Class<R> result,
       BiFunction<Optional<L>, Optional<Pair<K, V>>, R> pair) {
     return new Rows<>(
-        new Node.Join<>(name, kind, left, leftRows, groupedByNumber(), entries(), pair), result);
+        new Node.Join<>(name, kind, left, leftRows, grouped(), entries(), pair), result);
   }
 
-  private Node.Grouped<K, Pair<K, V>> groupedByNumber() {
-    return new Node.Grouped<>(node, Scales.dropped(keyCodec), new Adapters.KeyOf<>());
+  private Node.Grouped<K, Pair<K, V>> grouped() {
+    return new Node.Grouped<>(node, keyCodec, new Adapters.KeyOf<>());
   }
 
   private Codec<Pair<K, V>> entries() {

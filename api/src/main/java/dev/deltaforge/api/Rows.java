@@ -1,6 +1,7 @@
 package dev.deltaforge.api;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Unit;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.costly.ValueKey;
@@ -100,16 +101,19 @@ public final class Rows<T> {
     return new Rows<>(new Node.Union<>(List.of(node, other.node)), type);
   }
 
-  /** Keeps one of each row. */
+  /** Keeps one of each row. Values keep their scale, so rows with 1.5 and with 1.50 both stay. */
   public Rows<T> distinct() {
-    return groupBy(type, row -> row)
+    return new Groups<T, T>(this, codec(), row -> row)
         .reduce("distinct " + type.getSimpleName(), Reducers.presence())
         .map(type, (row, present) -> row);
   }
 
-  /** Groups the rows by a key, to reduce or to join them. */
+  /**
+   * Groups the rows by a key, to reduce or to join them. Decimals in keys are equal by number: 1.5
+   * and 1.50 are one key, which the job gets back as 1.5.
+   */
   public <K> Groups<K, T> groupBy(Class<K> keyType, Function<? super T, ? extends K> key) {
-    return new Groups<>(this, Codec.of(keyType), key);
+    return new Groups<>(this, Scales.dropped(Codec.of(keyType)), key);
   }
 
   /**

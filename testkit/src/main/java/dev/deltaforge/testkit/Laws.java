@@ -1,6 +1,7 @@
 package dev.deltaforge.testkit;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.testkit.sample.Contents;
 import dev.deltaforge.testkit.sample.Fault;
@@ -85,12 +86,17 @@ record Laws<T>(Reducer<T, ?> reducer, Function<Random, T> generator) implements 
         Rerun.sorted(List.of(a, b), codec),
         copies,
         codec.list());
-    require("f(a, b) = f(b, a)".replace("f", name), f.apply(a, b), f.apply(b, a), codec);
+    require(
+        "f(a, b) = f(b, a)".replace("f", name),
+        f.apply(a, b),
+        f.apply(b, a),
+        Scales.dropped(codec));
     require(
         "f(f(a, b), c) = f(a, f(b, c))".replace("f", name),
         f.apply(f.apply(a, b), c),
         f.apply(a, f.apply(b, c)),
-        codec);
+        // The engine merges decimals in one order, so only their numbers need be the same.
+        Scales.dropped(codec));
   }
 
   private static <T, V> List<V> valuesOf(List<T> rows, Function<T, V> valueOf, Codec<V> codec) {

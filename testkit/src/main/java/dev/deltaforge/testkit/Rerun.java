@@ -1,8 +1,10 @@
 package dev.deltaforge.testkit;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.graph.Graph;
@@ -20,9 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Evaluates a pipeline from scratch, over lists. It shares only the codecs with the engine. */
 final class Rerun {
+  private static final int MERGE_DEPTH = 7;
+
   private final Map<String, ? extends Collection<Record>> inputs;
   private final Published saved;
   private final Map<Node<?>, List<?>> known = new IdentityHashMap<>();
@@ -133,12 +138,40 @@ final class Rerun {
   }
 
   private static <S, V, R> R merge(Reducer.Mergeable<S, V, R> reducer, List<? extends S> rows) {
-    V merged =
-        rows.stream()
-            .map(row -> readBack(reducer.valueOf(row), reducer.values()))
-            .reduce(reducer::merge)
-            .orElseThrow();
-    return reducer.result(readBack(merged, reducer.values()));
+    Codec<V> codec = reducer.values();
+    List<V> values = rows.stream().map(row -> readBack(reducer.valueOf(row), codec)).toList();
+    V merged = values.stream().reduce(reducer::merge).orElseThrow();
+    if (Scales.areKeptBy(codec)) {
+      // Any order must give the same numbers, but only the engine's gives the same scales.
+      V scaled = inEngineOrder(reducer, sorted(values, codec), 0);
+      Codec<V> numbers = Scales.dropped(codec);
+      merged = Arrays.equals(encode(merged, numbers), encode(scaled, numbers)) ? scaled : merged;
+    }
+    return reducer.result(readBack(merged, codec));
+  }
+
+  /** Merges sorted values along a tree of the digits of their hashes, and equal ones by halves. */
+  private static <V> V inEngineOrder(
+      Reducer.Mergeable<?, V, ?> reducer, List<V> values, int depth) {
+    if (values.size() == 1) {
+      return values.get(0);
+    } else if (depth > MERGE_DEPTH) {
+      V half = inEngineOrder(reducer, values.subList(0, values.size() / 2), depth);
+      V even = reducer.merge(half, half);
+      return values.size() % 2 == 0 ? even : reducer.merge(even, values.get(0));
+    }
+    Map<byte[], List<V>> children = new TreeMap<>(Arrays::compareUnsigned);
+    for (V value : values) {
+      byte[] bytes = encode(value, reducer.values());
+      byte[] digit = {(byte) (Hashing.komihash5_0(2).hashBytesToLong(bytes) >>> 8 * depth & 7)};
+      children
+          .computeIfAbsent(depth < MERGE_DEPTH ? digit : bytes, it -> new ArrayList<>())
+          .add(value);
+    }
+    return children.values().stream()
+        .map(child -> inEngineOrder(reducer, child, depth + 1))
+        .reduce(reducer::merge)
+        .orElseThrow();
   }
 
   private <K, S, T> List<T> totals(Node.Totals<K, S, T> totals) {

@@ -30,6 +30,12 @@ final class SkewPathRule {
       return input;
     }
     Combiner<?, ?> combiner = reducer.combiner();
+    if (!combiner.canBeSplit()) {
+      step.skipped(
+          "'%s' merges decimals, whose scales may depend on the order of merging. So a key's values stay in one task, which keeps to one order.",
+          reducer.name());
+      return input;
+    }
     String name = step.uniqueName(reducer.name() + " (hot keys)");
     int partial =
         step.add(new PartialAggregate<>(name, reducer.keys().shape(), combiner, owner), owner);

@@ -3,6 +3,7 @@ package dev.deltaforge.store.read;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -54,8 +55,9 @@ final class ChangeWriter {
   /** Writes every line, and fails unless they add up to {@code expected}. */
   void write(int partitions, Digest expected) throws IOException {
     byte[] prefix = new byte[Partitions.PREFIX];
-    if (table.keyFields() == 0) {
-      // All rows share the empty key, but they are partitioned by their first field.
+    if (table.keyFields() == 0 || Scales.occurIn(key)) {
+      // The rows of one key may then lie in several partitions: all rows share the empty key, and
+      // 1.5 and 1.50 are one key with two encodings.
       writeWithSign(-1, changes, partitions);
       writeWithSign(1, again, partitions);
     } else {

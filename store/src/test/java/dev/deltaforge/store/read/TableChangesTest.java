@@ -8,6 +8,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.WatchedFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -81,6 +82,24 @@ class TableChangesTest {
     assertThat(changes(1, 2).stream().map(line -> line.startsWith("{\"op\":\"+\"")))
         .contains(false, true)
         .isSorted();
+  }
+
+  @Test
+  void removeAllRowsFirstIfTheKeyHoldsADecimal() throws IOException {
+    record Price(BigDecimal size) {}
+    publisher.add(
+        Price.class,
+        1,
+        Map.of(new Price(new BigDecimal("3.50")), 1L, new Price(new BigDecimal("4.50")), 1L));
+    publisher.fullRun(
+        Price.class,
+        1,
+        Map.of(new Price(new BigDecimal("3.5")), 1L, new Price(new BigDecimal("4.5")), 1L));
+
+    for (List<String> lines : List.of(changes(1, 2), changes(2, 1))) {
+      assertThat(lines.stream().map(line -> line.startsWith("{\"op\":\"+\"")))
+          .containsExactly(false, false, true, true);
+    }
   }
 
   @Test

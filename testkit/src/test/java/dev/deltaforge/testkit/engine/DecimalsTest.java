@@ -1,6 +1,7 @@
 package dev.deltaforge.testkit.engine;
 
 import static java.util.Comparator.comparing;
+import static java.util.Comparator.reverseOrder;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summarizingLong;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,7 @@ import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.DecimalLaws;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.testkit.Change;
@@ -21,12 +23,14 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -202,6 +206,118 @@ class DecimalsTest {
     ReducerCheck.of(union, random -> anySale(0, random)).run();
   }
 
+  @Test
+  void aRowMeetsOneResultOfItsOwnAggregate() {
+    Job job =
+        pipeline -> {
+          Groups<BigDecimal, Sale> byAmount =
+              pipeline
+                  .input(Input.of("sales", Sale.class, "id"))
+                  .groupBy(BigDecimal.class, Sale::amount);
+          var count = byAmount.reduce("count", Reducers.count());
+          pipeline.output(
+              "peers",
+              byAmount.join("peers", count, Match.class, (sale, n) -> new Match(sale.id(), n)),
+              "left");
+        };
+    try (JobDriver driver = JobDriver.of(job)) {
+      driver.submit(
+          "sales",
+          List.of(
+              Change.upsert(new Sale(1, 0, new BigDecimal("1.5"))),
+              Change.upsert(new Sale(2, 0, new BigDecimal("1.50")))));
+      driver.run();
+
+      assertThat(driver.rows("peers", Match.class))
+          .containsExactly(new Match(1, 2), new Match(2, 2));
+    }
+  }
+
+  /** The highest amount for each remainder of the id. */
+  record Slots(List<BigDecimal> highest) {
+    static Slots of(Sale sale) {
+      List<BigDecimal> slots = new ArrayList<>(Collections.nCopies(3, new BigDecimal(-999)));
+      slots.set((int) (sale.id() % 3), sale.amount());
+      return new Slots(slots);
+    }
+
+    Slots merge(Slots other) {
+      return new Slots(
+          IntStream.range(0, 3).mapToObj(i -> highest.get(i).max(other.highest.get(i))).toList());
+    }
+  }
+
+  record Two(BigDecimal first, BigDecimal second) {
+    Two merge(Two other) {
+      List<BigDecimal> all =
+          Stream.of(first, second, other.first, other.second).sorted(reverseOrder()).toList();
+      return new Two(all.get(0), all.get(1));
+    }
+  }
+
+  record Merged(long shop, Slots slots, Two two, BigDecimal capped) {}
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void theScalesOfAMergeDoNotDependOnItsHistory(long seed, @TempDir Path folder) {
+    Reducer<Sale, Two> two =
+        Reducers.merging(
+            Two.class, sale -> new Two(sale.amount(), new BigDecimal(-999)), Two::merge);
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "merged",
+                pipeline
+                    .input(Input.of("sales", Sale.class, "id"))
+                    .groupBy(Long.class, Sale::shop)
+                    .aggregate(
+                        "merged",
+                        Merged.class,
+                        Reducers.merging(Slots.class, Slots::of, Slots::merge),
+                        two,
+                        Reducers.merging(
+                            BigDecimal.class,
+                            (Sale sale) -> sale.amount().abs(),
+                            (a, b) -> a.add(b).min(new BigDecimal(300)))),
+                "shop");
+    Random random = new Random(seed);
+    Map<Long, Sale> live = new HashMap<>();
+    try (JobDriver driver = Drivers.anyThresholds(job, folder, random)) {
+      for (int version = 0; version < 8; version++) {
+        List<Sale> sales = random.longs(60, 0, 160).mapToObj(id -> anySale(id, random)).toList();
+        sales.forEach(sale -> live.put(sale.id(), sale));
+        driver.submit("sales", sales.stream().map(Change::upsert).toList());
+        driver.run();
+
+        driver.checkAgainstRerun();
+        List<Merged> shops = driver.rows("merged", Merged.class);
+        for (Sale sale : live.values()) {
+          assertThat(shops.get((int) sale.shop()).slots().highest().get((int) (sale.id() % 3)))
+              .usingComparator(
+                  Comparator.<BigDecimal>naturalOrder().thenComparing(BigDecimal::scale))
+              .isGreaterThanOrEqualTo(sale.amount());
+        }
+      }
+    }
+    ReducerCheck.of(two, other -> anySale(0, other)).run();
+  }
+
+  @Test
+  void aScaleStaysWithItsElement() {
+    @SuppressWarnings("unchecked") // A merge keeps the type of its values.
+    var slots =
+        (Reducer.Mergeable<Sale, Slots, Slots>)
+            DecimalLaws.enforce(
+                Reducers.<Sale, Slots>merging(Slots.class, Slots::of, Slots::merge));
+    BigDecimal brief = new BigDecimal("19.9");
+    BigDecimal padded = new BigDecimal("19.90");
+
+    assertThat(
+            slots.merge(
+                new Slots(List.of(brief, brief, padded)), new Slots(List.of(brief, padded, brief))))
+        .isEqualTo(new Slots(List.of(brief, padded, padded)));
+  }
+
   /** Publishes the sum of all amounts, deletes the first, and returns the sum that is left. */
   private static <V extends Record> V sumWithoutTheFirst(
       Class<V> type, Reducer<Sale, V> reducer, Path folder, String... amounts) {
@@ -275,7 +391,7 @@ class DecimalsTest {
             sales.stream().map(Sale::amount).distinct().map(Price::new).toList());
     List<Total> totals = new ArrayList<>();
     sales.stream()
-        .collect(groupingBy(Sale::amount, summarizingLong(Sale::id)))
+        .collect(groupingBy(sale -> withoutZeros(sale.amount()), summarizingLong(Sale::id)))
         .forEach((amount, ids) -> totals.add(new Total(amount, ids.getCount(), ids.getSum())));
     assertThat(driver.rows("totals", Total.class)).containsExactlyInAnyOrderElementsOf(totals);
     List<Match> matches = new ArrayList<>();
@@ -285,6 +401,10 @@ class DecimalsTest {
           .forEach(b -> matches.add(new Match(a.id(), b.id())));
     }
     assertThat(driver.rows("matches", Match.class)).containsExactlyInAnyOrderElementsOf(matches);
+  }
+
+  private static BigDecimal withoutZeros(BigDecimal number) {
+    return new BigDecimal(number.stripTrailingZeros().toPlainString());
   }
 
   private static Shop shopOf(List<Sale> sales) {

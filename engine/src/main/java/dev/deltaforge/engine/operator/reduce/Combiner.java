@@ -20,6 +20,11 @@ public interface Combiner<V, R> {
   /** Returns the most partial values that a key can have. */
   int mostPartials();
 
+  /** Returns whether any division of a key's values into pieces gives the very same result. */
+  default boolean canBeSplit() {
+    return true;
+  }
+
   /** Appends a value to a key, as it is sent and saved. */
   void writeValue(RowWriter row, V value);
 

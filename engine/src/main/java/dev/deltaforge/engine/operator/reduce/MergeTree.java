@@ -7,6 +7,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.engine.operator.BeforeAfterCursor;
 import dev.deltaforge.engine.operator.GroupCursor;
@@ -15,6 +16,9 @@ import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -22,6 +26,9 @@ import java.util.List;
  * a path that has more than a leaf's worth of values below it, and no other, has a saved node with
  * their count and their merge. So a small key saves only its values, and a change to a big key
  * merges again only along its path.
+ *
+ * <p>Saved or not, the merge below a prefix is that of its children, in the order of their digits.
+ * So the order of merging follows from the values alone, and not from the changes that led to them.
  */
 public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Combiner<V, R> {
   static final int FAN_OUT = 8;
@@ -37,6 +44,12 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
   @Override
   public int mostPartials() {
     return 1;
+  }
+
+  /** Which values are merged first may decide the scales of decimals. */
+  @Override
+  public boolean canBeSplit() {
+    return !Scales.areKeptBy(reducer.values());
   }
 
   @Override
@@ -94,6 +107,12 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
     private final RowWriter oldNode = new RowWriter();
     private final RowWriter newNode = new RowWriter();
     private final RowReader in = new RowReader();
+    private final Summary<V> none = new Summary<>(0, null);
+    private final byte[] lastPath = new byte[DEPTH];
+
+    /** For each prefix of the last value's path, by its length, the children that are finished. */
+    private final List<Summary<V>> unfinished =
+        new ArrayList<>(Collections.nCopies(DEPTH + 1, none));
 
     /** How many different values lie below a path, and their merge, which is null if none do. */
     private record Summary<V>(long count, V merged) {}
@@ -138,11 +157,10 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
       if (isNode) {
         return new Summary<>(in.reset(nodes.row(), end + 1).readLong(), reducer.values().read(in));
       }
-      Summary<V> summary = new Summary<>(0, null);
       for (values.select(path.bytes(), end); values.next(); ) {
-        summary = with(summary, values, values.weight());
+        addToLeaf(values, values.weight());
       }
-      return summary;
+      return endLeaf();
     }
 
     /** Takes the changes below the path, and returns what lies there after them. */
@@ -152,15 +170,15 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
       if (changes == 0) {
         return before;
       }
-      Summary<V> after = new Summary<>(0, null);
       if (before.count() + changes <= leafValues || end == group.key().length() + DEPTH) {
         BeforeAfterCursor both =
             new BeforeAfterCursor(values.select(path.bytes(), end), delta.below(path));
         while (both.next()) {
-          after = with(after, both.row(), both.after());
+          addToLeaf(both.row(), both.after());
         }
-        return after;
+        return endLeaf();
       }
+      Summary<V> after = none;
       for (int digit = 0; digit < FAN_OUT; digit++) {
         path.writeByte(digit);
         after = plus(after, updated(saved()));
@@ -170,12 +188,29 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
       return after;
     }
 
-    private Summary<V> with(Summary<V> summary, Cursor row, long copies) {
+    /** Takes the next value of a prefix that has no saved node. */
+    private void addToLeaf(Cursor row, long copies) {
       if (copies <= 0) {
-        return summary;
+        return;
       }
-      V value = reducer.values().read(in.reset(row.row(), group.key().length() + DEPTH));
-      return plus(summary, new Summary<>(1, Repeat.times(copies, value, reducer::merge)));
+      int start = group.key().length();
+      int shared = Arrays.mismatch(lastPath, 0, DEPTH, row.row(), start, start + DEPTH);
+      closeBelow(shared < 0 ? DEPTH : shared);
+      System.arraycopy(row.row(), start, lastPath, 0, DEPTH);
+      V value = reducer.values().read(in.reset(row.row(), start + DEPTH));
+      Summary<V> all = new Summary<>(1, Repeat.times(copies, value, reducer::merge));
+      unfinished.set(DEPTH, plus(unfinished.get(DEPTH), all));
+    }
+
+    private Summary<V> endLeaf() {
+      closeBelow(0);
+      return unfinished.set(0, none);
+    }
+
+    private void closeBelow(int depth) {
+      for (int level = DEPTH; level > depth; level--) {
+        unfinished.set(level - 1, plus(unfinished.get(level - 1), unfinished.set(level, none)));
+      }
     }
 
     private Summary<V> plus(Summary<V> a, Summary<V> b) {
