@@ -1,18 +1,36 @@
 package dev.deltaforge.zset;
 
+import dev.deltaforge.zset.io.Descriptors;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.OpenFile;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 
-/** Makes cursors, and keeps open the files that they read. For one task or request, one thread. */
+/**
+ * Makes cursors, and keeps open the files that they read last. For one task or request, one thread.
+ *
+ * <p>A reader may always have a few files open. It takes any more from an allowance that all
+ * readers of the process share, and closes its least recently used file if that is spent. So no
+ * number of files, and no usual number of tasks, runs into the process's limit.
+ */
 public final class SegmentReader implements AutoCloseable {
   private static final int SMALL_SEGMENT = 8 << 10;
 
+  private static final int OWN_FILES = 4;
+  private static final int MOST_FILES = 512;
+
+  /** A class of its own, so that a small command need not ask for the limit. */
+  private static final class Shared {
+    static final Semaphore ALLOWANCE = new Semaphore(Descriptors.share(6, Integer.MAX_VALUE));
+  }
+
   private final FileIO files;
   private final BlockCache cache;
-  private final Map<String, OpenFile> open = new HashMap<>();
+  private final Map<String, OpenFile> open =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private int borrowed;
   private long bytesRead;
   private int mostBufferBytes = Integer.MAX_VALUE;
 
@@ -60,6 +78,10 @@ public final class SegmentReader implements AutoCloseable {
 
   @Override
   public void close() {
+    if (borrowed > 0) {
+      Shared.ALLOWANCE.release(borrowed);
+      borrowed = 0;
+    }
     open.values().forEach(OpenFile::close);
     open.clear();
   }
@@ -81,9 +103,26 @@ public final class SegmentReader implements AutoCloseable {
     return new SegmentCursor(new BlockReader(this, segment, SMALL_SEGMENT, cache));
   }
 
-  /** Returns a file, which stays open until this reader is closed. */
+  /** Returns a file, which stays open only until this reader is asked for another. */
   public OpenFile file(String path) {
-    return open.computeIfAbsent(path, files::open);
+    OpenFile file = open.get(path);
+    if (file == null) {
+      makeRoom();
+      file = files.open(path);
+      open.put(path, file);
+    }
+    return file;
+  }
+
+  private void makeRoom() {
+    if (open.size() < OWN_FILES + borrowed) {
+      return;
+    }
+    if (open.size() < MOST_FILES && Shared.ALLOWANCE.tryAcquire()) {
+      borrowed++;
+    } else {
+      close(open.keySet().iterator().next());
+    }
   }
 
   /** Adds to {@link #bytesRead}. */

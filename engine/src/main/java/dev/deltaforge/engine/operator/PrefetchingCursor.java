@@ -7,6 +7,7 @@ import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
+import dev.deltaforge.zset.io.Descriptors;
 import dev.deltaforge.zset.io.FileIO;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -124,7 +125,8 @@ public final class PrefetchingCursor extends Cursor {
   /** Gives each thread a range of the keys, so that few of them fetch the same page. */
   private void prefetch(List<byte[]> keys) {
     ExecutorService threads = Executors.newFixedThreadPool(THREADS);
-    try (SharedFiles files = new SharedFiles(context.reader().files(), MOST_OPEN_FILES)) {
+    try (SharedFiles files =
+        new SharedFiles(context.reader().files(), Descriptors.share(64, MOST_OPEN_FILES))) {
       List<Future<?>> ranges = new ArrayList<>();
       AtomicBoolean advanced = new AtomicBoolean();
       int each = (keys.size() + THREADS - 1) / THREADS;

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.cache;
 
+import dev.deltaforge.zset.io.Descriptors;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class CacheFolder {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
   private static final String SUFFIX = ".copy";
-  private static final int MAX_OPEN = 2048;
+  private static final int MAX_OPEN = Descriptors.share(8, 2048);
 
   /** The cache leaves this much free for the shuffle and the store, or a tenth of a small disk. */
   private static final long DISK_RESERVE_BYTES = 4L << 30;

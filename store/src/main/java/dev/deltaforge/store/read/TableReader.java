@@ -2,7 +2,6 @@ package dev.deltaforge.store.read;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Store;
@@ -12,8 +11,8 @@ import dev.deltaforge.store.read.TableReader.Page;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
+import dev.deltaforge.zset.io.Descriptors;
 import dev.deltaforge.zset.io.FileIO;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,7 +38,7 @@ public final class TableReader implements AutoCloseable {
 
   /** Reads the store's segments through {@code files}, such as a cache. */
   public TableReader(Store store, FileIO files) {
-    this(store, files, Math.min(MOST_OPEN_FILES, descriptorLimit() / 4));
+    this(store, files, Descriptors.share(4, MOST_OPEN_FILES));
   }
 
   TableReader(Store store, FileIO files, long maxOpenFiles) {
@@ -104,12 +103,6 @@ public final class TableReader implements AutoCloseable {
 
   private SegmentReader reader() {
     return new SegmentReader(files);
-  }
-
-  private static long descriptorLimit() {
-    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-        ? unix.getMaxFileDescriptorCount()
-        : Long.MAX_VALUE;
   }
 
   /** The tables of one version, each indexed when it is first read. Thread-safe. */
