@@ -1,5 +1,6 @@
 package dev.deltaforge.api;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
@@ -53,6 +54,7 @@ public final class Pipeline {
           "The field '%s' of the input '%s' is also what marks a delete. Name another marker with deletedWhen."
               .formatted(input.deleteMarker(), input.name()));
     }
+    checkFields("input '" + input.name() + "'", "", input.shape(), false);
     inputs.add(input);
     return new Rows<>(new Node.Source<>(input), input.type());
   }
@@ -72,7 +74,39 @@ public final class Pipeline {
     } else if (table.shape().fields().isEmpty()) {
       throw new IllegalArgumentException("The table '%s' has no fields.".formatted(name));
     }
+    checkFields("table '" + name + "'", "", table.shape(), true);
     tables.add(table);
+  }
+
+  /** Refuses what JSON could not tell apart. No input can hold a present but empty optional. */
+  private static void checkFields(String owner, String field, Shape shape, boolean isShown) {
+    if (shape instanceof Shape.Struct struct) {
+      Set<String> seen = new HashSet<>();
+      for (Shape.Field part : struct.fields()) {
+        if (!seen.add(part.name())) {
+          throw new IllegalArgumentException(
+              "A record of the %s has two fields named '%s'. Give each a name of its own."
+                  .formatted(owner, part.name()));
+        }
+        checkFields(owner, part.name(), part.shape(), isShown);
+      }
+    } else if (shape instanceof Shape.Maybe maybe) {
+      if (isShown && maybe.value() instanceof Shape.Maybe) {
+        throw new IllegalArgumentException(
+            "The field '%s' of the %s has an Optional in an Optional, and readers would see null if either is empty. Put a record between the two, or flatten them."
+                .formatted(field, owner));
+      }
+      checkFields(owner, field, maybe.value(), isShown);
+    } else if (shape instanceof Shape.Many many) {
+      checkFields(owner, field, many.element(), isShown);
+    } else if (shape instanceof Shape.SetOf set) {
+      checkFields(owner, field, set.element(), isShown);
+    } else if (shape instanceof Shape.MapOf map) {
+      checkFields(owner, field, map.key(), isShown);
+      checkFields(owner, field, map.value(), isShown);
+    } else if (shape instanceof Shape.Reversed reversed) {
+      checkFields(owner, field, reversed.value(), isShown);
+    }
   }
 
   private void claim(String kind, String name) {

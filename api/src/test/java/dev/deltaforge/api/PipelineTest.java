@@ -3,6 +3,7 @@ package dev.deltaforge.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.deltaforge.api.codec.Named;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducer;
@@ -10,6 +11,7 @@ import dev.deltaforge.api.reduce.Reducers;
 import java.time.LocalTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +40,31 @@ class PipelineTest {
 
     assertRefused(
         job -> job.input(Input.of("posts", Post.class, "id")), "'deleted'", "deletedWhen");
+  }
+
+  @Test
+  void twoFieldsCannotShareAName() {
+    record Twice(long id, @Named("id") long cents) {}
+    record Outer(long id, List<Twice> parts) {}
+
+    assertRefused(job -> job.input(Input.of("i", Twice.class, "id")), "input 'i'", "'id'");
+    assertRefused(
+        job -> job.output("t", job.input(SALES).map(Outer.class, sale -> null)),
+        "table 't'",
+        "'id'");
+  }
+
+  @Test
+  void aTableCannotShowAnOptionalInAnOptional() {
+    record Nested(long id, Optional<Optional<String>> email) {}
+    record Partner(Optional<String> email) {}
+    record Apart(long id, Optional<Partner> partner) {}
+
+    assertRefused(
+        job -> job.output("t", job.input(SALES).map(Nested.class, sale -> null)),
+        "'email'",
+        "record");
+    Pipeline.graphOf(job -> job.output("t", job.input(SALES).map(Apart.class, sale -> null)));
   }
 
   @Test

@@ -44,9 +44,6 @@ final class ParquetColumns {
   private final RowWriter utf8 = new RowWriter();
   private final List<Column> columns;
 
-  /** How many keys of maps the value that is being copied lies in. */
-  private int keysEntered;
-
   /** Its {@code copy} writes the whole field, or nothing if it is absent. */
   private record Column(Type type, Consumer<RecordConsumer> copy) {}
 
@@ -121,7 +118,6 @@ final class ParquetColumns {
     }
     if (shape instanceof Shape.MapOf map) {
       List<Column> entry = columnsOf(map.entry());
-      entry.set(0, exact(entry.get(0)));
       return new Column(
           Types.map(repetition).key(entry.get(0).type).value(entry.get(1).type).named(name),
           out -> copyRepeated("key_value", entry, out));
@@ -201,17 +197,6 @@ final class ParquetColumns {
     }
   }
 
-  /** Returns a map's key column. If its values were cut, two keys could become one. */
-  private Column exact(Column key) {
-    return new Column(
-        key.type,
-        out -> {
-          keysEntered++;
-          key.copy.accept(out);
-          keysEntered--;
-        });
-  }
-
   private void copyRepeated(String group, List<Column> fields, RecordConsumer out) {
     out.startGroup();
     if (in.readBoolean()) {
@@ -247,14 +232,14 @@ final class ParquetColumns {
   }
 
   /**
-   * Drops the digits below a microsecond, as Spark does. A column of nanoseconds would end in the
-   * year 2262, before the usual "never" of 9999-12-31.
+   * Refuses digits below a microsecond, without which two keys could become one. A column of
+   * nanoseconds would end in the year 2262, before the usual "never" of 9999-12-31.
    */
   private long readMicros(String field) {
     Instant value = in.readInstant();
-    if (keysEntered > 0 && value.getNano() % 1000 != 0) {
+    if (value.getNano() % 1000 != 0) {
       throw doesNotFit(
-          field, value, "TIMESTAMP(MICROS)", "call truncatedTo(ChronoUnit.MICROS) on a map's keys");
+          field, value, "TIMESTAMP(MICROS)", "call truncatedTo(ChronoUnit.MICROS) on it");
     }
     try {
       return Math.addExact(

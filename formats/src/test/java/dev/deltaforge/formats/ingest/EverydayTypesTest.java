@@ -213,15 +213,16 @@ class EverydayTypesTest {
   }
 
   @Test
-  void parquetDropsTheDigitsBelowAMicrosecondExceptInAMapsKey() throws Exception {
+  void parquetRefusesToDropTheDigitsBelowAMicrosecond() throws Exception {
     record Times(long id, Map<Instant, Instant> ends, Instant at) {}
     String line = "{\"id\":1,\"ends\":{\"%s\":\"%2$s\"},\"at\":\"%2$s\"}";
     String fine = "1969-12-31T23:59:59.123456999Z";
     site.close();
     site = new Site(folder.resolve("times"), Input.of("times", Times.class, "id"), "id");
-    site.file("values", line.formatted(Instant.EPOCH, fine));
+    String coarse = fine.replace("999Z", "Z");
+    site.file("values", line.formatted(Instant.EPOCH, coarse));
     site.submit("values");
-    assertThat(site.records().findValuesAsText("at")).containsExactly(fine);
+    assertThat(site.records().findValuesAsText("at")).containsExactly(coarse);
 
     assertThat(
             query(
@@ -229,10 +230,16 @@ class EverydayTypesTest {
                     .formatted(exportParquet(1).resolve("*.parquet"))))
         .containsExactly("-876544 -876544");
 
-    site.file("keys", line.formatted(fine, fine));
+    site.file("keys", line.formatted(fine, coarse));
     site.submit("keys");
     site.records();
     assertThatThrownBy(() -> exportParquet(2))
+        .hasMessageContainingAll(fine, "truncatedTo", "Nothing was exported");
+
+    site.file("fine", line.formatted(Instant.EPOCH, fine));
+    site.submit("fine");
+    assertThat(site.records().findValuesAsText("at")).containsExactly(fine);
+    assertThatThrownBy(() -> exportParquet(3))
         .hasMessageContainingAll(fine, "truncatedTo", "Nothing was exported");
   }
 

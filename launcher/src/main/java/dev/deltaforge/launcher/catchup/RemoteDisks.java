@@ -1,5 +1,6 @@
 package dev.deltaforge.launcher.catchup;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
@@ -13,10 +14,15 @@ import java.net.URL;
 public record RemoteDisks(ClusterFolder cluster) implements Disks {
   private static final int TIMEOUT_MILLIS = 10_000;
 
+  /** The names of files are those of fields here, and may collide in Jackson's table of names. */
+  private static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build());
+
   @Override
   public Inventory inventory(Daemon daemon) throws IOException {
     try (InputStream in = open(daemon, "")) {
-      return new ObjectMapper().readValue(in, Inventory.class);
+      return JSON.readValue(in, Inventory.class);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import java.io.IOException;
@@ -54,7 +55,7 @@ record Deployment(
     List<String> codes,
     Deployment.Rollout rollout,
     @JsonInclude(JsonInclude.Include.NON_NULL) JobBinding binding) {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON = new ObjectMapper(Json.anyNames());
   private static final Pattern OUR_JAR =
       Pattern.compile("deltaforge-[a-z]+-(\\d[\\w.]*(-\\w+)?)\\.jar");
 

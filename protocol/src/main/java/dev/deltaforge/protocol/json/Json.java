@@ -31,21 +31,30 @@ public record Json(ObjectMapper mapper) {
    */
   public static final Json WIRE =
       new Json(
-          JsonMapper.builder(
-                  JsonFactory.builder()
-                      .streamReadConstraints(
-                          StreamReadConstraints.builder()
-                              .maxStringLength(Integer.MAX_VALUE)
-                              .maxNameLength(Integer.MAX_VALUE)
-                              .maxNumberLength(Integer.MAX_VALUE)
-                              .build())
-                      .build())
+          JsonMapper.builder(anyNames())
               .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
               .addModule(isoTimes().addDeserializer(JsonNode.class, new ExactTree()))
               .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
               .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
               .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
               .build());
+
+  /**
+   * Returns a factory for JSON in which names and values may be data. Jackson's usual one limits
+   * their length, and keeps names in a table that refuses many with one hash, as the regular keys
+   * of a map have.
+   */
+  public static JsonFactory anyNames() {
+    return JsonFactory.builder()
+        .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxStringLength(Integer.MAX_VALUE)
+                .maxNameLength(Integer.MAX_VALUE)
+                .maxNumberLength(Integer.MAX_VALUE)
+                .build())
+        .build();
+  }
 
   /** Returns the module that writes and reads an {@link Instant} in ISO 8601. */
   public static SimpleModule isoTimes() {

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -35,5 +38,15 @@ class JsonTest {
     assertThat(WIRE.write(WIRE.read(page.getBytes(UTF_8), Page.class)))
         .asString(UTF_8)
         .isEqualTo(page);
+  }
+
+  @Test
+  void keysThatCollideInAParsersTableOfNamesAreRead() {
+    Map<String, Integer> places = new LinkedHashMap<>();
+    for (int place = 0; place < 40_000; place++) {
+      places.put("warehouse-%03d-%03d".formatted(place / 200, place % 200), 1);
+    }
+
+    assertThat(WIRE.read(WIRE.write(places), JsonNode.class)).hasSize(places.size());
   }
 }

@@ -14,7 +14,7 @@ import dev.deltaforge.protocol.json.Json;
 public final class SavedJson {
   private static final Json SAVED =
       new Json(
-          new ObjectMapper()
+          new ObjectMapper(Json.anyNames())
               .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
               .addMixIn(Shape.class, ShapeKinds.class)
               .registerModule(Json.isoTimes()));

@@ -18,7 +18,10 @@ import dev.deltaforge.protocol.json.Json;
 public final class FieldText {
   private FieldText() {}
 
-  /** Encodes a scalar written without quotes, {@code null} for none, or anything else in JSON. */
+  /**
+   * Encodes a scalar written without quotes, {@code null} for none, or anything else in JSON. An
+   * optional text that is the word null, in any number of quotes, takes one more pair of them.
+   */
   public static void encode(Shape shape, String text, RowWriter out) {
     encode(shape, parse(shape, text), out);
   }
@@ -90,7 +93,15 @@ public final class FieldText {
       return parse(reversed.value(), text);
     }
     if (shape instanceof Shape.Maybe maybe) {
-      return text.equals("null") ? NullNode.getInstance() : parse(maybe.value(), text);
+      if (text.equals("null")) {
+        return NullNode.getInstance();
+      }
+      int quotes = (text.length() - "null".length()) / 2;
+      boolean isQuoted =
+          quotes > 0 && text.equals("\"".repeat(quotes) + "null" + "\"".repeat(quotes));
+      return isQuoted
+          ? TextNode.valueOf(text.substring(1, text.length() - 1))
+          : parse(maybe.value(), text);
     }
     if (shape instanceof Shape.Scalar || shape instanceof Shape.Choice) {
       return TextNode.valueOf(text);
