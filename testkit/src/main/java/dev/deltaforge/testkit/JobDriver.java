@@ -122,6 +122,10 @@ public final class JobDriver implements AutoCloseable {
 
   /** Returns the latest version's rows of a table, in order. */
   public <T> List<T> rows(String table, Class<T> type) {
+    if (job.graph().tables().stream().noneMatch(it -> it.name().equals(table))
+        && store.head().tables().stream().noneMatch(it -> it.name().equals(table))) {
+      throw new IllegalArgumentException("The job has no table " + table + ".");
+    }
     try (var unused = ContextLoader.set(job.graph().loader())) {
       return new Published(store).rows(table, Codec.of(type));
     }

@@ -2,6 +2,7 @@ package dev.deltaforge.testkit;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Scales;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.reduce.Reducer;
 import dev.deltaforge.testkit.sample.Contents;
 import dev.deltaforge.testkit.sample.Fault;
@@ -16,6 +17,11 @@ import java.util.stream.Stream;
 
 /** The search for three rows that break a reducer's laws. Values are compared as they are saved. */
 record Laws<T>(Reducer<T, ?> reducer, Function<Random, T> generator) implements Search<List<T>> {
+  /** As many as a double has binary digits. */
+  private static final int DOUBLINGS = 53;
+
+  private static final int MOST_BYTES = 1000;
+
   @Override
   public List<T> draw(Random random) {
     return Stream.generate(() -> generator.apply(random)).limit(3).toList();
@@ -57,6 +63,17 @@ record Laws<T>(Reducer<T, ?> reducer, Function<Random, T> generator) implements 
     require("add(a, zero) = a", sum.add(a, sum.zero()), a, codec);
     require("add(a, negate(a)) = zero", sum.add(a, sum.negate(a)), sum.zero(), codec);
     checkAnyOrder("add", sum::add, values, codec);
+    // After deletes, the engine also adds negated values and sums.
+    V b = values.get(1);
+    V c = values.get(2);
+    V minusA = Rerun.readBack(sum.negate(Rerun.readBack(a, codec)), codec);
+    V both = Rerun.readBack(sum.add(a, b), codec);
+    V minusBoth = Rerun.readBack(sum.negate(Rerun.readBack(both, codec)), codec);
+    require("add(negate(a), zero) = negate(a)", sum.add(minusA, sum.zero()), minusA, codec);
+    require("add(a, negate(a)) = zero", sum.add(both, minusBoth), sum.zero(), codec);
+    checkAnyOrder("add", sum::add, List.of(both, minusA, c), codec);
+    checkAnyOrder("add", sum::add, List.of(c, minusBoth, a), codec);
+    checkWithManyCopies("add", sum::add, values, codec);
     require("result(a) = result(a)", sum.result(a, 1), sum.result(a, 1), sum.results());
   }
 
@@ -64,6 +81,7 @@ record Laws<T>(Reducer<T, ?> reducer, Function<Random, T> generator) implements 
     List<V> values = valuesOf(rows, merge::valueOf, merge.values());
     V a = values.get(0);
     checkAnyOrder("merge", merge::merge, values, merge.values());
+    checkWithManyCopies("merge", merge::merge, values, merge.values());
     require("result(a) = result(a)", merge.result(a), merge.result(a), merge.results());
   }
 
@@ -71,6 +89,23 @@ record Laws<T>(Reducer<T, ?> reducer, Function<Random, T> generator) implements 
     List<V> sorted = Rerun.sorted(valuesOf(rows, head::valueOf, head.values()), head.values());
     List<V> first = sorted.subList(0, Math.min(sorted.size(), head.limit()));
     require("result(a…) = result(a…)", head.result(first), head.result(first), head.results());
+  }
+
+  /** Small numbers add up exactly, so floating point shows its rounding only beside a large sum. */
+  private static <V> void checkWithManyCopies(
+      String name, BinaryOperator<V> function, List<V> values, Codec<V> codec) {
+    if (!codec.shape().holds(Shape.Scalar.DOUBLE) && !codec.shape().holds(Shape.Scalar.FLOAT)) {
+      return;
+    }
+    V many = values.get(0);
+    try {
+      for (int i = 0; i < DOUBLINGS && Rerun.encode(many, codec).length < MOST_BYTES; i++) {
+        many = Rerun.readBack(function.apply(many, Rerun.readBack(many, codec)), codec);
+      }
+      checkAnyOrder(name, function, List.of(many, values.get(1), values.get(2)), codec);
+    } catch (ArithmeticException overflow) {
+      // No real group has so many rows.
+    }
   }
 
   private static <V> void checkAnyOrder(

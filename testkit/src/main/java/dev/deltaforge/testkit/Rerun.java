@@ -5,7 +5,6 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Scales;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.costly.ValueKey;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
@@ -17,6 +16,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +32,22 @@ final class Rerun {
   private final Published saved;
   private final Map<Node<?>, List<?>> known = new IdentityHashMap<>();
 
-  /** One object for each key that holds arrays, so that a hash map finds it by their contents. */
-  private final Map<Object, Object> internedKeys = new HashMap<>();
+  /** A key that a hash map finds by its contents, whatever its own {@code equals} does. */
+  private record Key<K>(K value, Object contents) {
+    Key(K value) {
+      this(value, Contents.of(value));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key<?> key && contents.equals(key.contents);
+    }
+
+    @Override
+    public int hashCode() {
+      return contents.hashCode();
+    }
+  }
 
   /** Saved answers are input too: a costly map is not called, as it might answer differently. */
   Rerun(Map<String, ? extends Collection<Record>> inputs, Published saved) {
@@ -111,7 +125,8 @@ final class Rerun {
   private <K, S, R> List<Pair<K, R>> reduce(Node.Reduce<K, S, R> reduce) {
     List<Pair<K, R>> results = new ArrayList<>();
     groups(reduce.groups())
-        .forEach((key, rows) -> results.add(new Pair<>(key, resultOf(reduce.reducer(), rows))));
+        .forEach(
+            (key, rows) -> results.add(new Pair<>(key.value(), resultOf(reduce.reducer(), rows))));
     return results;
   }
 
@@ -180,7 +195,7 @@ final class Rerun {
         .forEach(
             (key, rows) -> {
               RowWriter fields = new RowWriter();
-              totals.groups().keys().write(fields, key);
+              totals.groups().keys().write(fields, key.value());
               fields.writeLong(rows.size());
               totals.values().forEach(v -> fields.writeLong(rows.stream().mapToLong(v).sum()));
               results.add(totals.rows().read(new RowReader().reset(fields.bytes(), 0)));
@@ -192,17 +207,18 @@ final class Rerun {
     List<T> out = new ArrayList<>();
     groups(reduce.groups())
         .forEach(
-            (key, rows) -> reduce.reducer().reduce(key, sorted(rows, reduce.values()), out::add));
+            (key, rows) ->
+                reduce.reducer().reduce(key.value(), sorted(rows, reduce.values()), out::add));
     return out;
   }
 
   private <K, L, R, T> List<T> join(Node.Join<K, L, R, T> join) {
-    Map<K, List<L>> left = groups(join.left());
-    Map<K, List<R>> right = groups(join.right());
-    Set<K> keys = new LinkedHashSet<>(left.keySet());
+    Map<Key<K>, List<L>> left = groups(join.left());
+    Map<Key<K>, List<R>> right = groups(join.right());
+    Set<Key<K>> keys = new LinkedHashSet<>(left.keySet());
     keys.addAll(right.keySet());
     List<T> pairs = new ArrayList<>();
-    for (K key : keys) {
+    for (Key<K> key : keys) {
       for (Optional<L> l :
           side(left.get(key), join.leftRows(), join.kind() == Node.JoinKind.OUTER)) {
         for (Optional<R> r :
@@ -222,7 +238,7 @@ final class Rerun {
   }
 
   private <K, L, R> List<L> semiJoin(Node.SemiJoin<K, L, R> join) {
-    Set<K> partners = groups(join.right()).keySet();
+    Set<Key<K>> partners = groups(join.right()).keySet();
     return groups(join.left()).entrySet().stream()
         .filter(group -> partners.contains(group.getKey()) == (join.keep() == Node.Keep.MATCHED))
         .flatMap(group -> group.getValue().stream())
@@ -231,15 +247,17 @@ final class Rerun {
   }
 
   private <K, T> List<T> zip(Node.Zip<K, T> zip) {
-    Map<K, Object[]> byKey = new HashMap<>();
+    Map<Key<K>, Object[]> byKey = new LinkedHashMap<>();
     int width = zip.columns().size();
     for (int column = 0; column < width; column++) {
       for (Pair<K, ?> entry : entriesOf(zip.columns().get(column))) {
-        byKey.computeIfAbsent(intern(entry.first()), key -> new Object[width])[column] =
+        byKey.computeIfAbsent(new Key<>(entry.first()), key -> new Object[width])[column] =
             entry.second();
       }
     }
-    return byKey.entrySet().stream().map(e -> zip.row().apply(e.getKey(), e.getValue())).toList();
+    return byKey.entrySet().stream()
+        .map(e -> zip.row().apply(e.getKey().value(), e.getValue()))
+        .toList();
   }
 
   private <K, V> List<Pair<K, V>> entriesOf(Node.Column<K, V> column) {
@@ -248,29 +266,20 @@ final class Rerun {
         .toList();
   }
 
-  private <K, S> Map<K, List<S>> groups(Node.Grouped<K, S> grouped) {
-    Map<K, List<S>> groups = new HashMap<>();
-    boolean hasArrays = grouped.keys().shape().holds(Shape.Scalar.BYTES);
+  private <K, S> Map<Key<K>, List<S>> groups(Node.Grouped<K, S> grouped) {
+    Map<Key<K>, List<S>> groups = new LinkedHashMap<>();
     for (S row : rowsOf(grouped.from())) {
-      K key = readBack(grouped.key().apply(row), grouped.keys());
-      if (hasArrays) {
-        key = intern(key);
-      }
+      Key<K> key = new Key<>(readBack(grouped.key().apply(row), grouped.keys()));
       groups.computeIfAbsent(key, k -> new ArrayList<>()).add(row);
     }
     return groups;
-  }
-
-  @SuppressWarnings("unchecked") // Equal contents are those of values of one type.
-  private <K> K intern(K key) {
-    return (K) internedKeys.computeIfAbsent(Contents.of(key), contents -> key);
   }
 
   static <T> T readBack(T value, Codec<T> codec) {
     return codec.read(new RowReader().reset(encode(value, codec), 0));
   }
 
-  private static <T> byte[] encode(T value, Codec<T> codec) {
+  static <T> byte[] encode(T value, Codec<T> codec) {
     RowWriter out = new RowWriter();
     codec.write(out, value);
     return out.toArray();

@@ -37,7 +37,7 @@ class JobCheckTest {
     Job job =
         totals(SALES, Reducers.invertible(Double.class, Sale::amount, 0.0, Double::sum, x -> -x));
 
-    assertCaught(JobCheck.of(job), "Table 'totals' differs from a rerun", 4);
+    assertCaught(JobCheck.of(job), "Floating-point addition rounds", 4);
   }
 
   @Test

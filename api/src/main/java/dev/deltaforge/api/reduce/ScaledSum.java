@@ -23,13 +23,7 @@ final class ScaledSum<T, V, R> implements Reducer.Invertible<T, ScaledSum.Sum<V>
   private final Codec<Sum<V>> values;
 
   /** The counts are sorted by field and then by scale, and none of them is zero. */
-  record Sum<V>(V value, List<Count> counts) {
-    /** The test kit shows a sum to the job's author, who knows only the value. */
-    @Override
-    public String toString() {
-      return value.toString();
-    }
-  }
+  record Sum<V>(V value, List<Count> counts) {}
 
   /** So many rows have this scale, which is positive, in this decimal field. */
   record Count(int field, int scale, long rows) {

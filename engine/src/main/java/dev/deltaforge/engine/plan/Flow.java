@@ -4,6 +4,7 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.CallbackGuard;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorFailures;
+import dev.deltaforge.engine.operator.SharedArrays;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.topk.TopKFilter;
 import java.util.ArrayList;
@@ -92,8 +93,9 @@ final class Flow<T> implements Sink.Factory<T> {
   }
 
   private static <T> Sink<T> both(Sink<T> first, Sink<T> second) {
+    Sink<T> restoring = SharedArrays.restoredAfter(first);
     return (row, weight) -> {
-      first.accept(row, weight);
+      restoring.accept(row, weight);
       second.accept(row, weight);
     };
   }

@@ -89,7 +89,7 @@ public final class RandomValues {
       case "double", "java.lang.Double" -> Double.valueOf(integer() / 10.0);
       case "java.math.BigDecimal" -> BigDecimal.valueOf(integer(), random.nextInt(3));
       case "java.lang.String" -> text();
-      case "float", "java.lang.Float" -> Float.valueOf(integer() / 10f);
+      case "float", "java.lang.Float" -> Float.valueOf(anyFloat());
       case "java.time.LocalDate" -> SOME_DAY.plusDays(integer());
       case "java.time.Instant" ->
           SOME_DAY.atStartOfDay(ZoneOffset.UTC).toInstant().plusMillis(integer() * 30_000_250L);
@@ -107,6 +107,12 @@ public final class RandomValues {
       bytes[i] = (byte) integer();
     }
     return bytes;
+  }
+
+  /** Some are large, or else their sums would be exact as doubles. */
+  private float anyFloat() {
+    int digits = integer();
+    return Math.abs(digits) < 500 ? digits / 10f : digits * 1e12f;
   }
 
   private int integer() {

@@ -1,8 +1,10 @@
 package dev.deltaforge.engine.operator.join;
 
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
+import dev.deltaforge.engine.operator.SharedArrays;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.shuffle.Weights;
 import java.util.List;
@@ -32,6 +34,8 @@ final class JoinMatcher<L, R, T> implements Matcher {
   private final Sink<T> sink;
   private final JoinSide<L> left;
   private final JoinSide<R> right;
+  private final SharedArrays arrays = new SharedArrays();
+  private final boolean hasArrays;
 
   JoinMatcher(
       Node.Join<?, L, R, T> join,
@@ -43,6 +47,9 @@ final class JoinMatcher<L, R, T> implements Matcher {
     this.group = group;
     this.context = context;
     this.sink = sink;
+    hasArrays =
+        join.leftRows().shape().holds(Shape.Scalar.BYTES)
+            || join.rightRows().shape().holds(Shape.Scalar.BYTES);
     left = new JoinSide<>(JoinTags.LEFT, join.leftRows(), group, context, set);
     right = new JoinSide<>(JoinTags.RIGHT, join.rightRows(), group, context, set);
   }
@@ -83,7 +90,12 @@ final class JoinMatcher<L, R, T> implements Matcher {
   }
 
   private void emitPair(L left, R right, long weight) {
+    if (hasArrays) {
+      arrays.note(left);
+      arrays.note(right);
+    }
     sink.accept(join.pair().apply(Optional.of(left), Optional.of(right)), weight);
+    arrays.restore();
   }
 
   /** Passes on the change to the rows of one side that have no match on the other. */

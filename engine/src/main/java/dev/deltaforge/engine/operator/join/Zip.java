@@ -2,12 +2,14 @@ package dev.deltaforge.engine.operator.join;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.operator.BeforeAfterCursor;
 import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.PrefetchingCursor.Lookups;
+import dev.deltaforge.engine.operator.SharedArrays;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
@@ -44,6 +46,10 @@ public record Zip<K, T>(String name, Node.Zip<K, T> zip, Sink.Factory<T> output)
     ZSetCursor saved = context.saved(set());
     Sink<T> sink = output.open(context);
     GroupCursor group = new GroupCursor(delta, zip.keys().shape()).savedTo(context.changes(set()));
+    SharedArrays arrays = new SharedArrays();
+    boolean hasArrays =
+        zip.keys().shape().holds(Shape.Scalar.BYTES)
+            || zip.columns().stream().anyMatch(it -> it.values().shape().holds(Shape.Scalar.BYTES));
     context.forEachKey(
         group,
         () -> {
@@ -59,7 +65,12 @@ public record Zip<K, T>(String name, Node.Zip<K, T> zip, Sink.Factory<T> output)
             after[column] = rows.after() > 0 ? value : after[column];
           }
           K key = zip.keys().read(group.readKey());
+          if (hasArrays) {
+            arrays.note(key);
+            arrays.note(Arrays.asList(after));
+          }
           emit(key, before, -1, sink);
+          arrays.restore();
           emit(key, after, 1, sink);
         });
   }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BinaryOperator;
 
 /**
  * A mergeable reducer. A value is saved under a path of digits taken from its hash. Each prefix of
@@ -96,6 +97,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
     private static final int NODE = 0xFF;
 
     private final Reducer.Mergeable<?, V, ?> reducer;
+    private final BinaryOperator<V> merge;
     private final GroupCursor group;
     private final int leafValues;
     private final ZSetCursor values;
@@ -124,6 +126,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
         GroupCursor group) {
       this.reducer = reducer;
       this.group = group;
+      merge = Repeat.onCopies(reducer.values(), reducer::merge);
       leafValues = context.thresholds().layout().treeLeafValues();
       values = context.saved(set);
       nodes = context.saved(MergeTree.nodesOf(set));
@@ -198,7 +201,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
       closeBelow(shared < 0 ? DEPTH : shared);
       System.arraycopy(row.row(), start, lastPath, 0, DEPTH);
       V value = reducer.values().read(in.reset(row.row(), start + DEPTH));
-      Summary<V> all = new Summary<>(1, Repeat.times(copies, value, reducer::merge));
+      Summary<V> all = new Summary<>(1, Repeat.times(copies, value, merge));
       unfinished.set(DEPTH, plus(unfinished.get(DEPTH), all));
     }
 
@@ -218,7 +221,7 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
         return a.count() == 0 ? b : a;
       }
       return new Summary<>(
-          a.count() + b.count(), ResultEmitter.given(reducer.merge(a.merged(), b.merged())));
+          a.count() + b.count(), ResultEmitter.given(merge.apply(a.merged(), b.merged())));
     }
 
     private RowWriter node(Summary<V> summary, RowWriter row) {

@@ -15,12 +15,12 @@ record ResultEmitter<K, R>(Codec<K> keys, Sink<Pair<K, R>> sink) {
     if (before == after) {
       return;
     }
-    K key = keys.read(group.readKey());
+    // Each gets a key of its own, since a later step may change an array in it.
     if (before != null) {
-      sink.accept(new Pair<>(key, before), -1);
+      sink.accept(new Pair<>(keys.read(group.readKey()), before), -1);
     }
     if (after != null) {
-      sink.accept(new Pair<>(key, after), 1);
+      sink.accept(new Pair<>(keys.read(group.readKey()), after), 1);
     }
   }
 

@@ -83,6 +83,7 @@ public record Sum<K, V, R>(
     private final GroupCursor group;
     private final RowReader in = new RowReader();
     private final RowWriter encodedZero = new RowWriter();
+    private final CheckedSum<V, R> checked = new CheckedSum<>(reducer);
     private final boolean hasArrays;
     private V zero;
     private long rows;
@@ -111,9 +112,7 @@ public record Sum<K, V, R>(
       while (more.next()) {
         long count = in.reset(more.row(), group.key().length()).readLong();
         rows = Weights.plus(rows, Weights.times(more.weight(), count));
-        V value = reducer.values().read(in);
-        V signed = more.weight() < 0 ? reducer.negate(value) : value;
-        sum = reducer.add(sum, Repeat.times(Math.abs(more.weight()), signed, reducer::add));
+        sum = checked.add(sum, reducer.values().read(in), more.weight());
       }
       if (hasArrays) {
         checkZero();

@@ -1,0 +1,287 @@
+package dev.deltaforge.testkit.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.Groups;
+import dev.deltaforge.api.Job;
+import dev.deltaforge.api.Keyed;
+import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.api.reduce.Reducer;
+import dev.deltaforge.api.reduce.Reducers;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.testkit.Change;
+import dev.deltaforge.testkit.JobCheck;
+import dev.deltaforge.testkit.JobDriver;
+import dev.deltaforge.testkit.ReducerCheck;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A job that breaks a rule gives the rows that its author meant, or none; and the checks say so.
+ */
+class JobMistakesTest {
+  record Sale(long id, String item, float kilos, byte[] code) {}
+
+  record Note(String text) {}
+
+  record Counts(Map<String, Long> of) {}
+
+  private static final Input<Sale> SALES = Input.of("sales", Sale.class, "id");
+  private static final Reducer<Sale, Double> KILOS =
+      Reducers.invertible(Double.class, sale -> (double) sale.kilos(), 0.0, Double::sum, x -> -x);
+
+  @Test
+  void aMergeInPlaceCountsEqualValuesRightly() {
+    Reducer<Sale, byte[]> inPlace =
+        Reducers.merging(
+            byte[].class,
+            Sale::code,
+            (a, b) -> {
+              a[0] += b[0];
+              return a;
+            });
+
+    assertThat(
+            notes(
+                7,
+                sales ->
+                    sales
+                        .groupAll()
+                        .reduce("n", inPlace)
+                        .map(Note.class, (all, n) -> new Note("" + n[0]))))
+        .containsExactly("7");
+  }
+
+  @Test
+  void aMapThatChangesAnArrayDoesNotChangeItForOtherSteps() {
+    assertThat(
+            notes(
+                1,
+                sales ->
+                    sales
+                        .map(Note.class, sale -> raise(sale.code()))
+                        .union(sales.map(Note.class, sale -> raise(sale.code())))))
+        .containsExactly("2", "2");
+  }
+
+  @Test
+  void aJoinThatChangesAnArrayDoesNotChangeItForOtherPairs() {
+    assertThat(
+            notes(
+                2,
+                sales -> {
+                  Groups<String, Sale> byItem = sales.groupBy(String.class, Sale::item);
+                  return byItem.join("pairs", byItem, Note.class, (a, b) -> raise(a.code()));
+                }))
+        .containsExactly("2", "2", "2", "2");
+  }
+
+  @Test
+  void aKeyThatIsChangedWhileItsRowIsRetractedIsWholeForItsNewRow() {
+    Function<Rows<Sale>, Rows<Note>> steps =
+        sales -> {
+          var count = sales.groupBy(byte[].class, Sale::code).reduce("n", Reducers.count());
+          var ids = sales.groupBy(byte[].class, Sale::code).reduce("ids", Reducers.sum(Sale::id));
+          return ids.map(Note.class, (code, n) -> raise(code))
+              .union(Keyed.zip("zip", List.of(count), Note.class, (code, row) -> raise(code)));
+        };
+    try (JobDriver driver = JobDriver.of(job(steps))) {
+      for (long id = 1; id <= 3; id++) {
+        driver.submit("sales", List.of(Change.upsert(sale(id, "tea", 1))));
+        driver.run();
+      }
+
+      assertThat(driver.rows("notes", Note.class)).containsExactly(new Note("2"), new Note("2"));
+    }
+  }
+
+  @Test
+  void aSumOfDoublesStopsTheRunOnceItRounds() {
+    try (JobDriver driver = JobDriver.of(totalOf(KILOS))) {
+      driver.submit(
+          "sales",
+          List.of(Change.upsert(sale(1, "tea", 0.001f)), Change.upsert(sale(2, "tea", 2))));
+      driver.run();
+      driver.checkAgainstRerun();
+      driver.submit("sales", List.of(Change.upsert(sale(3, "tea", 1e12f))));
+
+      assertThatThrownBy(driver::run).hasMessageContainingAll("'total'", "exactSum");
+      assertThatThrownBy(() -> driver.run(Mode.FULL)).hasMessageContaining("exactSum");
+    }
+  }
+
+  @Test
+  void bothChecksCatchASumOfDoublesOverAFloatField() {
+    assertThatThrownBy(ReducerCheck.of(KILOS, random -> sale(0, "", random.nextInt(100)))::run)
+        .hasMessageContaining("add(add(a, b), c) = add(a, add(b, c))");
+    assertThatThrownBy(JobCheck.of(totalOf(KILOS))::run).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aSumThatCannotUndoARowStopsTheRunThatDeletesOne() {
+    for (Reducer<Sale, Counts> lawless : List.of(counts(n -> false), counts(n -> n <= 0))) {
+      try (JobDriver driver = JobDriver.of(totalOf(lawless))) {
+        deleteOneOfTwo(driver);
+
+        assertThatThrownBy(driver::run).hasMessageContainingAll("'total'", "law");
+        driver.run(Mode.FULL);
+        driver.checkAgainstRerun();
+      }
+    }
+  }
+
+  @Test
+  void aSumMayKeepZerosThatItsResultLeavesOut() {
+    Reducer.Invertible<Sale, Counts, Counts> keeping = counts(n -> false);
+    Reducer<Sale, Long> items =
+        new Reducer.Invertible<Sale, Counts, Long>() {
+          @Override
+          public Codec<Long> results() {
+            return Codec.of(Long.class);
+          }
+
+          @Override
+          public Codec<Counts> values() {
+            return keeping.values();
+          }
+
+          @Override
+          public Counts valueOf(Sale sale) {
+            return keeping.valueOf(sale);
+          }
+
+          @Override
+          public Counts zero() {
+            return keeping.zero();
+          }
+
+          @Override
+          public Counts add(Counts a, Counts b) {
+            return keeping.add(a, b);
+          }
+
+          @Override
+          public Counts negate(Counts counts) {
+            return keeping.negate(counts);
+          }
+
+          @Override
+          public Long result(Counts sum, long rows) {
+            return sum.of().values().stream().filter(n -> n != 0).count();
+          }
+        };
+    try (JobDriver driver = JobDriver.of(totalOf(items))) {
+      deleteOneOfTwo(driver);
+      driver.run();
+
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void theCheckOfAReducerTriesNegatedValues() {
+    ReducerCheck.of(counts(n -> n == 0), Sale.class).run();
+
+    assertThatThrownBy(ReducerCheck.of(counts(n -> n <= 0), Sale.class)::run)
+        .hasMessageContaining("breaks the law");
+  }
+
+  @Test
+  void theCheckOfAJobDoesNotTrustARowsOwnEquals() {
+    record Balance(String item, long difference) {
+      @Override
+      public boolean equals(Object other) {
+        return other instanceof Balance it && it.item.equals(item);
+      }
+
+      @Override
+      public int hashCode() {
+        return item.hashCode();
+      }
+    }
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "balances",
+                pipeline
+                    .input(SALES)
+                    .groupBy(String.class, Sale::item)
+                    .aggregate(
+                        "less",
+                        Balance.class,
+                        Reducers.merging(Long.class, Sale::id, (a, b) -> a - b)));
+
+    assertThatThrownBy(JobCheck.of(job)::run).hasMessageContaining("differs from a rerun");
+  }
+
+  @Test
+  void aMisspeltTableIsNotTakenForAnEmptyOne() {
+    try (JobDriver driver = JobDriver.of(totalOf(Reducers.count()))) {
+      assertThatThrownBy(() -> driver.rows("nodes", Note.class)).hasMessageContaining("nodes");
+    }
+  }
+
+  private static void deleteOneOfTwo(JobDriver driver) {
+    driver.submit(
+        "sales", List.of(Change.upsert(sale(1, "tea", 1)), Change.upsert(sale(2, "cake", 1))));
+    driver.run();
+    driver.submit("sales", List.of(Change.delete(sale(2, "cake", 1))));
+  }
+
+  private static Reducer.Invertible<Sale, Counts, Counts> counts(LongPredicate isRemoved) {
+    return Reducers.invertible(
+        Counts.class,
+        sale -> new Counts(Map.of(sale.item(), 1L)),
+        new Counts(Map.of()),
+        (a, b) -> {
+          Map<String, Long> sum = new TreeMap<>(a.of());
+          b.of().forEach((item, n) -> sum.merge(item, n, Long::sum));
+          sum.values().removeIf(isRemoved::test);
+          return new Counts(sum);
+        },
+        a -> {
+          Map<String, Long> negated = new TreeMap<>(a.of());
+          negated.replaceAll((item, n) -> -n);
+          return new Counts(negated);
+        });
+  }
+
+  private static Note raise(byte[] code) {
+    return new Note("" + ++code[0]);
+  }
+
+  private static Sale sale(long id, String item, float kilos) {
+    return new Sale(id, item, kilos, new byte[] {1});
+  }
+
+  private static Job totalOf(Reducer<Sale, ?> reducer) {
+    return job(
+        sales ->
+            sales
+                .groupAll()
+                .reduce("total", reducer)
+                .map(Note.class, (all, total) -> new Note("" + total)));
+  }
+
+  private static Job job(Function<Rows<Sale>, Rows<Note>> steps) {
+    return pipeline -> pipeline.output("notes", steps.apply(pipeline.input(SALES)));
+  }
+
+  private static List<String> notes(int sales, Function<Rows<Sale>, Rows<Note>> steps) {
+    try (JobDriver driver = JobDriver.of(job(steps))) {
+      driver.submit(
+          "sales",
+          LongStream.range(0, sales).mapToObj(id -> Change.upsert(sale(id, "tea", 1))).toList());
+      driver.run();
+      return driver.rows("notes", Note.class).stream().map(Note::text).toList();
+    }
+  }
+}
