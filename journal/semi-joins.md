@@ -62,6 +62,7 @@ So the claim holds for the run. It does not hold for hot keys: their handling be
 
 - **A new case in `RandomJob`'s switch gives every seed another pipeline,** in over a dozen test classes. `KeptVersionsTest` then failed on one seed, not on an answer, but on its check that clean-up had freed an old version's files.
   We left that test alone, and draw the semi joins after all other steps. The price is that only one step follows a semi join there, and never `totals`. `EditedJob` puts them anywhere, so its seeds did change.
+  [The cause was found later](bugs/empty-tables-keep-old-state.md), and some seeds now draw them anywhere.
 - **`PlanRulesTest` lists every rule by name.** Only its failure told us.
 - **`Signatures` compares a `finisher` with the node's own components, by identity.** One that lies deeper is silently ignored. That is the safe direction, but our first planted bug in the signature therefore planted nothing.
 - **The three points above about hot keys** are in no page. They came from reading `Join` line by line.

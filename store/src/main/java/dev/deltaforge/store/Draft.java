@@ -100,7 +100,7 @@ public final class Draft implements AutoCloseable {
     Set<Segment> own = new HashSet<>(written);
     // Clean-up looks for a delta's files in this folder alone.
     own.removeIf(segment -> !folders.holdsDerived(segment.file()));
-    State recorded = TableDelta.recordedIn(state, version.number(), before, own::contains);
+    State recorded = TableDelta.recordedIn(state, version, before, own::contains);
     offered = true;
     if (branch != null) {
       branch.aimAt(version.number());

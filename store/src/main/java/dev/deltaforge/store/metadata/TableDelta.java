@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Segment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,16 +37,18 @@ public record TableDelta(Map<String, List<Segment>> sets) {
    * full run do not.
    */
   public static State recordedIn(
-      State state, long version, State before, Predicate<Segment> written) {
+      State state, Version version, State before, Predicate<Segment> written) {
     Map<String, byte[]> notes = new HashMap<>(state.notes());
     notes.remove(NOTE);
     Map<String, List<Segment>> sets = new TreeMap<>();
     Stream.concat(before.sets().keySet().stream(), state.sets().keySet().stream())
         .filter(Table::isSet)
         .forEach(set -> sets.put(set, state.segments(set).stream().filter(written).toList()));
+    // An empty table has no set.
+    boolean hasTables = !sets.isEmpty() || !version.tables().isEmpty();
     TableDelta delta = new TableDelta(sets);
-    if (version > 1 && !sets.isEmpty() && delta.leads(before, state)) {
-      notes.put(NOTE, delta.encode(version, state));
+    if (version.number() > 1 && hasTables && delta.leads(before, state)) {
+      notes.put(NOTE, delta.encode(version.number(), state));
     }
     return new State(state.sets(), state.blobs(), notes);
   }

@@ -45,6 +45,13 @@ final class Drivers {
     return LongStream.concat(seeds(all), LongStream.range(-more, 0));
   }
 
+  /** Adds to some seeds so many more, for which a {@link RandomJob} has semi joins anywhere. */
+  static LongStream withSemiJoinsAnywhere(LongStream some, int more) {
+    return Long.getLong("seed") != null
+        ? some
+        : LongStream.concat(some, seeds(more).map(seed -> RandomJob.SEMI_JOINS_ANYWHERE + seed));
+  }
+
   static Store newStore(Path folder, int partitions) {
     return Store.create(new LocalStorage(folder.resolve("store")), partitions);
   }

@@ -47,7 +47,7 @@ class KeptVersionsTest {
   @TempDir Path folder;
 
   static LongStream seeds() {
-    return Drivers.seeds(8);
+    return Drivers.withSemiJoinsAnywhere(Drivers.seeds(8), 4);
   }
 
   @ParameterizedTest(name = "-Dseed={0}")
@@ -76,6 +76,12 @@ class KeptVersionsTest {
         assertThat(driver.engine().verify(driver.job(), old).damage()).isEmpty();
       }
     }
+  }
+
+  /** This seed's semi joins let no row pass. */
+  @Test
+  void soDoesEveryVersionOfAJobWhoseTablesAreEmpty() throws IOException {
+    everyKeptVersionReadsVerifiesAndRollsBack(RandomJob.SEMI_JOINS_ANYWHERE + 18);
   }
 
   /** The jobs share their inputs, and have tables of the same names with other rows. */

@@ -20,10 +20,13 @@ import java.util.stream.IntStream;
 
 /**
  * A pipeline drawn from all operators by a seed. Every step maps items to items, so any may follow.
- * A negative seed adds semi joins.
+ * A negative seed adds semi joins at the end, and one from {@link #SEMI_JOINS_ANYWHERE} on draws
+ * them among the other steps.
  */
 record RandomJob(long seed) implements Job {
   static final List<String> INPUTS = List.of("left", "right");
+
+  static final long SEMI_JOINS_ANYWHERE = 1L << 48;
 
   /** Joins multiply rows, so a pipeline has only so many. */
   private static final int MOST_JOINS = 2;
@@ -65,11 +68,13 @@ record RandomJob(long seed) implements Job {
       Rows<Item> one = steps.get(steps.size() - 1 - random.nextInt(2));
       Rows<Item> other = steps.get(random.nextInt(steps.size()));
       Rows<Item> next =
-          switch (random.nextInt(joins < MOST_JOINS ? 4 : 3)) {
-            case 0 -> stateless(random, one, other);
-            case 1, 2 -> reduced(random, one, other);
-            default -> joined(random, one, other, joins++);
-          };
+          seed >= SEMI_JOINS_ANYWHERE && random.nextInt(3) == 0
+              ? semiJoined(random, one, other)
+              : switch (random.nextInt(joins < MOST_JOINS ? 4 : 3)) {
+                case 0 -> stateless(random, one, other);
+                case 1, 2 -> reduced(random, one, other);
+                default -> joined(random, one, other, joins++);
+              };
       steps.add(next);
       if (step == count - 1 || random.nextBoolean()) {
         pipeline.output("table" + step, next, "id");

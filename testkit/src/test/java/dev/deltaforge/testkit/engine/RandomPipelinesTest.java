@@ -25,7 +25,7 @@ class RandomPipelinesTest {
   private static final Set<String> SKEWED_KINDS = ConcurrentHashMap.newKeySet();
 
   static LongStream seeds() {
-    return Drivers.seedsOfBothSigns(80);
+    return Drivers.withSemiJoinsAnywhere(Drivers.seedsOfBothSigns(80), 16);
   }
 
   @AfterAll
