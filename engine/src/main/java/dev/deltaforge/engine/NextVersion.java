@@ -10,7 +10,7 @@ import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Destination;
-import dev.deltaforge.engine.task.DamagedBlockException;
+import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
@@ -104,13 +104,13 @@ public final class NextVersion implements AutoCloseable {
 
   /**
    * Makes the run inside its phases. Damaged state turns it into a full run; damaged input stops
-   * it. A damaged block that no retry of a task could replace makes it start again.
+   * it. A lost block that no retry of a task could replace makes it start again.
    */
   public RunResult compute(Start start, RunPhase phases) {
     for (int attempt = 1; ; attempt++) {
       try {
         return attempt(start, phases);
-      } catch (DamagedBlockException e) {
+      } catch (LostBlockException e) {
         if (attempt == ATTEMPTS) {
           throw e;
         }

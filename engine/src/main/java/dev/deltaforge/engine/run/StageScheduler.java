@@ -12,6 +12,7 @@ import dev.deltaforge.engine.run.RowMeter.RowLimit;
 import dev.deltaforge.engine.run.StageTask.TaskResult;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
+import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.Stage;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -91,7 +92,7 @@ final class StageScheduler implements AutoCloseable {
     tasks = tasks.following(choice, workBytes);
     run(Role.MAPS_RECORDS);
     run(Role.PROPAGATES);
-    Audit.checkDeferredWrites(totals.additions());
+    auditing(() -> Audit.checkDeferredWrites(totals.additions()));
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
     State next = totals.applyTo(start, tasks.coordinators());
     Audit.checkState(plan, totals, start, next);
@@ -128,10 +129,27 @@ final class StageScheduler implements AutoCloseable {
   private void run(Role role) {
     for (int stage : plan.stagesOf(role)) {
       List<StageTask> busy = tasksOf(stage);
-      if (!busy.isEmpty()) {
-        run(stage, busy);
-      }
-      Audit.checkShuffle(plan, stage, totals);
+      auditing(
+          () -> {
+            if (!busy.isEmpty()) {
+              run(stage, busy);
+            }
+            Audit.checkShuffle(plan, stage, totals);
+          });
+    }
+  }
+
+  /**
+   * How rows are combined and routed depends on their order and on the task's memory. So two
+   * attempts of a sound job's task may differ, and a refusal then says nothing about the job.
+   */
+  private void auditing(Runnable work) {
+    try {
+      work.run();
+    } catch (DeltaForgeException e) {
+      throw e.code() == ErrorCode.AUDIT_FAILED && workflow.attemptsDiffered()
+          ? LostBlockException.madeDifferently(e)
+          : e;
     }
   }
 

@@ -19,6 +19,7 @@ import dev.deltaforge.engine.task.Spool;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Thresholds;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.Cursor;
@@ -232,7 +233,12 @@ record StageTask(
       long bytesRead,
       long cpuNanos,
       long wallNanos)
-      implements Serializable {
+      implements Serializable, Workflow.Sender {
+
+    @Override
+    public Object summaryOfSent() {
+      return sent;
+    }
 
     /**
      * One operator's part.

@@ -138,8 +138,8 @@ public final class Spool implements AutoCloseable {
       }
     }
 
-    private DamagedBlockException damaged() {
-      return new DamagedBlockException("A temporary file in " + folder);
+    private LostBlockException damaged() {
+      return LostBlockException.damaged("A temporary file in " + folder);
     }
   }
 }

@@ -28,6 +28,20 @@ public interface Workflow extends AutoCloseable {
   WorkflowStatus status();
 
   /** Stops what still runs, and drops all blocks. */
+  /**
+   * Returns whether two attempts of one task have finished with results that say that they sent
+   * different blocks. Later stages may have got those of either.
+   */
+  default boolean attemptsDiffered() {
+    return false;
+  }
+
+  /** A task's result that tells what its attempt sent. */
+  interface Sender {
+    /** Returns a value that is equal for attempts whose blocks can stand in for each other. */
+    Object summaryOfSent();
+  }
+
   @Override
   void close();
 }

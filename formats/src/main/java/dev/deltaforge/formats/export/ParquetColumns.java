@@ -93,8 +93,14 @@ final class ParquetColumns {
           });
     }
     if (shape instanceof Shape.Struct struct && struct.fields().isEmpty()) {
-      // Parquet has no empty group, so this becomes a column of nulls.
-      return new Column(Types.optional(PrimitiveTypeName.BOOLEAN).named(name), out -> {});
+      // Parquet has no empty group, so this becomes a column that is true wherever there is one.
+      return new Column(
+          Types.optional(PrimitiveTypeName.BOOLEAN).named(name),
+          out -> {
+            out.startField(name, index);
+            out.addBoolean(true);
+            out.endField(name, index);
+          });
     }
     Column value = value(shape, name, repetition);
     return new Column(

@@ -16,6 +16,9 @@ class JsonScanner {
   /** Converting a number takes time that grows with the square of its length. */
   private static final int LONGEST_NUMBER = 1000;
 
+  /** Room for the sign, the point, the leading zeros or the exponent that an export may add. */
+  private static final int NUMBER_SLACK = 64;
+
   private final BitSet isObject = new BitSet();
   private final byte[] bytes;
   int position;
@@ -98,10 +101,23 @@ class JsonScanner {
   String number() {
     int start = position;
     skipNumber();
-    if (position - start > LONGEST_NUMBER) {
+    if (position - start > LONGEST_NUMBER
+        && (position - start > LONGEST_NUMBER + NUMBER_SLACK
+            || digitsFrom(start) > LONGEST_NUMBER)) {
       throw new TypeMismatchException("has over " + LONGEST_NUMBER + " digits");
     }
     return new String(bytes, start, position - start, StandardCharsets.US_ASCII);
+  }
+
+  /** Counts the significant digits of the number that was just passed. */
+  private int digitsFrom(int start) {
+    int digits = 0;
+    for (int at = start; at < position && bytes[at] != 'e' && bytes[at] != 'E'; at++) {
+      if (isDigit(bytes[at]) && (digits > 0 || bytes[at] != '0')) {
+        digits++;
+      }
+    }
+    return digits;
   }
 
   /** Checks and passes one value. It does not recurse, so no nesting is too deep for it. */

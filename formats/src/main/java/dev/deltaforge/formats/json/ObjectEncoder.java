@@ -30,6 +30,11 @@ final class ObjectEncoder implements Encoder {
 
   @Override
   public void encode(JsonScanner in, RowWriter out) {
+    if (fields.length == 0 && in.peek() == 't') {
+      // This is how a Parquet export has a record without fields.
+      in.skipValue();
+      return;
+    }
     Encoder.require(in.peek() == '{', "an object");
     read(in);
     write(0, fields.length, out);

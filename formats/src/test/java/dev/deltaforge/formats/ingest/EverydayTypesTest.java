@@ -14,6 +14,7 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.read.TableReader;
 import dev.deltaforge.store.read.TableReader.RowQuery;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -210,6 +211,34 @@ class EverydayTypesTest {
           shownWith(wide[0], '"' + wide[1] + '"').replaceFirst("\\{", "{\"deleted\":true,"));
       site.submit("gone");
     }
+  }
+
+  @Test
+  void parquetTellsAPresentRecordWithoutFieldsFromAnAbsentOne() throws Exception {
+    record Mark() {}
+    record Marked(long id, Optional<Mark> seen) {}
+    site.close();
+    site = new Site(folder.resolve("marks"), Input.of("marks", Marked.class, "id"), "id");
+    site.file("marks", "{\"id\":1,\"seen\":{}}\n{\"id\":2}");
+    site.submit("marks");
+    JsonNode sent = site.records();
+
+    site.submit(exportParquet(1).toString());
+
+    assertThat(site.records()).isEqualTo(sent);
+  }
+
+  @Test
+  void aDecimalOfAThousandDigitsIsTakenInTheFormInWhichItIsShown() throws Exception {
+    record Long1000(long id, BigDecimal number) {}
+    site.close();
+    site = new Site(folder.resolve("long"), Input.of("long", Long1000.class, "id"), "id");
+    String line = "{\"id\":1,\"number\":%s}";
+    site.file("shown", line.formatted(new BigDecimal("-" + "1".repeat(1000) + "e5")));
+    site.file("longer", line.formatted("1".repeat(1001)));
+
+    site.submit("shown");
+    assertThatThrownBy(() -> site.submit("longer")).hasMessageContaining("1000 digits");
   }
 
   @Test

@@ -178,6 +178,23 @@ final class SparkWorkflow implements Workflow {
   }
 
   @Override
+  public boolean attemptsDiffered() {
+    for (var stage : finished) {
+      Map<Integer, Object> firsts = new HashMap<>();
+      for (Checksummed<? extends Outcome<?>> outcome : stage.value()) {
+        if (outcome.get() instanceof Outcome.Done<?> done
+            && done.result() instanceof Sender sender) {
+          Object sent = sender.summaryOfSent();
+          if (!firsts.computeIfAbsent(done.shard(), shard -> sent).equals(sent)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  @Override
   public void abandon() {
     abandoned = true;
   }

@@ -1,6 +1,6 @@
 package dev.deltaforge.spark.shuffle;
 
-import dev.deltaforge.engine.task.DamagedBlockException;
+import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.ShuffleBlock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ public final class Bundles {
   /** Hands over each block in the bundle, or none if the bundle is damaged. */
   public static void unpack(byte[] bundle, Consumer<byte[]> blocks) {
     if (bundle.length < HEADER_BYTES || ByteBuffer.wrap(bundle).getInt() != checksum(bundle)) {
-      throw new DamagedBlockException("A block of the shuffle");
+      throw LostBlockException.damaged("A block of the shuffle");
     }
     int size = ByteBuffer.wrap(bundle).getInt(SIZE_AT);
     int packed = bundle.length - HEADER_BYTES;

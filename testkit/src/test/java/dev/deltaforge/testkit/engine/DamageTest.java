@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.engine.local.ThreadRunner;
-import dev.deltaforge.engine.task.DamagedBlockException;
+import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
@@ -107,7 +107,7 @@ class DamageTest {
               public <R extends Serializable> R attempt(
                   int stage, Task<R> task, TaskContext context) {
                 if (workflows.get() == 1 && !context.inbox().isEmpty()) {
-                  throw new DamagedBlockException("A spilled block");
+                  throw LostBlockException.damaged("A spilled block");
                 }
                 return task.run(context);
               }
@@ -118,6 +118,38 @@ class DamageTest {
 
       assertThat(driver.run().version()).isEqualTo(1);
       assertThat(workflows.get()).isGreaterThan(1);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void aRunStartsAgainIfARepeatedTaskSentOtherBlocks() {
+    AtomicInteger workflows = new AtomicInteger();
+    store = Drivers.newStore(folder, 7);
+    ThreadRunner threads = new ThreadRunner(store.storage(), 2);
+    Runner runner =
+        new InterceptingRunner(
+            new BeforeEachWorkflow(threads, workflows::incrementAndGet),
+            new InterceptingRunner.Interceptor() {
+              @Override
+              public <R extends Serializable> R attempt(
+                  int stage, Task<R> task, TaskContext context) {
+                return task.run(
+                    attemptsDiffered()
+                        ? new InterceptingRunner.Context(context, List.of(), true)
+                        : context);
+              }
+
+              @Override
+              public boolean attemptsDiffered() {
+                return workflows.get() == 1;
+              }
+            });
+    try (threads;
+        JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      driver.submit("pages", Pages.range(0, 100, Change::upsert));
+
+      assertThat(driver.run().version()).isEqualTo(1);
       driver.checkAgainstRerun();
     }
   }

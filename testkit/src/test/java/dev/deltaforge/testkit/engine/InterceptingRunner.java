@@ -21,6 +21,10 @@ import java.util.List;
 record InterceptingRunner(Runner runner, Interceptor interceptor) implements Runner {
   interface Interceptor {
     <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context);
+
+    default boolean attemptsDiffered() {
+      return false;
+    }
   }
 
   /** An attempt's context with other shuffle input. Unless {@code sends}, its output is dropped. */
@@ -102,6 +106,11 @@ record InterceptingRunner(Runner runner, Interceptor interceptor) implements Run
                 .map(t -> new Intercepted<>(stage.number(), t, interceptor))
                 .toList();
         return workflow.run(new Stage<>(stage.number(), stage.name(), stage.sendsTo(), tasks));
+      }
+
+      @Override
+      public boolean attemptsDiffered() {
+        return interceptor.attemptsDiffered();
       }
 
       @Override

@@ -563,4 +563,29 @@ class SparkRunnerTest {
       assertThat(synthetic.counts().retried()).isPositive();
     }
   }
+
+  @ParameterizedTest(name = "differently={0}")
+  @ValueSource(booleans = {false, true})
+  void aWorkflowNoticesThatLostOutputWasMadeDifferently(boolean differently) {
+    start("shuffle.driverBytes=0");
+    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
+      workflow.run(new Stage<>(0, "send", List.of(1), List.of(new Unsteady(0, differently))));
+      ((MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker())
+          .unregisterAllMapAndMergeOutput(0);
+      workflow.run(new Stage<>(1, "read", List.of(), List.of(new Senders(0))));
+
+      assertThat(workflow.attemptsDiffered()).isEqualTo(differently);
+    }
+  }
+
+  private record Said(Long summaryOfSent) implements Workflow.Sender, Serializable {}
+
+  private record Unsteady(int shard, boolean differs) implements Task<Said> {
+    @Override
+    public Said run(TaskContext context) {
+      long sent = differs ? org.apache.spark.TaskContext.get().taskAttemptId() : 0;
+      context.send(1, 0, new byte[] {(byte) sent});
+      return new Said(sent);
+    }
+  }
 }

@@ -1,0 +1,30 @@
+package dev.deltaforge.engine.task;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+
+/** Temporary bytes are no longer to be had as they were made. Whoever catches this starts again. */
+public final class LostBlockException extends DeltaForgeException {
+  private static final long serialVersionUID = 1;
+
+  private LostBlockException(String message, Throwable cause) {
+    super(ErrorCode.UNAVAILABLE, message, cause);
+  }
+
+  /** Says that bytes failed their checksum, after they had passed a disk or a network. */
+  public static LostBlockException damaged(String what) {
+    return new LostBlockException(
+        "%s fails its checksum, and was not used. Try again; if it recurs, check the hardware."
+            .formatted(what),
+        null);
+  }
+
+  /** Says that the audit refused blocks of another attempt than the one that counts. */
+  public static LostBlockException madeDifferently(DeltaForgeException refusal) {
+    return new LostBlockException(
+        """
+        A task was repeated, and sent other blocks than at first. Nothing was published; run again. \
+        A job avoids this by emitting rows in a fixed order, which Set.of and Map.of do not have.""",
+        refusal);
+  }
+}
