@@ -432,7 +432,7 @@ class AggregatesTest {
       driver.submit("sales", List.of(Change.upsert(new Sale(1, "a", 1))));
       driver.run();
 
-      assertThat(driver.rows("both", Note.class)).containsExactly(new Note("1.50", "1 1"));
+      assertThat(driver.rows("both", Note.class)).containsExactly(new Note("1.5", "1 1"));
     }
   }
 

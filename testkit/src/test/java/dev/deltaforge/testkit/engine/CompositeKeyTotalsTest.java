@@ -213,7 +213,7 @@ class CompositeKeyTotalsTest {
   }
 
   @Test
-  void decimalsKeepTheirScales() {
+  void decimalKeysAreEqualByNumber() {
     try (JobDriver driver = JobDriver.of(CompositeKeyTotalsTest::countPrices)) {
       driver.submit("left", items(50, id -> "tag"));
       driver.run(Mode.FULL);
@@ -221,15 +221,16 @@ class CompositeKeyTotalsTest {
       driver.run(Mode.INCREMENTAL);
 
       assertThat(driver.rows("prices", PriceCount.class))
-          .hasSize(30)
-          .contains(
-              new PriceCount(new BigDecimal("1.50"), new BigDecimal("1.0"), 50),
-              new PriceCount(new BigDecimal("1.50"), new BigDecimal("1"), 49));
+          .containsExactlyElementsOf(
+              IntStream.range(0, 5)
+                  .mapToObj(
+                      i -> new PriceCount(new BigDecimal("1.5"), new BigDecimal(i), 49 * 6 + 3))
+                  .toList());
       driver.checkAgainstRerun();
     }
   }
 
-  /** Gives one amount three scales, and five discounts two. Each scale is a key of its own. */
+  /** Gives one amount three scales, and five discounts two. */
   private static void countPrices(Pipeline pipeline) {
     Rows<Price> prices =
         pipeline
