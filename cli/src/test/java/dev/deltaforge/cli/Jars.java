@@ -98,7 +98,7 @@ final class Jars {
     pack(classes, jar);
   }
 
-  /** Compiles the class {@code WebIndex} alone, with some of its source replaced. */
+  /** Compiles the class {@code WebIndex} with some of its source replaced, into a whole jar. */
   static void editedWebIndex(Path jar, String old, String replacement) throws IOException {
     Path original =
         Path.of("../examples/src/main/java/dev/deltaforge/examples/webindex/WebIndex.java");
@@ -106,8 +106,8 @@ final class Jars {
     Path source = Files.createTempDirectory(jar.getParent(), "source").resolve("WebIndex.java");
     Files.writeString(source, Files.readString(original).replace(old, replacement));
     String path = System.getProperty("java.class.path");
-    tool("javac", "-proc:none", "-cp", path, "-d", classes.toString(), source.toString());
-    pack(classes, jar);
+    tool("javac", "-g", "-proc:none", "-cp", path, "-d", classes.toString(), source.toString());
+    tool("jar", "--update", "--file", jar.toString(), "-C", classes.toString(), ".");
   }
 
   /** Puts in {@code folder} the jars that these classes come from. */

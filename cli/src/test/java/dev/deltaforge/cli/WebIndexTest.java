@@ -134,12 +134,14 @@ class WebIndexTest {
     json("init", store, "--pipeline", "webindex");
     json("submit", store, EXAMPLE.resolve("batch-000"));
     json("run", store);
-    Path edited = folder.resolve("edited.jar");
+    Path jobs = Path.of(System.getProperty("deltaforge.home"), "lib/jobs");
+    Path original = jobs.resolve("WebIndex.jar");
+    Path edited = Files.copy(original, folder.resolve("edited.jar"));
     Jars.editedWebIndex(edited, "top(10, TopPage", "top(20, TopPage");
     List<Object> deploy =
         new ArrayList<>(List.of("deploy", store, "--pipeline=webindex", "--jar", edited));
-    try (var installed = Files.list(Path.of(System.getProperty("deltaforge.home"), "lib/jobs"))) {
-      installed.forEach(jar -> deploy.add("--jar=" + jar));
+    try (var installed = Files.list(jobs)) {
+      installed.filter(jar -> !jar.equals(original)).forEach(jar -> deploy.add("--jar=" + jar));
     }
     json(deploy.toArray());
 
