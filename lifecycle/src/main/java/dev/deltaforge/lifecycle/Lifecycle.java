@@ -85,6 +85,11 @@ public final class Lifecycle implements Phases {
   }
 
   @Override
+  public List<String> warningsOfVerify(JobCode job, State state) {
+    return DriftDetector.warningsOfVerify(job, state);
+  }
+
+  @Override
   public void checkCodeIn(Store store) {
     Jobs.checkJars(store);
   }

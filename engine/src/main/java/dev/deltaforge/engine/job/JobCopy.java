@@ -35,6 +35,18 @@ public final class JobCopy {
         : Optional.empty();
   }
 
+  /** Returns the copy as a job that can run in place of the other. */
+  public JobCode asJob() {
+    loader.deployedAt(((JobLoader) runningLoader()).deployedAtMillis());
+    return new JobCode(
+        running.identity(),
+        graph,
+        running.className(),
+        running.jars(),
+        running.plan(),
+        running.parameters());
+  }
+
   public Graph graph() {
     return graph;
   }

@@ -120,6 +120,11 @@ public final class JobLoader extends ClassLoader implements JobClasses {
     return jars;
   }
 
+  /** Returns whether it defined the class from its jars, and not from bytes that the job made. */
+  public boolean isFromJars(Class<?> type) {
+    return type.getClassLoader() == this && defined.contains(type.getName());
+  }
+
   Set<String> definedClasses() {
     return Set.copyOf(defined);
   }

@@ -44,6 +44,11 @@ public final class ValueHasher extends ObjectWalker {
     }
   }
 
+  /** Returns a function that hashes any values, and remembers the objects that it has met. */
+  public static ToLongFunction<Object> of(String jobClass) {
+    return new ValueHasher(jobClass, step -> 0)::hashOf;
+  }
+
   /** Returns the hash of what a function captures, whatever its class. */
   public static long hashOfCaptured(Object function, String jobClass) {
     return new ValueHasher(jobClass, step -> 0).hashFields(function);

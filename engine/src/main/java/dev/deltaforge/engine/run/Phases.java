@@ -21,7 +21,7 @@ public interface Phases {
    * The name of the note that says what code made each step's state. Its number is to be raised
    * when the same step gets another signature.
    */
-  String SIGNATURES = "steps 2";
+  String SIGNATURES = "steps 3";
 
   /** Returns the phases that are entered once for a version. */
   default RunPhase aroundAttempts() {
@@ -50,6 +50,11 @@ public interface Phases {
 
   /** Returns a warning for each way in which the job differs from what it recorded in its state. */
   default List<String> warnings(JobCode job, State state) {
+    return List.of();
+  }
+
+  /** As {@link #warnings}, for a verification of that state, which goes on regardless. */
+  default List<String> warningsOfVerify(JobCode job, State state) {
     return List.of();
   }
 

@@ -60,6 +60,7 @@ public record Verifier(Store store, Run run, Phases phases) {
   }
 
   private Verification verify(Version version, State state) {
+    List<String> warnings = phases.warningsOfVerify(run.job(), state);
     State expected =
         run.compute(
                 state, PendingInput.of(List.of()), ModeChoice.full("verify"), Destination.NOWHERE)
@@ -68,7 +69,7 @@ public record Verifier(Store store, Run run, Phases phases) {
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
     List<String> damage = allDamage(version, state);
     boolean ok = damage.isEmpty() && tables.stream().allMatch(Verification.Comparison::ok);
-    return new Verification(version.number(), version.inputVersion(), ok, tables, damage);
+    return new Verification(version.number(), version.inputVersion(), ok, tables, damage, warnings);
   }
 
   private static Verification.Comparison compare(Table table, State state, State expected) {

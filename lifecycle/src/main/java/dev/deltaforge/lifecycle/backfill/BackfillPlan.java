@@ -6,7 +6,6 @@ import dev.deltaforge.engine.operator.costly.AnswerLookup;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.run.RunResult;
-import dev.deltaforge.lifecycle.backfill.DriftDetector.CapturedValues;
 import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -31,6 +30,9 @@ public final class BackfillPlan {
   private final Map<PlannedStep, StepSignature> signatures = new IdentityHashMap<>();
   private final Map<PlannedStep, Decision> decisions = new IdentityHashMap<>();
 
+  /** By the name of a step, another that is rebuilt and gets the same objects. */
+  private final Map<String, String> sharesWith = new HashMap<>();
+
   record Decision(StateAction action, String reason) {}
 
   private BackfillPlan(JobCode job, State state) {
@@ -47,15 +49,30 @@ public final class BackfillPlan {
     for (int i = 0; i < own.size(); i++) {
       signatures.put(declared.get(i), own.get(i));
     }
-    // The plan lists each step after those that feed it.
-    for (PlannedStep step : plan.steps()) {
-      decisions.put(step, decide(step));
-    }
+    do {
+      // The plan lists each step after those that feed it.
+      for (PlannedStep step : plan.steps()) {
+        decisions.put(step, decide(step));
+      }
+    } while (spreadOverSharedRows());
     for (PlannedStep step : plan.steps()) {
       if (decisionFor(step).action == StateAction.KEEP) {
         rebuiltFrom(step).ifPresent(decision -> decisions.put(step, decision));
       }
     }
+  }
+
+  /** Returns whether more steps have to be rebuilt. See {@link SharedRows}. */
+  private boolean spreadOverSharedRows() {
+    int before = sharesWith.size();
+    for (PlannedStep rebuilt : steps(StateAction.REBUILD)) {
+      found.together().stream()
+          .filter(group -> group.contains(rebuilt.name()))
+          .flatMap(List::stream)
+          .filter(name -> !name.equals(rebuilt.name()))
+          .forEach(name -> sharesWith.putIfAbsent(name, rebuilt.name()));
+    }
+    return sharesWith.size() > before;
   }
 
   public static BackfillPlan of(JobCode job, State state) {
@@ -127,10 +144,8 @@ public final class BackfillPlan {
         steps.add(new SavedStep(signatures.get(step), nanos / 1e9, CostModel.inputBytesIn(next)));
       }
     }
-    State recorded = DriftDetector.NOTE.savedIn(SavedStep.NOTE.savedIn(next, steps), found.reads());
     return outcome.withState(
-        CostlyFunctions.recordedIn(
-            CapturedValues.NOTE.savedIn(recorded, found.captured()), found.functions()));
+        CostlyFunctions.recordedIn(SavedStep.NOTE.savedIn(next, steps), found.functions()));
   }
 
   Decision decisionFor(PlannedStep step) {
@@ -168,6 +183,11 @@ public final class BackfillPlan {
     Optional<String> change = changeOf(step).or(() -> changedFeeder(step));
     if (change.isPresent()) {
       return new Decision(fromScratch, change.get());
+    } else if (sharesWith.containsKey(step.name())) {
+      return new Decision(
+          fromScratch,
+          "it gets the same objects as '%s', and either may change them"
+              .formatted(sharesWith.get(step.name())));
     } else if (now.limit() != old.limit()) {
       return new Decision(
           hasAllValues(step) ? StateAction.RESIZE : StateAction.REBUILD,
@@ -197,10 +217,7 @@ public final class BackfillPlan {
             .filter(other -> !other.isInput() && other.feeds(step))
             .map(PlannedStep::name)
             .toList();
-    return signatures
-        .get(step)
-        .differenceFrom(saved.get(step.name()).signature(), feeders)
-        .or(() -> DriftDetector.reasonForMixedState(state, step.name()));
+    return signatures.get(step).differenceFrom(saved.get(step.name()).signature(), feeders);
   }
 
   /** A change to an input's own code is in the signatures of the steps that it feeds. */

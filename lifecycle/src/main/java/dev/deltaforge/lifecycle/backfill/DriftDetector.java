@@ -1,269 +1,178 @@
 package dev.deltaforge.lifecycle.backfill;
 
 import dev.deltaforge.api.codec.Codec;
-import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.api.codec.RowReader;
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.job.JobCopy;
+import dev.deltaforge.engine.job.JobLoader;
+import dev.deltaforge.engine.job.WorkerCheck;
+import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.lifecycle.codehash.CodeHasher;
-import dev.deltaforge.lifecycle.codehash.CodeHasher.LeftByDefine;
-import dev.deltaforge.lifecycle.codehash.CodeHasher.Values;
-import dev.deltaforge.lifecycle.codehash.ExternalRead;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.lifecycle.backfill.Readings.Reading;
 import dev.deltaforge.store.model.State;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Notices when a static field or a setting that a step reads is not what it was when the step was
- * built.
+ * Sees to it that all rows of a version are made with the same static fields, settings and files.
  *
  * <p>For example, {@code define} fills a static block list from a file, somebody edits the file,
- * and the server is restarted. Runs go on, since such values may legitimately differ between
- * processes, but they warn. They also mark the step's state as mixed, so that the next deployment
- * rebuilds it even if the edit has been undone by then.
+ * and the server is restarted. The state records a hash of the list, which the next run compares
+ * before it starts. It then backfills, as if the job had changed. Each worker compares too, and
+ * stops the run if it has another list than the driver.
  *
- * <p>Unless a value differs, this only hashes the recorded fields and {@link CapturedValues}, once
- * for each loaded job.
+ * <p>Unless a value differs, this only hashes the recorded ones: the job's objects once for each
+ * loaded job, and files and settings in each run.
  */
 public final class DriftDetector {
-  private static final Logger LOG = LoggerFactory.getLogger(DriftDetector.class);
+  private static final Note<List<Reading>> NOTE =
+      new Note<>("readings 2", Codec.of(Reading.class).list());
 
-  static final Note<List<Recorded>> NOTE =
-      new Note<>("readings 1", Codec.of(Recorded.class).list());
+  /** How often the job is loaded again to get one that agrees with its own inspection. */
+  private static final int RELOADS = 2;
 
-  /** The hashes of static fields, by the job's class loader. An unstable field has none. */
-  private static final Map<ClassLoader, Map<ExternalRead, OptionalLong>> FIELDS =
-      Collections.synchronizedMap(new WeakHashMap<>());
-
-  /**
-   * A value with which some steps were built.
-   *
-   * @param mixed whether a run has changed their state with another value since
-   */
-  record Recorded(ExternalRead read, long hash, List<String> steps, boolean mixed) {}
+  /** A loaded job that may run, and the values that it has. */
+  private record Settled(JobCode job, List<Reading> readings) {}
 
   private DriftDetector() {}
 
   /** Returns whether any job could get a warning on this state. */
   public static boolean mayWarn(State state) {
-    return !recordedIn(state).isEmpty()
-        || CapturedValues.in(state).stream().anyMatch(CapturedValues::warns);
+    return NOTE.readFrom(state).filter(readings -> !readings.isEmpty()).isPresent();
   }
 
   /** Returns a warning for each value that differs, given the job that made the state. */
   public static List<String> warnings(JobCode job, State state) {
-    List<String> warnings = new ArrayList<>();
-    List<Recorded> recorded = recordedIn(state);
-    List<Recorded> changed = changedAmong(recorded, job);
-    Set<String> named = new HashSet<>();
-    for (Recorded value : recorded) {
-      boolean differs = changed.contains(value);
-      if (differs || value.mixed) {
-        named.addAll(value.steps);
-        warnings.add(
-            """
-            The %s %s when step '%s' was built, so tables may mix rows made with both values. \
-            To rebuild the steps that read it, deploy the job again."""
-                .formatted(
-                    value.read,
-                    differs ? "has another value than" : "had another value in some runs than",
-                    value.steps.get(0)));
-      }
-    }
-    CapturedValues.in(state).stream()
-        .filter(it -> it.warns() && !named.contains(it.step()) && it.after(job).mixedContents())
-        .findFirst()
-        .ifPresent(
-            it ->
-                warnings.add(
-                    """
-                    define() has given step '%s' other values than it was built with, so tables may \
-                    mix rows made with both. To rebuild the step, deploy the job again."""
-                        .formatted(it.step())));
-    return warnings;
+    Optional<List<Reading>> saved = NOTE.readFrom(state);
+    return saved.isEmpty()
+        ? List.of()
+        : describe(
+            Readings.lackedBy(settle(job, saved).job, saved.get()),
+            "The next run that publishes will rebuild the steps that read it. To do that beside the runs, deploy the job again.");
   }
 
-  /**
-   * Hashes the job's captured values before a run can fill its caches. After the run, marks the
-   * state as mixed for each value that differs.
-   */
+  /** As {@link #warnings}, for a verification, which runs the job as it is. */
+  public static List<String> warningsOfVerify(JobCode job, State state) {
+    return describe(
+        Readings.lackedBy(job, NOTE.readFrom(state).orElse(List.of())),
+        "That may explain any table that differs.");
+  }
+
+  /** Runs a job that has the values with which the state was built, or else has that rebuilt. */
   public static RunResult around(Start start, Function<Start, RunResult> rest) {
     JobCode job = start.job();
-    // Otherwise the state may be another job's, whose fields this job must not initialize.
-    if (!start.choice().isFull() && !start.choice().jobChanged()) {
-      CapturedValues.in(start.state()).forEach(it -> it.areThoseOf(job));
+    if (!(job.graph().loader() instanceof JobLoader)) {
+      return rest.apply(start);
     }
-    RunResult outcome = rest.apply(start);
-    return outcome.withState(markedIn(outcome.state(), job));
-  }
-
-  private static State markedIn(State state, JobCode job) {
-    List<Recorded> before = recordedIn(state);
-    List<Recorded> changed = changedAmong(before, job);
-    List<Recorded> after =
-        before.stream()
-            .map(it -> changed.contains(it) ? new Recorded(it.read, it.hash, it.steps, true) : it)
-            .toList();
-    return CapturedValues.markedIn(after.equals(before) ? state : NOTE.savedIn(state, after), job);
-  }
-
-  /** Returns why a step's state is not what its recorded signature says, if it is not. */
-  static Optional<String> reasonForMixedState(State state, String step) {
-    return recordedIn(state).stream()
-        .filter(it -> it.mixed && it.steps.contains(step))
-        .map(it -> "some runs had another value of the " + it.read)
-        .findFirst()
-        .or(
-            () ->
-                CapturedValues.in(state).stream()
-                    .filter(it -> it.mixed() && it.step().equals(step))
-                    .map(it -> "in some runs, define() gave it other values")
-                    .findFirst());
-  }
-
-  /** Returns nothing if the value cannot be read, as when its class's initializer throws. */
-  static OptionalLong hashOf(ExternalRead read, String jobClass, ClassLoader job) {
-    try {
-      return OptionalLong.of(read.hash(jobClass, job));
-    } catch (ThreadDeath stopped) {
-      throw stopped;
-    } catch (ReflectiveOperationException | RuntimeException | Error e) {
-      LOG.debug("The {} cannot be read.", read, e);
-      return OptionalLong.empty();
+    // Otherwise the state is another job's, whose fields this job must not initialize.
+    boolean isOwnState = start.base().job().equals(job.identity());
+    Optional<List<Reading>> saved = NOTE.readFrom(start.state()).filter(it -> isOwnState);
+    Settled settled = settle(job, saved);
+    ModeChoice choice = start.choice();
+    if (isOwnState && !choice.isFull()) {
+      Optional<String> change =
+          saved.isEmpty()
+              ? Optional.of("the store has no record of what the steps read")
+              : Readings.lackedBy(settled.job, saved.get()).stream()
+                  .findFirst()
+                  .map(it -> it + " changed");
+      choice = change.map(why -> new ModeChoice(start.choice().mode(), why, true)).orElse(choice);
     }
-  }
-
-  private static List<Recorded> recordedIn(State state) {
-    return NOTE.readFrom(state).orElse(List.of());
-  }
-
-  private static List<Recorded> changedAmong(List<Recorded> recorded, JobCode job) {
-    if (recorded.isEmpty()) {
-      return recorded;
+    List<Reading> binding = settled.readings.stream().filter(Reading::binding).toList();
+    JobCode running = settled.job.borrowing(job.graph().borrowed()).requiring(Same.as(binding));
+    RunResult outcome = rest.apply(start.with(start.run().with(running)).with(choice));
+    List<Reading> changed = Readings.lackedBy(running, binding);
+    if (!changed.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "During the run, %s changed. Nothing was published, and the batches stay pending. Run again."
+              .formatted(changed.get(0)));
     }
-    ClassLoader loader = job.graph().loader();
-    Map<ExternalRead, OptionalLong> fields =
-        FIELDS.computeIfAbsent(loader, first -> new HashMap<>());
-    synchronized (fields) {
-      List<ExternalRead> suspects = new ArrayList<>();
-      for (Recorded value : recorded) {
-        if (value.read.kind() == ExternalRead.Kind.FIELD && !fields.containsKey(value.read)) {
-          OptionalLong now = hashOf(value.read, job.className(), loader);
-          fields.put(value.read, now);
-          if (now.orElse(value.hash) != value.hash) {
-            suspects.add(value.read);
-          }
-        }
-      }
-      // Rule out start times and caches: in a fresh copy of the job, they differ yet again.
-      Optional<ClassLoader> copy = suspects.isEmpty() ? Optional.empty() : copyOf(job);
-      for (ExternalRead field : suspects) {
-        if (copy.filter(it -> hashOf(field, job.className(), it).equals(fields.get(field)))
-            .isEmpty()) {
-          fields.put(field, OptionalLong.empty());
-        }
-      }
-      Function<ExternalRead, OptionalLong> now =
-          it -> fields.containsKey(it) ? fields.get(it) : hashOf(it, job.className(), loader);
-      return recorded.stream().filter(it -> now.apply(it.read).orElse(it.hash) != it.hash).toList();
-    }
-  }
-
-  private static Optional<ClassLoader> copyOf(JobCode job) {
-    try {
-      return JobCopy.of(job).map(copy -> copy.graph().loader());
-    } catch (DeltaForgeException e) {
-      LOG.debug("The job cannot be defined a second time.", e);
-      return Optional.empty();
-    }
+    return outcome.withState(NOTE.savedIn(outcome.state(), settled.readings));
   }
 
   /**
-   * All the objects that {@code define} left for one step, captured or in static fields.
-   *
-   * <p>A signature describes a copy of the job, once. It holds for the step's state only if every
-   * job that has run on that state had the copy's values, wherever {@code define} got them from. So
-   * each loaded job is hashed before its first run, as deeply as for a signature.
-   *
-   * @param warns whether {@code define} reads a file or a setting, so that other contents are worth
-   *     a warning
-   * @param mixed whether a job with other values has changed the step's state. That may be no more
-   *     than the order of a hash set, and so only makes the next deployment rebuild the step
-   * @param mixedContents whether that job also had other strings or numbers
+   * Prefers a job that has the saved values. Otherwise it takes one that has those which a worker
+   * would get now. The loaded job does not if a file was edited since, or if it has filled a cache.
    */
-  record CapturedValues(
-      String step,
-      LeftByDefine fields,
-      Values hash,
-      boolean warns,
-      boolean mixed,
-      boolean mixedContents) {
-    static final Note<List<CapturedValues>> NOTE =
-        new Note<>("held values 1", Codec.of(CapturedValues.class).list());
-
-    /** By the job's class loader, and then by the step and its fields. */
-    private static final Map<ClassLoader, Map<List<?>, Optional<Values>>> FIRST_SEEN =
-        Collections.synchronizedMap(new WeakHashMap<>());
-
-    static Optional<CapturedValues> of(
-        String step, LeftByDefine fields, Graph graph, boolean warns) {
-      return hash(step, fields, graph)
-          .map(hash -> new CapturedValues(step, fields, hash, warns, false, false));
-    }
-
-    static List<CapturedValues> in(State state) {
-      return NOTE.readFrom(state).orElse(List.of());
-    }
-
-    static State markedIn(State state, JobCode job) {
-      List<CapturedValues> before = in(state);
-      List<CapturedValues> after = before.stream().map(it -> it.after(job)).toList();
-      return after.equals(before) ? state : NOTE.savedIn(state, after);
-    }
-
-    /** Returns this, marked as mixed if the job has other values. */
-    CapturedValues after(JobCode job) {
-      boolean otherContents =
-          firstSeenIn(job).filter(it -> it.contents() != hash.contents()).isPresent();
-      return new CapturedValues(
-          step, fields, hash, warns, mixed || !areThoseOf(job), mixedContents || otherContents);
-    }
-
-    boolean areThoseOf(JobCode job) {
-      return firstSeenIn(job).equals(Optional.of(hash));
-    }
-
-    private Optional<Values> firstSeenIn(JobCode job) {
-      return FIRST_SEEN
-          .computeIfAbsent(job.graph().loader(), first -> new ConcurrentHashMap<>())
-          .computeIfAbsent(List.of(step, fields), first -> hash(step, fields, job.graph()));
-    }
-
-    private static Optional<Values> hash(String step, LeftByDefine fields, Graph graph) {
-      try {
-        List<Object> parts = Signatures.partsOf(graph, step);
-        return Optional.of(CodeHasher.hashOfValues(parts, fields, graph.loader()));
-      } catch (ThreadDeath stopped) {
-        throw stopped;
-      } catch (ReflectiveOperationException | RuntimeException | Error unreadable) {
-        // Reading a static field runs its class's initializer, which can throw anything.
-        return Optional.empty();
+  private static Settled settle(JobCode job, Optional<List<Reading>> saved) {
+    JobCode candidate = Readings.standInFor(job);
+    for (JobCode loaded : List.of(job, candidate)) {
+      if (saved.isPresent() && Readings.lackedBy(loaded, saved.get()).isEmpty()) {
+        return new Settled(loaded, saved.get());
       }
+    }
+    for (int reloads = 0; ; reloads++) {
+      List<Reading> found = Signatures.of(candidate).readings();
+      if (Readings.lackedBy(candidate, found).isEmpty()) {
+        return new Settled(
+            candidate, found.isEmpty() ? asIn(candidate, saved.orElse(found)) : found);
+      }
+      Optional<JobCode> copy = reloads < RELOADS ? Readings.newStandInFor(job) : Optional.empty();
+      if (copy.isEmpty()) {
+        return new Settled(candidate, asIn(candidate, found));
+      }
+      candidate = copy.get();
+    }
+  }
+
+  private static List<Reading> asIn(JobCode job, List<Reading> readings) {
+    List<Reading> lacked = Readings.lackedBy(job, readings);
+    return readings.stream()
+        .map(
+            it ->
+                lacked.contains(it)
+                    ? new Reading(
+                        it.read(), Readings.firstSeen(job, it.read()), it.step(), it.binding())
+                    : it)
+        .toList();
+  }
+
+  private static List<String> describe(List<Reading> changed, String consequence) {
+    return changed.stream()
+        .map(
+            it ->
+                "The %s has another value than when step '%s' was built. %s"
+                    .formatted(it.read(), it.step(), consequence))
+        .toList();
+  }
+
+  /** Requires the driver's values of a worker. They travel encoded, as they are saved. */
+  private static final class Same implements WorkerCheck {
+    private static final long serialVersionUID = 1;
+
+    private final byte[] encoded;
+
+    /** A task may ask for its job many times. */
+    private transient volatile JobCode passed;
+
+    private Same(byte[] encoded) {
+      this.encoded = encoded;
+    }
+
+    static Same as(List<Reading> readings) {
+      RowWriter out = new RowWriter();
+      NOTE.codec().write(out, readings);
+      return new Same(out.toArray());
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public Optional<String> differenceIn(JobCode job) {
+      if (job != passed) {
+        List<Reading> expected = NOTE.codec().read(new RowReader().reset(encoded, 0));
+        List<Reading> lacked = Readings.lackedBy(job, expected);
+        if (!lacked.isEmpty()) {
+          return Optional.of(lacked.get(0).toString());
+        }
+        passed = job;
+      }
+      return Optional.empty();
     }
   }
 }

@@ -19,11 +19,12 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.errors.DeltaForgeException;
-import dev.deltaforge.lifecycle.backfill.DriftDetector.CapturedValues;
+import dev.deltaforge.lifecycle.backfill.Readings.Reading;
 import dev.deltaforge.lifecycle.codehash.CodeHash;
 import dev.deltaforge.lifecycle.codehash.CodeHasher;
 import dev.deltaforge.lifecycle.codehash.CodeHasher.Hashed;
 import dev.deltaforge.lifecycle.codehash.ExternalRead;
+import dev.deltaforge.lifecycle.codehash.ExternalRead.Hashes;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,11 +51,13 @@ public final class Signatures {
    * All that an inspection finds. It is empty if the job cannot be inspected.
    *
    * @param steps one for each of the plan's steps, in order
+   * @param readings what the steps read, with the values that a newly loaded job has
+   * @param together the groups of {@link SharedRows}
    */
   public record Found(
       List<StepSignature> steps,
-      List<DriftDetector.Recorded> reads,
-      List<CapturedValues> captured,
+      List<Reading> readings,
+      List<List<String>> together,
       List<CostlyFunctions.Signature> functions) {
     static final Found NOTHING = new Found(List.of(), List.of(), List.of(), List.of());
 
@@ -91,7 +94,7 @@ public final class Signatures {
   private static Found compute(JobCode job) {
     try {
       return JobCopy.of(job)
-          .map(copy -> new Signatures(copy.graph()).all(job, new CodeHasher(copy)))
+          .map(copy -> new Signatures(copy.graph()).all(job, copy))
           .orElse(Found.NOTHING);
     } catch (DeltaForgeException e) {
       LoggerFactory.getLogger(Signatures.class)
@@ -100,39 +103,82 @@ public final class Signatures {
     }
   }
 
-  private Found all(JobCode job, CodeHasher hasher) {
+  private Found all(JobCode job, JobCopy copy) {
+    CodeHasher hasher = new CodeHasher(copy);
     try (var unused = ContextLoader.set(graph.loader())) {
       List<Hashed> hashes = hasher.hashEach(parts());
-      boolean readsOutside = hasher.defineMayReadOutside();
-      List<CapturedValues> captured = new ArrayList<>();
+      List<List<String>> together = SharedRows.among(plan.steps(), hasher, this::functionsOf);
+      var values = new ValuesOfCopy(job, copy.asJob());
       List<StepSignature> signatures = new ArrayList<>();
-      Map<ExternalRead, List<String>> readers = new LinkedHashMap<>();
       for (int i = 0; i < hashes.size(); i++) {
         PlannedStep step = plan.steps().get(i);
         CodeHash hash = hashes.get(i).hash();
-        if (hash.unknownDependency().isEmpty()) {
-          Optional<CapturedValues> values =
-              CapturedValues.of(step.name(), hashes.get(i).leftByDefine(), graph, readsOutside)
-                  .filter(it -> it.areThoseOf(job));
-          values.ifPresent(captured::add);
-          hash =
-              values.isPresent()
-                  ? hash
-                  : new CodeHash(hash.values(), hash.code(), hash.reflection(), UNSTABLE);
+        if (!values.add(step.name(), hashes.get(i)) && hash.unknownDependency().isEmpty()) {
+          hash = new CodeHash(hash.values(), hash.code(), hash.reflection(), UNSTABLE);
         }
-        signatures.add(signatureOf(step, hash));
-        for (ExternalRead read : hashes.get(i).reads()) {
-          readers.computeIfAbsent(read, first -> new ArrayList<>()).add(step.name());
+        signatures.add(signatureOf(step, hash, together));
+      }
+      return new Found(signatures, values.stable(), together, functions(job, hasher));
+    }
+  }
+
+  /** Collects what the steps read, and compares the inspected copy with the running job. */
+  private static final class ValuesOfCopy {
+    private final JobCode job;
+    private final JobCode copy;
+    private final Map<ExternalRead, Reading> readings = new LinkedHashMap<>();
+
+    ValuesOfCopy(JobCode job, JobCode copy) {
+      this.job = job;
+      this.copy = copy;
+    }
+
+    /** Returns false if the step's signature, which is the copy's, may not describe the job. */
+    boolean add(String step, Hashed hashed) {
+      List<ExternalRead> all = new ArrayList<>(hashed.reads());
+      all.add(new ExternalRead(ExternalRead.Kind.HELD, "", step));
+      int binding = all.size();
+      all.addAll(hashed.mayRead());
+      boolean agrees = true;
+      for (int i = 0; i < all.size(); i++) {
+        ExternalRead read = all.get(i);
+        var reading = new Reading(read, Readings.firstSeen(copy, read), step, i < binding);
+        readings.merge(read, reading, (first, next) -> first.binding() ? first : next);
+        agrees &= agrees(read);
+      }
+      return agrees;
+    }
+
+    /** Leaves out start times and random seeds: in a second copy, they differ yet again. */
+    List<Reading> stable() {
+      Optional<JobCode> second =
+          readings.keySet().stream().allMatch(this::agrees)
+              ? Optional.empty()
+              : Readings.copyOf(job);
+      List<Reading> stable = new ArrayList<>();
+      for (Reading it : readings.values()) {
+        Hashes common =
+            second.isEmpty() || agrees(it.read())
+                ? it.hashes()
+                : it.hashes().commonWith(Readings.now(second.get(), it.read()));
+        if (!common.equals(Hashes.UNKNOWN)) {
+          stable.add(new Reading(it.read(), common, it.step(), it.binding()));
         }
       }
-      List<DriftDetector.Recorded> reads = new ArrayList<>();
-      readers.forEach(
-          (read, names) ->
-              DriftDetector.hashOf(read, job.className(), graph.loader())
-                  .ifPresent(
-                      hash -> reads.add(new DriftDetector.Recorded(read, hash, names, false))));
-      return new Found(signatures, reads, captured, functions(job, hasher));
+      return stable;
     }
+
+    private boolean agrees(ExternalRead read) {
+      return Readings.firstSeen(job, read).equals(Readings.firstSeen(copy, read));
+    }
+  }
+
+  private List<Object> functionsOf(Object declaration) {
+    Parts parts = new Parts();
+    if (declaration instanceof Node) {
+      componentsOf(declaration).forEach(component -> parts.add(component, upstream -> {}));
+    }
+    return parts.all;
   }
 
   /**
@@ -174,7 +220,7 @@ public final class Signatures {
     return parts.all;
   }
 
-  private StepSignature signatureOf(PlannedStep step, CodeHash hash) {
+  private StepSignature signatureOf(PlannedStep step, CodeHash hash, List<List<String>> together) {
     HashStream64 layout = Hashing.xxh3_64().hashStream().putString(JobIdentity.platform());
     for (Plan.PlanNode planNode : step.planNodes()) {
       Operator operator = planNode.operator();
@@ -187,6 +233,9 @@ public final class Signatures {
       }
     }
     neighbours.forEach(layout::putString);
+    together.stream()
+        .filter(it -> it.contains(step.name()))
+        .forEach(it -> layout.putString("with " + it));
     int limit =
         step.declaration() instanceof Node.Reduce<?, ?, ?> reduce
                 && reduce.reducer() instanceof Reducer.Ordered<?, ?, ?> ordered

@@ -28,7 +28,7 @@ record StepSignature(String name, long layout, int limit, CodeHash hash) {
       return Optional.of("the old step cannot be compared: " + old.hash.unknownDependency());
     } else if (layout != old.layout) {
       return Optional.of(
-          "the steps that feed it, the way it is stored, or the version of Java changed");
+          "the steps that feed it or share its rows, the way it is stored, or the version of Java changed");
     } else if (hash.values() != old.hash.values()) {
       return Optional.of(
           "its functions, or the values or types that they use, changed" + orUpstream);

@@ -7,7 +7,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The classes on which Jackson or Gson can reflect in one step.
+ * The classes on which Jackson or Gson plainly reflects in one step. The data can name any other,
+ * so such a step depends on all the jars anyway. These are followed to find what they read outside.
  *
  * <p>In {@code mapper.readValue(text, Order.class)}, those are {@code Order}, the types of its
  * fields, the deserializers that its annotations name, and so on. We do not track which classes
@@ -23,16 +24,10 @@ final class BoundClasses {
   private static final Pattern BY_CONVENTION =
       Pattern.compile("(get|is|set|with).+|<init>|build|valueOf|fromString");
 
-  /** The types into which Jackson reads the name of any class. */
-  static final Set<String> NAME_A_CLASS =
-      Set.of("java/lang/Class", "com/fasterxml/jackson/databind/JavaType");
-
   private final Jars jars;
   private final ReachableCode reachable;
   private final Set<String> seen = new HashSet<>();
   private final Deque<String> unread = new ArrayDeque<>();
-
-  private boolean namesClasses;
 
   BoundClasses(Jars jars, ReachableCode reachable) {
     this.jars = jars;
@@ -46,16 +41,8 @@ final class BoundClasses {
     }
   }
 
-  /** Notes a literal such as {@code Class.class}, with which the data can name any class. */
-  void addAnyClass() {
-    namesClasses = true;
-  }
-
   /** Adds those noted so far to the step's code, and returns whether there were any. */
   boolean follow() {
-    if (namesClasses) {
-      reachable.reflect("a Class that the data can name");
-    }
     boolean found = !unread.isEmpty();
     while (!unread.isEmpty()) {
       Set<ClassFile> hierarchy = jars.hierarchyOf(unread.remove()).own();
@@ -84,11 +71,6 @@ final class BoundClasses {
       // Gson can be told to write these too.
       file.staticFields().forEach(field -> reachable.useStatic(field.owner(), field.name(), true));
     }
-    // Libraries have final fields and arguments of type Class for their own ends.
-    namesClasses |=
-        isOwnOrAnnotated(file)
-            ? NAME_A_CLASS.stream().anyMatch(outline.classes()::contains)
-            : NAME_A_CLASS.stream().anyMatch(file::hasSettableFieldOf);
     if (file.hasText("/JsonTypeInfo$Id;") && (file.hasText("CLASS") || file.hasText("CUSTOM"))) {
       reachable.reflect("@JsonTypeInfo on " + file.name().replace('/', '.'));
     }

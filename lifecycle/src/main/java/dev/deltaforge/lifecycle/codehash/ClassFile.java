@@ -59,8 +59,14 @@ final class ClassFile {
   private final Map<String, Body> bodies = new HashMap<>();
   private Long headerHash;
 
-  /** A method's instructions, and their hash, which leaves out the method's name. */
-  record Body(MethodNode code, long hash) {}
+  /**
+   * A method's instructions.
+   *
+   * @param hash leaves out the method's name, and has those of its variables, which the JVM puts in
+   *     the messages of its exceptions
+   * @param lines hashes what a stack trace shows of it
+   */
+  record Body(MethodNode code, long hash, long lines) {}
 
   /**
    * What reflection shows of a class, without its code.
@@ -181,7 +187,10 @@ final class ClassFile {
     reader.accept(rest, SKIP_CODE);
     rest.methods.removeIf(it -> isLambda(it.name + it.desc) || declaresSteps(it));
     HashStream64 out = Hashing.xxh3_64().hashStream().putLong(hash(rest));
-    rest.methods.forEach(method -> out.putLong(body(method.name + method.desc).hash));
+    for (MethodNode method : rest.methods) {
+      Body body = body(method.name + method.desc);
+      out.putLong(body.hash).putLong(body.lines);
+    }
     return out.getAsLong();
   }
 
@@ -272,16 +281,6 @@ final class ClassFile {
         && CLOCK.matcher(call.owner + "." + call.name).matches();
   }
 
-  /**
-   * Returns whether an object of it has a field that is not final, and whose type names this one.
-   */
-  boolean hasSettableFieldOf(String type) {
-    return outline.fields.stream()
-        .filter(field -> (field.access & (Opcodes.ACC_STATIC | Opcodes.ACC_FINAL)) == 0)
-        .map(field -> (field.desc + field.signature).replace('<', ';'))
-        .anyMatch(types -> types.contains("L" + type + ";"));
-  }
-
   /** Returns the place of one of a {@link #body}'s instructions, such as {@code Geo.java:12}. */
   String lineOf(String selector, AbstractInsnNode instruction) {
     int before = 0;
@@ -303,10 +302,28 @@ final class ClassFile {
     Body body = bodies.get(selector);
     if (body == null) {
       MethodNode code = parse(selector, SKIP_DEBUG | SKIP_FRAMES);
-      body = new Body(code, hash(code));
+      MethodNode debugged = parse(selector, SKIP_FRAMES);
+      HashStream64 named = Hashing.xxh3_64().hashStream().putLong(hash(code));
+      Stream.ofNullable(debugged.localVariables)
+          .flatMap(List::stream)
+          .forEach(variable -> named.putInt(variable.index).putString(variable.name));
+      body = new Body(code, named.getAsLong(), hashOfLines(selector, debugged));
       bodies.put(selector, body);
     }
     return body;
+  }
+
+  private long hashOfLines(String selector, MethodNode method) {
+    HashStream64 out = Hashing.xxh3_64().hashStream();
+    out.putString(selector).putString(String.valueOf(outline.sourceFile));
+    int position = 0;
+    for (AbstractInsnNode at : method.instructions) {
+      if (at instanceof LineNumberNode number) {
+        out.putInt(position).putInt(number.line);
+      }
+      position += at.getOpcode() < 0 ? 0 : 1;
+    }
+    return out.getAsLong();
   }
 
   /** Such a method takes or returns a part of a pipeline and adds to it, so no step can call it. */

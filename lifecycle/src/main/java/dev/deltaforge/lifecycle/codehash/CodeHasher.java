@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.job.ValueHasher;
+import dev.deltaforge.lifecycle.codehash.ReachableCode.Ability;
 import java.lang.reflect.Field;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TimeZone;
@@ -42,30 +43,15 @@ public final class CodeHasher {
    *
    * @param withoutDefaults covers what {@code hash} does, but for the JVM's locale, time zone and
    *     character set. Empty if the objects hold a function whose code cannot be found
-   * @param reads the settings that it reads, and the static fields that {@code define} may have set
+   * @param reads the settings and files that it reads, and the static fields that {@code define}
+   *     may have set
+   * @param mayRead further ones, for which there is too little evidence to stop a run
    */
   public record Hashed(
       CodeHash hash,
       OptionalLong withoutDefaults,
       List<ExternalRead> reads,
-      LeftByDefine leftByDefine) {}
-
-  /**
-   * The static fields whose values no followed code accounts for.
-   *
-   * @param read those that the followed code reads
-   * @param others those that only reflection, Jackson or Gson could lead to
-   */
-  public record LeftByDefine(List<ExternalRead> read, List<ExternalRead> others) {}
-
-  /**
-   * Two hashes of what a step holds.
-   *
-   * @param exact covers every field, as a signature does
-   * @param contents covers only the strings and numbers that the step plainly reads, in no order,
-   *     so a set whose order differs between processes leaves it the same
-   */
-  public record Values(long exact, long contents) {}
+      List<ExternalRead> mayRead) {}
 
   /** Must be given a copy on which nothing but {@code define} has run. */
   public CodeHasher(JobCopy job) {
@@ -102,28 +88,31 @@ public final class CodeHasher {
     return hashEach(List.of(roots), Set.of()).get(0);
   }
 
-  /** Returns whether a class that {@code define} has loaded plainly reads a file or a setting. */
-  public boolean defineMayReadOutside() {
-    return defineCalls().stream().anyMatch(JdkCalls::mayLeadOutside);
+  /** Returns whether these functions may change a list, a set or a map that they are given. */
+  public boolean mayChangeCollections(List<?> functions) {
+    try (var unused = ContextLoader.set(loader)) {
+      Group group = new Group(functions, new StaticWrites(), loadedByDefine);
+      group.attempt(group::addRoots);
+      ReachableCode code = group.reachable;
+      return code.can(Ability.CHANGES_COLLECTIONS)
+          || code.reachesAnyClass()
+          || code.unknownDependency().isPresent();
+    }
   }
 
-  /** Hashes objects and static fields to their last field, but not their code. */
-  public static Values hashOfValues(List<?> roots, LeftByDefine fields, ClassLoader job)
-      throws ReflectiveOperationException {
-    try (var unused = ContextLoader.set(job)) {
-      ReachableCode unread =
-          new ReachableCode(new Jars(List.of(), ""), new StaticWrites(), Set.of());
-      ObjectWalk walk = new ObjectWalk(job, unread);
-      roots.forEach(walk::add);
-      for (ExternalRead field : fields.read) {
-        walk.addStatic(field.fieldIn(job));
+  /** Returns the classes that {@code define} has used and that have this simple name. */
+  public List<Class<?>> classesNamed(String simpleName) {
+    List<Class<?>> found = new ArrayList<>();
+    for (String name : job.loadedClasses()) {
+      if (name.replaceFirst(".*[.$]\\d*", "").equals(simpleName)) {
+        try {
+          found.add(Class.forName(name, false, loader));
+        } catch (ClassNotFoundException | LinkageError failedInDefineToo) {
+          // So no row is of that class.
+        }
       }
-      long contents = walk.contents();
-      for (ExternalRead field : fields.others) {
-        walk.addStatic(field.fieldIn(job));
-      }
-      return new Values(walk.hash(), contents);
     }
+    return found;
   }
 
   private List<Hashed> hashEach(List<? extends List<?>> roots, Set<String> notFollowed) {
@@ -145,7 +134,7 @@ public final class CodeHasher {
     return loadedByDefine.stream()
         .flatMap(name -> jars.find(name).stream())
         .flatMap(file -> Stream.concat(file.callsInto("").stream(), file.extensions().stream()))
-        .filter(call -> call.startsWith("java") || Libraries.isBinder(call))
+        .filter(call -> call.startsWith("java") || Libraries.isClosed(call))
         .distinct()
         .toList();
   }
@@ -167,6 +156,7 @@ public final class CodeHasher {
     private final ObjectWalk objects;
     private final Set<Member> hashedStatics = new HashSet<>();
     private final List<ExternalRead> reads = new ArrayList<>();
+    private final List<ExternalRead> mayRead = new ArrayList<>();
     private long values;
 
     Group(List<?> roots, StaticWrites writes, Set<String> notFollowed) {
@@ -221,30 +211,27 @@ public final class CodeHasher {
             && JdkCalls.SETS_PROPERTY.matcher(call).matches()) {
           reachable.unknownDependency(
               "define() may set a system property, and the step uses reflection");
+        } else if (reachable.can(Ability.LOGS) && Libraries.setsUpLogging(call)) {
+          unknownLog("define() may call " + call.replace('/', '.'));
         } else if (reachable.binds() && Libraries.isUnreviewedBinding(call)) {
           reachable.unknownDependency(
               "a class that define() loads " + ReachableCode.unreviewed(call));
         }
       }
-      reachable
-          .reflection()
-          .flatMap(
-              how ->
-                  jars.anyOutsideRead()
-                      .map(
-                          call ->
-                              "through %s it can reach %s, which reads from outside the jars; look the class up in define(), and capture the object"
-                                  .formatted(how, call)))
-          .ifPresent(reachable::unknownDependency);
+      if (reachable.can(Ability.LOGS)) {
+        reachable.note("logging", jars.hashOfLogging());
+        jars.anyLogExtension().ifPresent(this::unknownLog);
+      }
+      reachable.reflection().ifPresent(how -> unknownThrough(how, jars.anyOutsideRead()));
+      if (reachable.binds()) {
+        unknownThrough("a class that the data names", jars.anyOwnOutsideRead());
+      }
       for (Member field : sorted(reachable.staticsRead())) {
         // What looks like a cache may be a block list, but in a library it is the library's own
         // state.
-        boolean mayBeCache = writes.isChangedBySteps(field);
-        if (!hashedStatics.contains(field) || (mayBeCache && !jars.isOwn(field.owner()))) {
-          continue;
-        } else if (mayBeCache || agreesWithRunningJob(field)) {
-          reads.add(readOf(field));
-        } else {
+        if (hashedStatics.contains(field)
+            && !writes.isChangedBySteps(field)
+            && !agreesWithRunningJob(field)) {
           reachable.unknownDependency(
               "the static field %s has another value each time that the job is loaded; only log it, or pass it as a parameter"
                   .formatted(field.shortName()));
@@ -252,10 +239,46 @@ public final class CodeHasher {
       }
     }
 
-    /** Reflection alone is no reason to run a class's initializer early in the running job. */
-    private boolean isComparable(Member field) {
-      return initializedByDefine.contains(field.owner())
-          || (reachable.staticsRead().contains(field) && !writes.isChangedBySteps(field));
+    private void unknownLog(String how) {
+      reachable.unknownDependency(
+          "it logs, and %s, so the log may feed its rows; set logging up in a resource"
+              .formatted(how));
+    }
+
+    private void unknownThrough(String how, Optional<String> outsideRead) {
+      outsideRead.ifPresent(
+          call ->
+              reachable.unknownDependency(
+                  "through %s it can reach %s, which reads from outside the jars; look the class up in define(), and capture the object"
+                      .formatted(how, call)));
+    }
+
+    /** Lists all that another process, or this one later, may have another value of. */
+    private void addReads() {
+      for (Member field : sorted(hashedStatics)) {
+        boolean isOwn = jars.isOwn(field.owner());
+        // Reflection alone is no reason to run a class's initializer early in the running job.
+        boolean isSet = initializedByDefine.contains(field.owner());
+        if (Libraries.reflectsOnlyOnItself(field.owner())) {
+          continue;
+        } else if (!reachable.staticsRead().contains(field)) {
+          if (isOwn && isSet && reachable.reflection().isPresent()) {
+            mayRead.add(readOf(field));
+          }
+        } else if (reachable.staticsUsed().contains(field)
+            && (isSet || !writes.isChangedBySteps(field))) {
+          reads.add(readOf(field));
+        }
+      }
+      reachable.settingsRead().stream()
+          .sorted(Comparator.comparing(ExternalRead::toString))
+          .forEach(reads::add);
+      // A file that the step writes itself, such as a log, changes in every run.
+      if (reachable.can(Ability.READS_FILES) && !reachable.can(Ability.WRITES_FILES_IN_OWN_CODE)) {
+        List<ExternalRead> ofExisting = reachable.can(Ability.WRITES_FILES) ? mayRead : reads;
+        reachable.files().existing().forEach(path -> ofExisting.add(fileAt(path)));
+        reachable.files().missing().forEach(path -> mayRead.add(fileAt(path)));
+      }
     }
 
     Hashed hash() {
@@ -263,37 +286,24 @@ public final class CodeHasher {
       code.putLong(objects.hash()).putLong(reachable.hash());
       HashStream64 portable = code.copy();
       code.putString(defaults());
-      if (reachable.reflection().isPresent()) {
+      if (reachable.reachesAnyClass()) {
         attempt(
             () ->
                 Stream.of(code, portable)
                     .forEach(it -> it.putLong(jars.hashOfAll(loadedByDefine))));
       }
-      reachable.settingsRead().stream()
-          .sorted(Comparator.comparing(ExternalRead::toString))
-          .forEach(reads::add);
+      addReads();
       return new Hashed(
           new CodeHash(
               values,
               code.getAsLong(),
-              reachable.reflection().orElse(""),
+              reachable.reflection().orElse(reachable.binds() ? "a class that the data names" : ""),
               reachable.unknownDependency().orElse("")),
           objects.metClosedFunction()
               ? OptionalLong.empty()
               : OptionalLong.of(portable.getAsLong()),
           List.copyOf(reads),
-          leftByDefine());
-    }
-
-    private LeftByDefine leftByDefine() {
-      Map<Boolean, List<ExternalRead>> byIsRead =
-          sorted(hashedStatics).stream()
-              .filter(this::isComparable)
-              .collect(
-                  Collectors.partitioningBy(
-                      reachable.staticsRead()::contains,
-                      Collectors.mapping(CodeHasher::readOf, Collectors.toList())));
-      return new LeftByDefine(byIsRead.get(true), byIsRead.get(false));
+          List.copyOf(mayRead));
     }
 
     /** A static field can hold objects, whose code reads further static fields. */
@@ -303,7 +313,7 @@ public final class CodeHasher {
         reachable.finishWithBoundClasses();
         Set<Member> fields = new HashSet<>(reachable.staticsRead());
         for (String name : loadedByDefine) {
-          if (reachable.reflection().isPresent() || (reachable.binds() && !jars.isOwn(name))) {
+          if (reachable.reachesAnyClass()) {
             fields.addAll(jars.find(name).orElseThrow().staticFields());
           }
         }
@@ -320,6 +330,10 @@ public final class CodeHasher {
 
   private static ExternalRead readOf(Member field) {
     return new ExternalRead(ExternalRead.Kind.FIELD, field.owner().replace('/', '.'), field.name());
+  }
+
+  private static ExternalRead fileAt(String path) {
+    return new ExternalRead(ExternalRead.Kind.FILE, "", path);
   }
 
   private static Field fieldOf(Member field, ClassLoader of) throws ReflectiveOperationException {

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 
 /** The classes of a job and its libraries, each parsed when it is first asked for. */
@@ -42,7 +44,7 @@ final class Jars {
   private final Map<String, Set<String>> callbacks = new HashMap<>();
   private final Map<String, Long> hashes = new HashMap<>();
   private final Predicate<String> isOwn;
-  private List<String> outsideReads;
+  private final Map<String, Optional<String>> searches = new HashMap<>();
 
   /**
    * A class and all of its supertypes.
@@ -134,30 +136,67 @@ final class Jars {
     return hashes.computeIfAbsent("all", first -> hash(entry -> true, loadedByDefine));
   }
 
+  /** Hashes every byte of every entry. */
+  long hashOfEntries() {
+    return hashes.computeIfAbsent("entries", first -> hash(entry -> true, Set.of()));
+  }
+
+  /** Hashes the logging libraries, and the resources that may set them up. */
+  long hashOfLogging() {
+    return hashes.computeIfAbsent("logging", first -> hash(Libraries::mayAffectLogging, Set.of()));
+  }
+
   /**
    * Describes a call by which code that {@link #hashOfAll} covers reads something that it does not.
    */
   Optional<String> anyOutsideRead() {
-    if (outsideReads == null) {
-      outsideReads =
-          files.stream()
-              .flatMap(
-                  jar ->
-                      jar.versionedStream()
-                          .filter(it -> it.getName().endsWith(CLASS))
-                          .map(it -> new ClassFile(read(jar, it))))
-              .flatMap(
-                  file ->
-                      file.callsWithoutDeclarations().stream()
-                          .filter(JdkCalls::readsOutsideOrSetting)
-                          .map(
-                              call ->
-                                  "%s in %s"
-                                      .formatted(call.shortName(), file.name().replace('/', '.'))))
-              .limit(1)
-              .toList();
-    }
-    return outsideReads.stream().findFirst();
+    return search("outside", name -> true, Jars::outsideReadsOf);
+  }
+
+  /** As {@link #anyOutsideRead}, among the job's own classes. */
+  Optional<String> anyOwnOutsideRead() {
+    return search("own outside", this::isOwn, Jars::outsideReadsOf);
+  }
+
+  /**
+   * Describes a way in which writing to a log may run other code than a logging library's: a class
+   * that extends one of theirs, such as an appender, or a call by which the job sets up its log.
+   */
+  Optional<String> anyLogExtension() {
+    return search(
+        "log",
+        name -> !Libraries.isLogging(name),
+        file ->
+            Stream.concat(
+                    file.supertypes().stream().filter(Libraries::isLogging).map("extends "::concat),
+                    isOwn(file.name())
+                        ? file.callsInto("").stream()
+                            .filter(Libraries::setsUpLogging)
+                            .map("calls "::concat)
+                        : Stream.empty())
+                .map(how -> (file.name() + " " + how).replace('/', '.')));
+  }
+
+  private static Stream<String> outsideReadsOf(ClassFile file) {
+    return file.callsWithoutDeclarations().stream()
+        .filter(JdkCalls::readsOutsideOrSetting)
+        .map(call -> "%s in %s".formatted(call.shortName(), file.name().replace('/', '.')));
+  }
+
+  /** Returns the first finding among the wanted classes, and remembers it under the key. */
+  private Optional<String> search(
+      String key, Predicate<String> wanted, Function<ClassFile, Stream<String>> findings) {
+    return searches.computeIfAbsent(
+        key,
+        first ->
+            files.stream()
+                .flatMap(
+                    jar ->
+                        jar.versionedStream()
+                            .filter(it -> it.getName().endsWith(CLASS) && wanted.test(it.getName()))
+                            .map(it -> new ClassFile(read(jar, it))))
+                .flatMap(findings)
+                .findFirst());
   }
 
   /** Hashes every resource, and every class that is not the job's own. */

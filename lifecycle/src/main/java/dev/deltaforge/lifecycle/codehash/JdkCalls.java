@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -37,10 +36,6 @@ final class JdkCalls {
   private static final Pattern RESOURCE =
       Pattern.compile("java/lang/Class(Loader)?\\.getResource(AsStream)?");
 
-  private static final Pattern NAMES_A_PLACE =
-      Pattern.compile(
-          "java/(nio/file/Paths?|net/UR[IL]|net/\\w*Connection)\\..*|javax/(xml|sql|naming)/.*");
-
   private static final Pattern OUTSIDE =
       Pattern.compile(
           "java/io/(File|FileInputStream|FileReader|RandomAccessFile)\\..*"
@@ -49,9 +44,8 @@ final class JdkCalls {
               + "|java/util/(zip/ZipFile|jar/JarFile|prefs/.*)\\..*"
               + "|java/net/URL\\.(openStream|openConnection|getContent)"
               + "|java/net/(Socket|DatagramSocket|http/.*)\\..*|java/nio/channels/.*SocketChannel\\..*"
-              + "|java/sql/DriverManager\\..*|java/time/[\\w/]+\\.now"
+              + "|java/sql/DriverManager\\..*"
               + "|java/lang/(ProcessBuilder\\..*|Runtime\\.exec|(System|Runtime)\\.load.*|StackWalker\\..*)"
-              + "|java/time/(Clock|InstantSource)\\.(instant|millis)"
               + "|java/lang/StackTraceElement\\.getLineNumber");
 
   private static final Pattern REFLECTIVE =
@@ -70,6 +64,44 @@ final class JdkCalls {
           "(?!java/(nio/file/Path|net/URL)\\.)[^(]*\\([^)]*Ljava/(io/File|nio/file/Path|net/URL);.*"
               + "|(javax|org)/xml/.*(\\.parse|Source\\.<init>|\\.setSystemId)\\(Ljava/lang/String;.*");
 
+  // These match the start of a call with its descriptor.
+  private static final Pattern WALL_CLOCK =
+      Pattern.compile(
+          "java/(lang/System\\.currentTimeMillis|time/[\\w/]+\\.now\\(|time/(Clock|InstantSource)\\.(instant|millis)\\("
+              + "|util/Date\\.<init>\\(\\))");
+
+  private static final Pattern OWN_CLOCK =
+      Pattern.compile(
+          "java/(lang/System\\.nanoTime|util/(Calendar\\.getInstance|GregorianCalendar\\.<init>\\((?!I)))");
+
+  /** Any class may be a {@code Throwable}, so the owner does not count. */
+  private static final Pattern SHOWS_LINES =
+      Pattern.compile("[^.]*\\.(get(All)?StackTraces?\\(|printStackTrace\\(L)");
+
+  private static final Pattern READS_FILE =
+      Pattern.compile(
+          "java/(io/(FileInputStream|FileReader|RandomAccessFile)\\.<init>|nio/channels/\\w*FileChannel\\.open"
+              + "|nio/file/Files\\.(read|lines|newBufferedReader|newInputStream|newByteChannel|copy)"
+              + "|util/(zip/ZipFile|jar/JarFile)\\.<init>|net/URL\\.open)");
+
+  private static final Pattern ON_PATHS = Pattern.compile("java/(io/File|nio/file/\\w+)\\.");
+
+  private static final Pattern WRITES_FILE =
+      Pattern.compile(
+          "java/(io/(FileOutputStream|FileWriter|RandomAccessFile)\\.<init>|io/File\\.(create|delete|rename)"
+              + "|io/Print\\w+\\.<init>\\(Ljava/(io/File|lang/String);"
+              + "|nio/file/Files\\.(write|newBufferedWriter|newOutputStream|createFile|move|delete))");
+
+  private static final Pattern CHANGES_COLLECTION =
+      Pattern.compile(
+          "java/util/(\\w*(List|Set|Map|Collections?|Iterator|Deque|Queue)|Map\\$Entry|Arrays)\\."
+              + "(add|put|set|remove|retain|clear|compute|merge|replace|sort|reverse\\(|shuffle|swap|rotate|fill|poll)");
+
+  private static final Pattern OF_THIS_PROCESS =
+      Pattern.compile(
+          "user\\.(dir|home|name)|java\\.(io\\.tmpdir|home|(class|library)\\.path|(runtime\\.|vm\\.)?version)"
+              + "|sun\\.java\\.command|os\\.version|HOME|HOSTNAME|PATH|PWD|TMPDIR|USER");
+
   /** After such a call, any code may read another system property. */
   static final Pattern SETS_PROPERTY =
       Pattern.compile("java/lang/System\\.(setProperty|clearProperty|[gs]etProperties)");
@@ -81,23 +113,27 @@ final class JdkCalls {
               + "|java/time/zone/ZoneRulesProvider\\.registerProvider"
               + "|java/net/URL\\.setURLStreamHandlerFactory");
 
-  /**
-   * The calls, with their descriptors, whose purpose depends on one of the JVM's defaults. Calls
-   * that only format text are left out, as nearly all code has one for an error message.
-   */
+  /** The calls, with their descriptors, whose result depends on one of the JVM's defaults. */
   private static final Map<ExternalRead.Kind, Pattern> READ_A_DEFAULT =
       Map.of(
           ExternalRead.Kind.TIME_ZONE,
           Pattern.compile(
-              "java/(time/(ZoneId\\.systemDefault|Clock\\.systemDefaultZone)"
-                  + "|text/\\w*DateFormat\\.(<init>|get\\w*Instance)"
-                  + "|util/(TimeZone\\.getDefault|Calendar\\.getInstance|GregorianCalendar\\.<init>))\\(.*"),
+              "java/(time/(ZoneId\\.systemDefault|Clock\\.systemDefaultZone)|time/[\\w/]+\\.now"
+                  + "|text/(\\w*DateFormat\\.(<init>|get\\w*Instance)|MessageFormat\\.[^(]+)"
+                  + "|(util/(Date|(Gregorian)?Calendar[\\w$]*)|sql/(Date|Time|Timestamp))\\.[^(]+"
+                  + "|util/TimeZone\\.getDefault)\\(.*"),
           ExternalRead.Kind.LOCALE,
           Pattern.compile(
-              "java/(util/Locale\\.getDefault\\(|(lang/String\\.to(Lower|Upper)Case|text/\\w+\\.get\\w*Instance)\\(\\)).*"),
+              "java/(util/Locale\\.getDefault\\(|(lang/String\\.(to(Lower|Upper)Case|format(ted)?)"
+                  + "|text/\\w+\\.(get\\w*Instance|<init>)|text/MessageFormat\\.format"
+                  + "|time/format/\\w+\\.(ofPattern|ofLocalized\\w+|toFormatter)"
+                  + "|util/(Formatter|Scanner|GregorianCalendar)\\.<init>|util/Calendar\\.getInstance"
+                  + "|io/Print\\w+\\.(printf|format))\\((?![^)]*Locale;)).*"),
           ExternalRead.Kind.CHARSET,
           Pattern.compile(
-              "java/(nio/charset/Charset\\.defaultCharset\\(\\)|lang/String\\.(getBytes\\(\\)|<init>\\(\\[B(II)?\\))).*"));
+              "java/(nio/charset/Charset\\.defaultCharset\\(\\)|lang/String\\.(getBytes\\(\\)|<init>\\(\\[B(II)?\\))"
+                  + "|io/ByteArrayOutputStream\\.toString\\(\\)|net/URL\\w+coder\\.\\w+\\(Ljava/lang/String;\\)"
+                  + "|(io/(\\w+Stream(Reader|Writer)|FileReader|Print\\w+)|util/Scanner)\\.<init>\\(L[^;]+;Z?\\)).*"));
 
   private static final Pattern KNOWN_PACKAGE =
       Pattern.compile("(java/(lang|util|math|text|time|nio|io|net|security)/|javax/crypto/).*");
@@ -117,6 +153,7 @@ final class JdkCalls {
     Effect effect = classify(method);
     return effect == Effect.READS_OUTSIDE
         || effect == Effect.READS_SETTING
+        || matches(WALL_CLOCK, method)
         || Libraries.readsLogSettings(method);
   }
 
@@ -124,9 +161,37 @@ final class JdkCalls {
     return GIVEN_A_PLACE.matcher(method.owner() + "." + method.selector()).matches();
   }
 
-  /** Takes a method's name, as in {@code java/io/File.exists}. */
-  static boolean mayLeadOutside(String call) {
-    return Stream.of(OUTSIDE, NAMES_A_PLACE, SETTING).anyMatch(it -> it.matcher(call).matches());
+  /**
+   * Libraries time their caches with {@code nanoTime}, and make calendars to set them, so those
+   * count only in the job's own code.
+   */
+  static boolean readsClock(Member method, boolean inOwnCode) {
+    return matches(WALL_CLOCK, method) || (inOwnCode && matches(OWN_CLOCK, method));
+  }
+
+  static boolean showsLines(Member method) {
+    return matches(SHOWS_LINES, method);
+  }
+
+  static boolean readsFile(Member method) {
+    return matches(READS_FILE, method) || (isGivenAPlace(method) && !matches(ON_PATHS, method));
+  }
+
+  static boolean writesFile(Member method) {
+    return matches(WRITES_FILE, method);
+  }
+
+  static boolean changesCollection(Member method) {
+    return matches(CHANGES_COLLECTION, method);
+  }
+
+  /** Returns whether a setting says where or as whom a process runs, which differs between them. */
+  static boolean namesThisProcess(String setting) {
+    return OF_THIS_PROCESS.matcher(setting).matches();
+  }
+
+  private static boolean matches(Pattern calls, Member method) {
+    return calls.matcher(method.owner() + "." + method.selector()).lookingAt();
   }
 
   static List<ExternalRead> defaultsReadBy(Member method) {

@@ -12,9 +12,12 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -30,10 +33,12 @@ import java.util.stream.Stream;
  * outside the heap, such as a file's.
  */
 final class JdkObjects {
-  /** Their texts leave something out, and their fields hold caches or functions. */
+  /**
+   * Their texts leave something out, and their fields hold caches. They refer to no object of the
+   * job's, which a serial form would hide if it is a class or writes a proxy in its place.
+   */
   private static final Pattern HIDES_STATE =
-      Pattern.compile(
-          "java\\.(sql\\.Timestamp|util\\.(regex\\.Pattern|Locale|LinkedHashMap|concurrent\\.atomic\\.\\w+Accumulator))");
+      Pattern.compile("java\\.(sql\\.Timestamp|util\\.(regex\\.Pattern|Locale))");
 
   /**
    * Their fields say all about them. A calendar, a date format or a random generator starts from
@@ -76,6 +81,14 @@ final class JdkObjects {
           JdkInternals.hasValue(local) ? Collections.singletonList(local.get()) : List.of());
     } else if (type != value.getClass()) {
       return Optional.empty();
+    } else if (value instanceof LinkedHashMap<?, ?> map) {
+      List<Object> parts = new ArrayList<>(fieldsOf(map, "accessOrder"));
+      map.forEach((key, mapped) -> Collections.addAll(parts, key, mapped));
+      return Optional.of(parts);
+    } else if (value instanceof LongAccumulator || value instanceof DoubleAccumulator) {
+      List<Object> parts = new ArrayList<>(fieldsOf(value, "function", "identity"));
+      parts.add(value.toString());
+      return Optional.of(parts);
     } else if (HIDES_STATE.matcher(type.getName()).matches()) {
       SerialForm form = SerialForm.of(value);
       return Optional.of(
@@ -95,6 +108,18 @@ final class JdkObjects {
       return Optional.of(List.of());
     }
     return ObjectWalker.textOf(value).map(List::of);
+  }
+
+  private static List<Object> fieldsOf(Object value, String... names) {
+    List<Object> values = new ArrayList<>();
+    try {
+      for (String name : names) {
+        values.add(JdkInternals.valueOf(value.getClass().getDeclaredField(name), value));
+      }
+    } catch (NoSuchFieldException e) {
+      throw new IllegalStateException("This Java has another " + value.getClass() + ".", e);
+    }
+    return values;
   }
 
   private static List<Class<?>> combinators() {

@@ -28,8 +28,16 @@ final class Libraries {
               + "|org/slf4j/MDC\\.(put|remove|clear)\\(.*"
               + "|org/slf4j/.*\\)Lorg/slf4j/spi/LoggingEventBuilder;");
 
+  private static final Pattern LOG_SETTINGS = Pattern.compile("(?i)log|slf4j");
+
   private static final Pattern FINDS_LOGGER =
       Pattern.compile("[^.]*(\\.(getLogger|getMarker)\\(.*|Logger\\.getName\\(.*)");
+
+  /** After such a call, a log may be written to the job's own objects, or at another level. */
+  private static final Pattern SETS_UP_LOGGING =
+      Pattern.compile(
+          LOGGING_PACKAGES
+              + "(?!.*(Event|Log)Builder\\.|MDC\\.)[^.]*\\.(add|set|remove|reset|read|update|(re|doC|c)onfigure|init)");
 
   private static final Pattern BINDER =
       Pattern.compile(
@@ -111,6 +119,18 @@ final class Libraries {
         && WRITES_LOG.matcher(method.owner() + "." + method.selector()).matches();
   }
 
+  /** Takes the name of a method, as in {@code a/B.call}. */
+  static boolean setsUpLogging(String call) {
+    return SETS_UP_LOGGING.matcher(call).lookingAt();
+  }
+
+  /** Returns whether a jar's entry is a logging library's, or by its name may set one up. */
+  static boolean mayAffectLogging(String entry) {
+    return entry.endsWith(".class")
+        ? isLogging(entry)
+        : !entry.endsWith("/") && LOG_SETTINGS.matcher(entry).find();
+  }
+
   /** Returns whether a call can tell its caller how logging is set up, as a level does. */
   static boolean readsLogSettings(Member method) {
     return isLogging(method.owner())
@@ -120,8 +140,7 @@ final class Libraries {
 
   /**
    * Returns whether the class belongs to a library for data binding. Such a library reads only what
-   * it is handed, and reflects only on the classes and objects that it is handed, and on the
-   * classes that their declarations name. See {@link BoundClasses}.
+   * it is handed, but the data can lead it to any class. See {@link BoundClasses}.
    */
   static boolean isBinder(String className) {
     return BINDER.matcher(className).lookingAt();

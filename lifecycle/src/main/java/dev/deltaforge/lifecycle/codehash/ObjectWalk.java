@@ -3,12 +3,19 @@ package dev.deltaforge.lifecycle.codehash;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.Node;
+import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.Lambdas;
 import dev.deltaforge.engine.job.ObjectWalker;
+import java.io.File;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.CodeSource;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -18,9 +25,11 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -41,6 +50,11 @@ final class ObjectWalk extends ObjectWalker {
               + "|Collections\\$(Empty|Singleton)(List|Set|Map)"
               + "|concurrent\\.(ConcurrentHashMap|CopyOnWriteArrayList))");
 
+  /** Their order follows from hash codes, and those of enums, for one, differ between processes. */
+  private static final Pattern HASH_TABLE =
+      Pattern.compile(
+          "java\\.util\\.(Hash(Map|Set)|concurrent\\.ConcurrentHashMap|ImmutableCollections\\$(Set|Map).*)");
+
   private final ClassLoader loader;
   private final ReachableCode reachable;
   private final HashStream64 out = Hashing.xxh3_64().hashStream();
@@ -48,24 +62,40 @@ final class ObjectWalk extends ObjectWalker {
   private final Deque<Object> unread = new ArrayDeque<>();
   private final Map<Class<?>, Boolean> logging = new IdentityHashMap<>();
 
+  private final Map<Class<?>, Long> foreign = new IdentityHashMap<>();
+
   /** The static field that is being walked, or null. */
   private Field origin;
 
   private boolean metClosedFunction;
-  private long contents;
+  private long strings;
+
+  /** Gives the elements of hash tables an order; or null, if their own order counts. */
+  private ToLongFunction<Object> rank;
 
   ObjectWalk(ClassLoader loader, ReachableCode reachable) {
     this.loader = loader;
     this.reachable = reachable;
   }
 
+  /**
+   * Returns a walk of objects but not their code, whose hash is the same in any process and thread
+   * that has the same values.
+   */
+  static ObjectWalk inAnyProcess(ClassLoader loader, ToLongFunction<Object> rank) {
+    var unread = new ReachableCode(new Jars(List.of(), ""), new StaticWrites(), Set.of());
+    ObjectWalk walk = new ObjectWalk(loader, unread);
+    walk.rank = rank;
+    return walk;
+  }
+
   long hash() {
     return out.getAsLong();
   }
 
-  /** Hashes only the strings, boxed values and arrays of numbers that it has met, in no order. */
-  long contents() {
-    return contents;
+  /** Hashes only the strings that it has met, in no order. */
+  long strings() {
+    return strings;
   }
 
   /**
@@ -100,7 +130,10 @@ final class ObjectWalk extends ObjectWalker {
                   .putDouble(((Number) value).doubleValue())
                   .getAsLong()
               : Hashing.xxh3_64().hashCharsToLong(textOf(value).orElseThrow());
-      contents += value == null ? 0 : hash;
+      if (value instanceof String text) {
+        strings += hash;
+        noteName(text);
+      }
       return hash;
     } else if (numbers.putIfAbsent(value, numbers.size()) == null) {
       unread.add(value);
@@ -108,10 +141,20 @@ final class ObjectWalk extends ObjectWalker {
     return numbers.get(value);
   }
 
+  private void noteName(String text) {
+    if (rank == null) {
+      reachable.files().add(text);
+    }
+  }
+
   private void read(Object value) {
     Class<?> type = value.getClass();
+    if (value instanceof File || value instanceof Path || value instanceof URI) {
+      noteName(value instanceof URI uri ? String.valueOf(uri.getPath()) : value.toString());
+    }
     if (value instanceof Class<?> literal) {
-      out.putString(literal.getName());
+      out.putString(rank == null ? literal.getName() : nameOf(literal));
+      checkFromJars(literal);
       Type named = Type.getType(literal);
       reachable.mention((literal.isArray() ? named.getElementType() : named).getInternalName());
     } else if (logging.computeIfAbsent(type, it -> Libraries.isLogging(Type.getInternalName(it)))
@@ -121,9 +164,7 @@ final class ObjectWalk extends ObjectWalker {
       out.putString(type.getName()).putLong(hashOf(type.getComponentType()));
       out.putLong(hashOf(value instanceof SortedMap<?, ?> map ? map.comparator() : null));
       out.putLong(hashOf(value instanceof SortedSet<?> set ? set.comparator() : null));
-      long parts = hashParts(value);
-      out.putLong(parts);
-      contents += type.isArray() && type.getComponentType().isPrimitive() ? parts : 0;
+      out.putLong(hashParts(value));
     } else if (!(value instanceof Node)) {
       // A function can hold a step, as a zip's does, but can only compare it with another.
       out.putLong(hashParts(value));
@@ -153,12 +194,55 @@ final class ObjectWalk extends ObjectWalker {
   /** A job may rely on any order. That of {@code Set.of} and {@code Map.of} varies by process. */
   @Override
   protected Optional<Collection<?>> inOrder(Object container, Collection<?> elements) {
-    if (container instanceof List || !container.getClass().getName().contains("Immutable")) {
+    if (rank != null && HASH_TABLE.matcher(container.getClass().getName()).matches()) {
+      return Optional.of(
+          elements.stream()
+              .map(it -> Map.entry(rankOf(container, it), Optional.ofNullable(it)))
+              .sorted(Map.Entry.comparingByKey())
+              .map(it -> it.getValue().orElse(null))
+              .toList());
+    } else if (container instanceof List || !container.getClass().getName().contains("Immutable")) {
       return Optional.of(elements);
     }
     Function<Object, String> key =
         it -> textOf(container instanceof Map ? ((Map.Entry<?, ?>) it).getKey() : it).orElse("");
     return Optional.of(elements.stream().sorted(Comparator.comparing(key)).toList());
+  }
+
+  private long rankOf(Object container, Object element) {
+    return rank.applyAsLong(
+        container instanceof Map ? ((Map.Entry<?, ?>) element).getKey() : element);
+  }
+
+  /** No hash covers the code of a plug-in that {@code define} has opened, or has compiled. */
+  private void checkFromJars(Class<?> type) {
+    if (type.isArray()) {
+      checkFromJars(type.getComponentType());
+    } else if (loader instanceof JobLoader job
+        && !isJdk(type)
+        && type.getClassLoader() != Node.class.getClassLoader()
+        && !job.isFromJars(type)) {
+      metClosedFunction = true;
+      reachable.unknownDependency(
+          "it holds the class %s, which is not from the job's jars; give its jar with --jar"
+              .formatted(nameOf(type)));
+      if (rank != null) {
+        out.putLong(foreign.computeIfAbsent(type, ObjectWalk::hashOfOrigin));
+      }
+    }
+  }
+
+  /** Hashes the jar or the class file from which a class came, if there is one. */
+  private static long hashOfOrigin(Class<?> type) {
+    CodeSource source = type.getProtectionDomain().getCodeSource();
+    if (source == null || source.getLocation() == null) {
+      return 0;
+    }
+    String path =
+        URLDecoder.decode(
+            source.getLocation().getPath().replace("+", "%2B"), StandardCharsets.UTF_8);
+    return NamedFiles.hashOf(
+        path.endsWith("/") ? path + Type.getInternalName(type) + ".class" : path);
   }
 
   @Override
@@ -168,12 +252,16 @@ final class ObjectWalk extends ObjectWalker {
     } else if (type.isHidden()) {
       return lambda(type);
     }
+    checkFromJars(type);
     reachable.instantiate(Type.getInternalName(type));
     return type.getName();
   }
 
   @Override
   protected Optional<List<?>> insteadOfFields(Class<?> type, Object value) {
+    if (rank != null && type == ThreadLocal.class) {
+      return Optional.of(List.of());
+    }
     Optional<List<?>> parts = isJdk(type) ? JdkObjects.contentsOf(type, value) : Optional.empty();
     if (parts.isEmpty() && isJdk(type) && !JdkObjects.hasPlainFields(type)) {
       unknownDependency(type);
@@ -202,12 +290,14 @@ final class ObjectWalk extends ObjectWalker {
     String interfaces = Arrays.toString(type.getInterfaces());
     Optional<MethodHandleInfo> called = Lambdas.methodOf(type);
     if (called.isEmpty()) {
+      checkFromJars(type.getNestHost());
       if (!Jars.isApi(Type.getInternalName(type.getNestHost()))) {
         unknownDependency(type.getNestHost());
       }
       return interfaces + type.getNestHost().getName();
     }
     MethodHandleInfo method = called.get();
+    checkFromJars(method.getDeclaringClass());
     return interfaces
         + reachable.lambda(
             new Handle(

@@ -6,12 +6,15 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.objectweb.asm.ConstantDynamic;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -39,6 +42,16 @@ final class ReachableCode {
   private static final String CAPTURE_IT = "read it in define(), and capture the value";
   private static final String READS_OUTSIDE = "reads from outside the jars; " + CAPTURE_IT;
 
+  /** What some of the code can do. */
+  enum Ability {
+    LOGS,
+    SHOWS_LINES,
+    READS_FILES,
+    WRITES_FILES,
+    WRITES_FILES_IN_OWN_CODE,
+    CHANGES_COLLECTIONS
+  }
+
   private final Jars jars;
   private final StaticWrites writes;
   private final Set<MethodNode> reached = new HashSet<>();
@@ -51,6 +64,9 @@ final class ReachableCode {
   private final Set<Member> staticsRead = new HashSet<>();
   private final Set<Long> facts = new HashSet<>();
   private final Set<ExternalRead> settingsRead = new HashSet<>();
+  private final Set<Member> staticsUsed = new HashSet<>();
+  private final Set<Ability> abilities = EnumSet.noneOf(Ability.class);
+  private final NamedFiles files = new NamedFiles();
   private final Set<String> initializedByDefine;
   private final BoundClasses bound;
 
@@ -58,6 +74,7 @@ final class ReachableCode {
   private CodeLocation current;
 
   private LoggedValues logged;
+  private long lines;
   private boolean binds;
   private String reflection;
   private String unknownDependency;
@@ -110,13 +127,33 @@ final class ReachableCode {
 
   /** Returns a hash that does not depend on the order in which things were reached. */
   long hash() {
-    return facts.stream().mapToLong(Long::longValue).sum();
+    boolean linesCount = can(Ability.SHOWS_LINES) || reachesAnyClass();
+    return facts.stream().mapToLong(Long::longValue).sum() + (linesCount ? lines : 0);
+  }
+
+  boolean can(Ability ability) {
+    return abilities.contains(ability);
+  }
+
+  /** A binder can, since the data may name a class. */
+  boolean reachesAnyClass() {
+    return binds || reflection != null;
+  }
+
+  NamedFiles files() {
+    return files;
+  }
+
+  /** Returns the {@link #staticsRead}, without strings and numbers that are only logged. */
+  Set<Member> staticsUsed() {
+    return staticsUsed;
   }
 
   Set<Member> staticsRead() {
     return staticsRead;
   }
 
+  /** Leaves out those that are only logged, and those by which a library finds its way about. */
   Set<ExternalRead> settingsRead() {
     return settingsRead;
   }
@@ -265,11 +302,8 @@ final class ReachableCode {
   private void constant(Object value) {
     if (value instanceof Type type && type.getSort() == Type.OBJECT) {
       mention(type.getInternalName());
-      if (BoundClasses.NAME_A_CLASS.contains(type.getInternalName())
-          && current != null
-          && jars.isOwn(current.file().name())) {
-        bound.addAnyClass();
-      }
+    } else if (value instanceof String text && isInOwnCode()) {
+      files.add(text);
     } else if (value instanceof Type type && type.getSort() == Type.ARRAY) {
       constant(type.getElementType());
     } else if (value instanceof ConstantDynamic computed) {
@@ -293,6 +327,7 @@ final class ReachableCode {
   private void call(Member method, boolean isVirtual, Optional<String> key) {
     String selector = method.selector();
     Optional<ClassFile> owner = jars.find(method.owner());
+    noteIf(JdkCalls.showsLines(method), Ability.SHOWS_LINES);
     if (current == null) {
       // A held lambda is the binder's own, or else a class that made it is checked for this call.
       useBinder(method.owner());
@@ -331,7 +366,19 @@ final class ReachableCode {
     } else if (Libraries.isBinder(method.owner()) && JdkCalls.isGivenAPlace(method)) {
       unknownCall(method, READS_OUTSIDE);
     }
-    settingsRead.addAll(JdkCalls.defaultsReadBy(method));
+    noteIf(Libraries.writesLog(method), Ability.LOGS);
+    noteIf(JdkCalls.readsFile(method), Ability.READS_FILES);
+    noteIf(
+        JdkCalls.writesFile(method),
+        isInOwnCode() ? Ability.WRITES_FILES_IN_OWN_CODE : Ability.WRITES_FILES);
+    noteIf(JdkCalls.changesCollection(method), Ability.CHANGES_COLLECTIONS);
+    if (JdkCalls.readsClock(method, isInOwnCode()) && !isCallOnlyLogged()) {
+      unknownCall(method, "reads the clock; only log the time, or pass it as a parameter");
+    }
+    List<ExternalRead> defaults = JdkCalls.defaultsReadBy(method);
+    if (!defaults.isEmpty() && !isCallOnlyLogged()) {
+      settingsRead.addAll(defaults);
+    }
     switch (JdkCalls.effectOf(method)) {
       case REFLECTS -> {
         if (current != null && Libraries.reflectsOnlyOnItself(current.file().name())) {
@@ -340,22 +387,29 @@ final class ReachableCode {
           reflect(method.shortName());
         }
       }
-      case READS_RESOURCE -> readResource(method, key);
+      case READS_RESOURCE -> readResource(key);
       case READS_SETTING ->
           key.ifPresentOrElse(
               this::readSetting,
               () -> unknownCall(method, "is given a computed name; " + CAPTURE_IT));
-      case READS_OUTSIDE -> {
-        if (!method.owner().startsWith("java/time/")) {
-          unknownCall(method, READS_OUTSIDE);
-        } else if (current == null
-            || !(current.instruction() instanceof MethodInsnNode)
-            || !isOnlyLogged()) {
-          unknownCall(method, "reads the clock; only log the time, or pass it as a parameter");
-        }
-      }
+      case READS_OUTSIDE -> unknownCall(method, READS_OUTSIDE);
       case NONE -> {}
     }
+  }
+
+  private void noteIf(boolean has, Ability ability) {
+    if (has) {
+      abilities.add(ability);
+    }
+  }
+
+  /** A function that is held, and so has no place, is the job's choice. */
+  private boolean isInOwnCode() {
+    return current == null || jars.isOwn(current.file().name());
+  }
+
+  private boolean isCallOnlyLogged() {
+    return current != null && current.instruction() instanceof MethodInsnNode && isOnlyLogged();
   }
 
   private void callBinder(String use) {
@@ -373,17 +427,15 @@ final class ReachableCode {
   private void useBinder(String classOrMethod) {
     if (Libraries.isBinder(classOrMethod)) {
       binds = true;
-      useLibrariesAndResources();
     }
   }
 
-  private void readResource(Member method, Optional<String> name) {
+  private void readResource(Optional<String> name) {
     if (name.isPresent()) {
       note("resource " + name.get(), jars.hashOfResource(name.get()));
-    } else if (current == null || current.file().hasText(".class")) {
-      reflect(method.shortName());
     } else {
-      useLibrariesAndResources();
+      // The name may be that of a class file.
+      note("any resource", jars.hashOfEntries());
     }
   }
 
@@ -413,7 +465,14 @@ final class ReachableCode {
   }
 
   private void readSetting(String name) {
-    settingsRead.add(new ExternalRead(ExternalRead.Kind.SETTING, "", name));
+    if (!isCallOnlyLogged() && (isInOwnCode() || !JdkCalls.namesThisProcess(name))) {
+      settingsRead.add(new ExternalRead(ExternalRead.Kind.SETTING, "", name));
+    }
+    if (!name.isEmpty() && isInOwnCode()) {
+      Stream.of(System.getProperty(name), System.getenv(name))
+          .filter(Objects::nonNull)
+          .forEach(files::add);
+    }
     note("setting " + name + " " + ExternalRead.setting(name), 0);
   }
 
@@ -427,6 +486,9 @@ final class ReachableCode {
         if (current != null) {
           writes.note(member, codeOf(current), !reads);
         }
+        if (reads && !staticsUsed.contains(member) && !isScalarOnlyLogged(member)) {
+          staticsUsed.add(member);
+        }
         if (reads && staticsRead.add(member)) {
           note(member + " = " + field.get().value, 0);
         }
@@ -434,10 +496,18 @@ final class ReachableCode {
     }
   }
 
+  private boolean isScalarOnlyLogged(Member field) {
+    return (field.descriptor().length() == 1 || field.descriptor().equals("Ljava/lang/String;"))
+        && current != null
+        && current.instruction() instanceof FieldInsnNode
+        && isOnlyLogged();
+  }
+
   void reach(ClassFile file, String selector) {
     if (file.selectors().contains(selector) && reached.add(file.body(selector).code())) {
       ClassFile.Body body = file.body(selector);
       note(file.name() + "." + (file.isLambda(selector) ? "lambda" : selector), body.hash());
+      lines += body.lines();
       unread.add(new CodeLocation(file, selector, null, current));
       if (Modifier.isNative(body.code().access)) {
         unknownDependency(

@@ -805,7 +805,11 @@ class ChangedCodeTest {
     submit("{\"id\":\"a\",\"a\":5}");
     engine.run(running, Mode.AUTO);
 
-    checkNewAnswer(edit, store.state(1));
+    JobCode again = deploy(edit, 2);
+    engine.run(again, Mode.AUTO);
+
+    assertThat(engine.verify(again, 2).ok()).isTrue();
+    assertThat(engine.verify(running, 1).ok()).as("by the copy with the old value").isFalse();
   }
 
   @Test

@@ -50,7 +50,8 @@ final class JobJars {
         new StringBuilder(Job.class.getProtectionDomain().getCodeSource().getLocation().getPath());
     libraries.forEach(library -> path.append(File.pathSeparator).append(library));
     List<String> javac =
-        new ArrayList<>(List.of("-proc:none", "-cp", path.toString(), "-d", classes.toString()));
+        new ArrayList<>(
+            List.of("-g", "-proc:none", "-cp", path.toString(), "-d", classes.toString()));
     for (Map.Entry<String, String> file : files.entrySet()) {
       if (file.getKey().endsWith(".java")) {
         String source = (file.getValue().startsWith("package") ? "" : IMPORTS) + file.getValue();

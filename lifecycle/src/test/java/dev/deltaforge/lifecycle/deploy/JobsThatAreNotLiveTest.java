@@ -407,7 +407,8 @@ class JobsThatAreNotLiveTest {
             next.binding(),
             next.steps(),
             List.of(),
-            List.of(next.key()))
+            List.of(next.key()),
+            next.check())
         .load(store.storage());
 
     assertThat(isCollected(oldOnExecutor)).isTrue();

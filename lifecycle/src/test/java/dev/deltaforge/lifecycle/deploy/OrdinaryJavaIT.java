@@ -18,6 +18,7 @@ import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.backfill.DriftDetector;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.protocol.Verification;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
@@ -290,9 +292,6 @@ class OrdinaryJavaIT {
                 "static class Lazy { static final long STOP = new Scanner(Lazy.class.getResourceAsStream(\"stop.txt\")).tokens().count(); }",
                 "return Lazy.STOP;")
             .with("stop.txt", "the «|a»"),
-        Case.calling(
-                "the same, by a computed name", List.of(), words, "return words(\"stop.txt\");")
-            .with("stop.txt", "the «|a»"),
         Case.holding(
             "an unmodifiable set",
             List.of(),
@@ -531,6 +530,74 @@ class OrdinaryJavaIT {
         .toList();
   }
 
+  /** Each of these edits once went unseen. */
+  static List<Case> hidden() {
+    String sub = "static class Doc { long n; } static class Sub extends Doc {{ n = «1|2»; }}";
+    String named = "return ((Doc) JSON.readValue(\"{}\", %s)).n;";
+    String failing = "static int fail() { Integer «a|bb» = Map.of(1, 1).get(2); return «a|bb»; }";
+    return List.of(
+        Case.calling(
+                "an enum's class in a LinkedHashMap",
+                List.of(),
+                "enum Kind { ONE«|, TWO» } static final Map<String, Class<?>> KINDS = new LinkedHashMap<>();",
+                "return KINDS.get(\"a\").getEnumConstants().length;")
+            .after("KINDS.put(\"a\", Kind.class);"),
+        Case.holding(
+            "a value in a LinkedHashMap that writes a proxy in its place",
+            JACKSON,
+            "Map<String, JsonNode> map = new LinkedHashMap<>(); map.put(\"a\", new com.fasterxml.jackson.databind.node.«Int|Long»Node(1));",
+            "map.get(\"a\").isInt() ? 1 : 2"),
+        Case.calling(
+                "a class that a library's final field names",
+                JACKSON,
+                MAPPER + sub,
+                named.formatted(
+                    "JSON.readValue(\"{\\\"type\\\":\\\"Mine$Sub\\\"}\", lib.Kind.class).type()"))
+            .with("Kind.java", "package lib; public record Kind(Class<?> type) {}"),
+        Case.calling(
+                "a class that a library looks up with Jackson",
+                JACKSON,
+                MAPPER + sub,
+                named.formatted("lib.Kind.named(JSON, \"Mine$Sub\")"))
+            .with(
+                "Kind.java",
+                "package lib; public class Kind { public static Class<?> named(com.fasterxml.jackson.databind.ObjectMapper json, String name) { return json.convertValue(name, Class.class); } }"),
+        Case.calling(
+                "a resource whose name is computed",
+                List.of(),
+                "static long words(String name) { return new Scanner(Mine.class.getResourceAsStream(name)).tokens().count(); }",
+                "return words(\"stop.txt\");")
+            .with("stop.txt", "the «|a»"),
+        Case.calling(
+            "a class file that a utility reads",
+            List.of(),
+            "static class Rule { int limit = «1|1000»; } static class Util { static long size(String name) throws Exception { return Mine.class.getResourceAsStream(name).readAllBytes().length; } }",
+            "return Util.size(\"Mine$Rule.class\");"),
+        Case.calling(
+            "a line number",
+            List.of(),
+            "«|\n»",
+            "return new Exception().getStackTrace()[0].toString().hashCode();"),
+        Case.calling(
+            "the name of a variable",
+            List.of(),
+            failing,
+            "try { return fail(); } catch (RuntimeException e) { return (\"\" + e).length(); }"),
+        Case.calling(
+                "a handler that feeds the row",
+                List.of(),
+                "static final java.util.logging.Logger LOG = java.util.logging.Logger.getAnonymousLogger(); static final ThreadLocal<Long> SEEN = new ThreadLocal<>(); static class Seen extends java.util.logging.Handler { public void publish(java.util.logging.LogRecord r) { SEEN.set(«1L|2L»); } public void flush() {} public void close() {} }",
+                "LOG.warning(\"flaw\"); return SEEN.get();")
+            .after("LOG.setUseParentHandlers(false); LOG.addHandler(new Seen());"),
+        Case.calling(
+                "a level at which an argument's toString has an effect",
+                SLF4J,
+                LOG
+                    + "static class Shown { long n = 1; public String toString() { return \"\" + n++; } }",
+                "Shown shown = new Shown(); LOG.debug(\"{}\", shown); return shown.n;")
+            .with("simplelogger.properties", "org.slf4j.simpleLogger.log.Mine=«info|debug»"));
+  }
+
   private static Case namedInALibrary(String type, String json, String first) {
     return Case.calling(
             "a library's field of type " + type,
@@ -580,23 +647,36 @@ class OrdinaryJavaIT {
   }
 
   @ParameterizedTest
-  @MethodSource({"logging", "binding", "idioms"})
+  @MethodSource({"logging", "idioms"})
   void onlyAnEditThatCanReachTheStepRebuildsIt(Case job) throws IOException {
     build(deploy(job, 1, 1));
 
-    JobCode edited = deploy(job, 1, 2);
+    checkKeptAndThenRebuilt(job, deploy(job, 1, 2));
+  }
 
+  /** The data may name any class, so such a step keeps its state only if no class is edited. */
+  @ParameterizedTest
+  @MethodSource("binding")
+  void aStepThatBindsIsKeptIfOnlyDefineIsEdited(Case job) throws IOException {
+    build(deploy(job, 1, 1));
+
+    checkKeptAndThenRebuilt(job, deploy(job.after(job.setUp + " job.toString();"), 1, 1));
+  }
+
+  private void checkKeptAndThenRebuilt(Case job, JobCode edited) throws IOException {
     assertThat(Deployer.preview(store, edited).steps())
         .filteredOn(step -> step.name().equals("parsed"))
         .singleElement()
         .satisfies(step -> assertThat(step.action()).as(step.reason()).isIn("keep", "replay"));
     engine.run(edited, Mode.AUTO);
     assertThat(Jobs.warnings(store)).isEmpty();
-    checkNewAnswer(deploy(job, 2, 2));
+    checkNewAnswer(
+        deploy(
+            job, 2, job.libraries.contains(Gson.class) || job.libraries.equals(JACKSON) ? 1 : 2));
   }
 
   @ParameterizedTest
-  @MethodSource({"withUnknownDependency", "unreviewed"})
+  @MethodSource({"withUnknownDependency", "unreviewed", "hidden"})
   void soDoesAnEditBehindALevelOrAClassName(Case job) throws IOException {
     build(deploy(job, 1, 1));
 
@@ -729,6 +809,77 @@ class OrdinaryJavaIT {
         .anyMatch(step -> step.reason().contains("Mine.java:12 can call Logger.isDebugEnabled"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"System.currentTimeMillis()", "new Date().getTime()", "System.nanoTime()"})
+  void soIsAnyClock(String clock) throws IOException {
+    Case job = Case.calling("clock", List.of(), "", "return %s == 0 ? 1 : 2;".formatted(clock));
+    build(deploy(job, 1, 1));
+
+    assertThat(Deployer.preview(store, deploy(job, 1, 2)).steps())
+        .anyMatch(step -> step.reason().contains("reads the clock"));
+  }
+
+  @Test
+  void aPlugInThatDefineOpensRebuilds() throws IOException {
+    List<Case> jobs = new ArrayList<>();
+    for (int factor : List.of(2, 3)) {
+      String rule =
+          "public class Rule implements LongUnaryOperator { public long applyAsLong(long a) { return a * %d; } }";
+      Path plugIn =
+          JobJars.of(folder, "rule.jar", Map.of("Rule.java", rule.formatted(factor)), List.of());
+      String setUp =
+          "var rule = (LongUnaryOperator) new java.net.URLClassLoader(new java.net.URL[] {new java.net.URL(\"%s\")}).loadClass(\"Rule\").getConstructor().newInstance();";
+      jobs.add(
+          Case.holding(
+              "plug-in", List.of(), setUp.formatted(plugIn.toUri()), "rule.applyAsLong(row.a())"));
+    }
+    build(deploy(jobs.get(0), 1, 1));
+
+    checkNewAnswer(deploy(jobs.get(1), 1, 1));
+  }
+
+  /** Whichever of the two steps comes first changes the row, and the other one is edited or not. */
+  @ParameterizedTest
+  @MethodSource
+  void stepsThatShareAnObjectWhichOneChangesAreRebuiltTogether(
+      String type, String make, String change, String read) throws IOException {
+    String source =
+        """
+        public class Mine implements Job {
+          record Row(String id, long a) {}
+          record Parsed(String id, %s tree) {}
+          static long change(Parsed it, long by) { %s; return 0; }
+          public void define(Pipeline job) {
+            Rows<Parsed> parsed = job.input(Input.of("rows", Row.class, "id")).map(Parsed.class, row -> new Parsed(row.id(), %s));
+            job.output("first", parsed.map(Row.class, it -> new Row(it.id(), change(it, %%d))), "id");
+            job.output("best", parsed.map(Row.class, it -> new Row(it.id(), %s + %%d)), "id");
+          }
+        }"""
+            .formatted(type, change, make, read);
+    build(deploy(source.formatted(1, 0)));
+
+    checkNewAnswer(deploy(source.formatted(2, 0)));
+    checkNewAnswer(deploy(source.formatted(2, 9)));
+  }
+
+  static List<Arguments> stepsThatShareAnObjectWhichOneChangesAreRebuiltTogether() {
+    return List.of(
+        Arguments.of("long[]", "new long[1]", "it.tree()[0] = by", "it.tree()[0]"),
+        Arguments.of(
+            "StringBuilder",
+            "new StringBuilder()",
+            "it.tree().append(by)",
+            "it.tree().toString().hashCode()"),
+        Arguments.of(
+            "List<Long>", "new ArrayList<>()", "it.tree().add(by)", "it.tree().hashCode()"));
+  }
+
+  private JobCode deploy(String source) throws IOException {
+    Path jar = JobJars.of(folder, "mine.jar", Map.of("Mine.java", source), List.of());
+    return Jobs.deploy(store, "Mine", List.of(jar), Map.of());
+  }
+
   @Test
   void aCapturedClockIsAnUnknownDependency() throws IOException {
     Case job =
@@ -765,7 +916,7 @@ class OrdinaryJavaIT {
     Files.writeString(file, "c");
     build(running);
 
-    checkNewAnswer(deploy(job, 2, 1));
+    checkAnswerOfTheEditedFile(running, deploy(job, 2, 1));
   }
 
   static List<Case> aFileThatChangesAfterDefineHasWrappedItIsNotTakenForWhatMadeTheState() {
@@ -794,7 +945,7 @@ class OrdinaryJavaIT {
     Files.writeString(file, "\"c\"");
     build(running);
 
-    checkNewAnswer(deploy(job, 2, 1));
+    checkAnswerOfTheEditedFile(running, deploy(job, 2, 1));
   }
 
   @ParameterizedTest
@@ -811,7 +962,7 @@ class OrdinaryJavaIT {
     Files.writeString(file, "<w>c</w>");
     build(running);
 
-    checkNewAnswer(deploy(job, 2, 1));
+    checkAnswerOfTheEditedFile(running, deploy(job, 2, 1));
   }
 
   /** Here {@code setUp} is the expression that reads the file. */
@@ -879,6 +1030,16 @@ class OrdinaryJavaIT {
 
   private static String text(String ascii) {
     return (char) (0x40 + ascii.length()) + ascii;
+  }
+
+  /** The first job was loaded before the edit. Its run may have loaded it again. */
+  private void checkAnswerOfTheEditedFile(JobCode first, JobCode next) {
+    long version = engine.run(next, Mode.AUTO).version();
+
+    Verification found = engine.verify(next, version);
+    assertThat(found.ok()).isTrue();
+    assertThat(found.tables().get(0).digest())
+        .isNotEqualTo(engine.verify(first, version - 1).tables().get(0).expectedDigest());
   }
 
   private void checkNewAnswer(JobCode job) {

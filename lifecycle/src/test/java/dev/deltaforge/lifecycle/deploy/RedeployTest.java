@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
@@ -54,6 +56,7 @@ class RedeployTest {
   private WordStore words;
   private Store store;
   private Path jar;
+  private int restarts;
 
   @BeforeEach
   void open() {
@@ -145,7 +148,7 @@ class RedeployTest {
   }
 
   @Test
-  void withoutADeploymentRunsGoOnAndWarn() throws IOException {
+  void withoutADeploymentTheNextRunRebuildsTheStepsThatReadIt() throws IOException {
     build("prefix");
     assertThat(Jobs.warnings(store)).isEmpty();
     write("new");
@@ -153,26 +156,114 @@ class RedeployTest {
 
     assertThat(Jobs.warnings(store)).singleElement().asString().contains("Mine.prefix", "'count'");
     assertThat(words.run().warnings()).hasSize(1);
+    assertThat(words.verifyWarnings()).singleElement().asString().contains("Mine.prefix");
     RunReport run = words.tick();
-    assertThat(run.warnings()).hasSize(1);
-    assertThat(run.reason()).doesNotContain("the job changed");
 
-    assertThat(words.publish(Mode.FULL).warnings()).isEmpty();
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+    assertThat(run.reason()).contains("Mine.prefix", "'count'").doesNotContain("'table notes'");
+    assertThat(run.warnings()).isEmpty();
+    assertThat(words.tick().reason()).doesNotContain("changed");
   }
 
   @Test
-  void stateThatARunHasMixedIsRebuiltEvenIfTheValueIsBack() throws IOException {
+  void eachVersionIsMadeWithOneValueOfASetting() throws IOException {
     System.setProperty(SETTING, "old");
     build("System.getProperty(\"" + SETTING + "\")");
-    System.setProperty(SETTING, "new");
-    assertThat(words.tick().warnings()).singleElement().asString().contains(SETTING);
-    System.setProperty(SETTING, "old");
-    assertThat(Jobs.warnings(store)).singleElement().asString().contains("in some runs");
+    for (String value : List.of("new", "old", "new")) {
+      System.setProperty(SETTING, value);
 
+      long foxes = words.tick().inputVersion();
+
+      assertThat(words.words())
+          .contains("[{\"word\":\"%s-fox\",\"count\":%d}]".formatted(value, foxes));
+    }
+  }
+
+  @Test
+  void soItIsIfTwoKeysInAClosedObjectSwapTheirValues() throws IOException {
+    String job =
+        SOURCE
+            .formatted("lookUp.apply(\"old\")")
+            .replace(
+                "LISTED.add(prefix);",
+                "var map = new HashMap<>(Map.of(\"old\", \"b\", \"new\", \"b\")); map.put(prefix, \"a\"); Function<String, String> get = map::get, lookUp = get.andThen(String::trim);");
+    jar = JobJars.build(folder, folder.resolve("mine.jar"), job);
     deployer().deployTo(store);
+    words.tick();
+    write("new");
+    restart();
 
-    assertThat(words.run().warnings()).isEmpty();
-    assertThat(words.words()).contains("[{\"word\":\"old-fox\",\"count\":2}]");
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"b-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void soItIsIfAStepHasAnUnknownDependencyAndARandomSeedBesides() throws IOException {
+    String job =
+        SOURCE
+            .formatted("(wanted.test(\"old\") && System.nanoTime() != 0)")
+            .replace(
+                "static long started;", "static long started; static Predicate<String> wanted;")
+            .replace(
+                "LISTED.add(prefix);",
+                "wanted = Predicate.<String>isEqual(prefix).and(Predicate.isEqual(started).negate());");
+    jar = JobJars.build(folder, folder.resolve("mine.jar"), job);
+    deployer().deployTo(store);
+    words.tick();
+    restart();
+    assertThat(words.tick().reason()).doesNotContain("changed");
+    write("new");
+    restart();
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"false-fox\",\"count\":3}]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItIsIfAFileIsReadOnFirstUse(boolean restarts) throws IOException {
+    Path list = Files.writeString(folder.resolve("list.txt"), "old");
+    String holder =
+        "static class Holder { static final String LIST; static { try { LIST = Files.readString(Path.of(\"%s\")); } catch (java.io.IOException e) { throw new IllegalStateException(e); } } }";
+    build("Holder.LIST", holder.formatted(list));
+    assertThat(words.tick().reason()).doesNotContain("changed");
+    Files.writeString(list, "new");
+    if (restarts) {
+      restart();
+    }
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":3}]");
+  }
+
+  @Test
+  void aWorkerWithAnotherValueStopsTheRun() throws IOException {
+    build("prefix");
+    words.submit("notes", "fox");
+    List<JobName> sent = new ArrayList<>();
+    words.publishOn(job -> sent.add(JobName.of(job)));
+    JobName name = sent.get(0);
+    write("outdated");
+
+    assertThatThrownBy(() -> name.load(store.storage()))
+        .hasMessageContaining("On a worker, the static field Mine.prefix");
+
+    write("old");
+    assertThat(name.load(store.storage())).isNotNull();
+  }
+
+  @Test
+  void aValueThatIsOnlyLoggedMayDiffer() throws IOException {
+    build(
+        "logged()",
+        "static String logged() { if (CACHE == null) System.err.println(\"on \" + prefix); return \"same\"; }");
+    write("new");
+    restart();
+
+    assertThat(words.tick().reason()).doesNotContain("changed");
   }
 
   @Test
@@ -215,12 +306,12 @@ class RedeployTest {
   }
 
   @Test
-  void aValueThatNoStepReadsOrThatDiffersEachTimeIsNoReasonToWarn() throws IOException {
+  void aValueThatNoStepReadsOrThatDiffersEachTimeIsNoReasonToRebuild() throws IOException {
     build("(started == 0 ? \"never\" : \"same\")");
     write("new");
     restart();
 
-    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(words.tick().reason()).doesNotContain("changed");
   }
 
   @Test
@@ -230,24 +321,25 @@ class RedeployTest {
     restart();
     long before = defines();
 
-    assertThat(words.tick().warnings()).hasSize(3);
-    assertThat(words.tick().warnings()).hasSize(3);
+    assertThat(Jobs.warnings(store)).hasSize(3);
+    words.tick();
+    words.tick();
 
     assertThat(defines() - before).as("the new process's, and one copy").isEqualTo(2);
   }
 
   @Test
-  void aSetIsWatchedEvenIfItsReaderAddsToAnotherButACacheIsNoReasonToWarn() throws IOException {
+  void aSetIsWatchedEvenIfItsReaderAddsToAnotherButACacheIsNoReasonToRebuild() throws IOException {
     build("(CACHE.add(note.id()) ? LISTED : LISTED)");
     restart();
     long before = defines();
-    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(words.tick().reason()).doesNotContain("changed");
     assertThat(defines() - before).isEqualTo(1);
 
     write("new");
     words.editDeployment(record -> record.put("deployedAtMillis", 1));
 
-    assertThat(words.tick().warnings()).singleElement().asString().contains("Mine.LISTED");
+    assertThat(words.tick().reason()).contains("Mine.LISTED", "rebuilt");
   }
 
   /** Its define reads nothing, so no search for warnings looks at the job before the run. */
@@ -291,7 +383,7 @@ class RedeployTest {
   }
 
   @Test
-  void aLibrarysOwnStateIsNoReasonToWarn() throws IOException {
+  void aLibrarysOwnStateIsNoReasonToRebuild() throws IOException {
     String library =
         """
         package org.library;
@@ -309,7 +401,7 @@ class RedeployTest {
     write("new");
     restart();
 
-    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(words.tick().reason()).doesNotContain("changed");
   }
 
   @ParameterizedTest
@@ -331,7 +423,8 @@ class RedeployTest {
     assertThat(words.tick().warnings()).isEmpty();
     write("new");
     restart();
-    assertThat(words.tick().warnings()).singleElement().asString().contains("'count'");
+    words.tick();
+    assertThat(words.words()).contains("[{\"word\":\"true-fox\",\"count\":2}]");
     write("old");
 
     deployer().deployTo(store);
@@ -357,19 +450,19 @@ class RedeployTest {
     write("new");
     restart();
 
-    assertThat(words.tick().warnings()).singleElement().asString().contains("'count'");
+    assertThat(words.tick().reason()).contains("rebuilt", "'count'");
   }
 
   /** The property stands for what differs between processes, such as the order of a set. */
   @Test
-  void theOrderOfWhatAStepHoldsIsNoReasonToWarn() throws IOException {
+  void theOrderOfWhatAStepHoldsIsNoReasonToRebuild() throws IOException {
     String held =
         "static final Set<String> SET = new HashSet<>(System.getProperty(\"%s\") == null ? List.of(\"Aa\", \"BB\") : List.of(\"BB\", \"Aa\"));";
     build("SET.size()", held.formatted(SETTING));
     System.setProperty(SETTING, "reversed");
     restart();
 
-    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(words.tick().reason()).doesNotContain("changed");
   }
 
   @Test
@@ -379,7 +472,7 @@ class RedeployTest {
         "static final Map<String, Long> MAP = Collections.unmodifiableMap(new HashMap<>(Map.of(\"a\", 1L))); static int size() { List<Long> all = new ArrayList<>(); all.add(MAP.get(\"a\")); return all.size(); }");
     restart();
 
-    assertThat(words.tick().warnings()).isEmpty();
+    assertThat(words.tick().reason()).doesNotContain("changed");
     assertThat(deployer().preview(store).change()).isEmpty();
   }
 
@@ -429,7 +522,7 @@ class RedeployTest {
 
   /** Has the job defined anew without comparing anything, as a new process would. */
   private void restart() {
-    words.editDeployment(record -> record.put("deployedAtMillis", 0));
+    words.editDeployment(record -> record.put("deployedAtMillis", --restarts));
   }
 
   private Object prefixOnAnExecutor(JobCode job) throws ReflectiveOperationException {

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.lifecycle.Lifecycle;
@@ -132,6 +133,31 @@ final class WordStore implements AutoCloseable {
   RunReport publishAfter(Runnable meanwhile) {
     return Lifecycle.engine(store, new Interrupted(runner, meanwhile))
         .run(deployments.publisherOr(() -> Jobs.current(store)), Mode.AUTO, Progress.IGNORED);
+  }
+
+  /** Publishes, and shows the job as each workflow would send it to its workers. */
+  void publishOn(Consumer<JobCode> spy) {
+    Runner spying =
+        new Runner() {
+          @Override
+          public Workflow open(JobCode job, int shards) {
+            spy.accept(job);
+            return runner.open(job, shards);
+          }
+
+          @Override
+          public int shards(long inputBytes, int partitions) {
+            return 1;
+          }
+
+          @Override
+          public void close() {}
+        };
+    Lifecycle.engine(store, spying).run(deployments.publisher().orElseThrow(), Mode.AUTO);
+  }
+
+  List<String> verifyWarnings() {
+    return engine.verify(deployments.publisher().orElseThrow(), store.head().number()).warnings();
   }
 
   /** Publishes with an engine that has no phases. */

@@ -22,14 +22,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.ServiceLoader;
+import java.util.TimeZone;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -58,6 +61,8 @@ final class Settings {
    * journal/stock-spark.md and journal/ablation.md.
    */
   private static final String SHUFFLE_PLUGIN = "spark.deltaforge.shufflePlugin";
+
+  private static final String EXECUTOR_OPTIONS = "spark.executor.defaultJavaOptions";
 
   /** Settings by their former names, which are still accepted. */
   private static final Map<String, String> RENAMED =
@@ -130,6 +135,7 @@ final class Settings {
     Optional<ShufflePlugin> plugin = shufflePlugin(conf);
     plugin.ifPresent(chosen -> chosen.install(conf));
     withDefaults(conf);
+    conf.set(EXECUTOR_OPTIONS, ownDefaults() + " " + conf.get(EXECUTOR_OPTIONS, ""));
     SharedCluster.configure(conf, masterUrl);
     if (masterUrl.matches("local(\\[(\\d+|\\*)])?")) {
       // Unless told otherwise in this way, local mode retries nothing.
@@ -143,6 +149,17 @@ final class Settings {
       conf.set("spark.jars", ownJars(plugin) + "," + conf.get("spark.jars", ""));
     }
     return conf.setMaster(masterUrl);
+  }
+
+  /** Rows must not depend on the machine that made them, so executors get this JVM's defaults. */
+  private static String ownDefaults() {
+    Locale locale = Locale.getDefault();
+    return "-Duser.timezone=%s -Duser.language=%s -Duser.country=%s -Dfile.encoding=%s"
+        .formatted(
+            TimeZone.getDefault().getID(),
+            locale.getLanguage(),
+            locale.getCountry(),
+            Charset.defaultCharset().name());
   }
 
   static Routing routing(SparkConf conf) {

@@ -1,0 +1,22 @@
+package dev.deltaforge.engine.job;
+
+import java.io.Serializable;
+import java.util.Optional;
+
+/** What a run requires of each other copy of its job, before a task may use that copy. */
+public interface WorkerCheck extends Serializable {
+  WorkerCheck NONE = Nothing.INSTANCE;
+
+  /** Names something that has another value in this process than in the driver's, if any. */
+  Optional<String> differenceIn(JobCode job);
+
+  /** The check of work that no row of a table comes from. */
+  enum Nothing implements WorkerCheck {
+    INSTANCE;
+
+    @Override
+    public Optional<String> differenceIn(JobCode job) {
+      return Optional.empty();
+    }
+  }
+}
