@@ -14,6 +14,7 @@ import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.lifecycle.backfill.Backfill;
 import dev.deltaforge.lifecycle.backfill.BackfillPlan;
+import dev.deltaforge.lifecycle.backfill.CostlyFunctions;
 import dev.deltaforge.lifecycle.backfill.DriftDetector;
 import dev.deltaforge.lifecycle.backfill.Signatures;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
@@ -65,7 +66,9 @@ public final class Lifecycle implements Phases {
     return RunPhase.NONE
         .then(Lifecycle::upgradeIsDue, Lifecycle::upgradeQuarantines)
         .then(start -> start.has(Batch.Kind.ROLLBACK), RollbackPhase::around)
-        .then(Lifecycle::involvesAnswers, SavedAnswers::around)
+        .then(
+            Lifecycle::involvesAnswers,
+            (start, rest) -> SavedAnswers.around(start, rest, CostlyFunctions::hashOf))
         // In any run, a step may read a value that differs from the one it was built with.
         .then(DriftDetector::around)
         .then(

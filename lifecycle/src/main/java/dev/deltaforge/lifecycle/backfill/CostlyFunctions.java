@@ -1,6 +1,8 @@
 package dev.deltaforge.lifecycle.backfill;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
@@ -8,16 +10,17 @@ import dev.deltaforge.store.model.State;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 
 /**
- * Tells when a costly map's function has changed and its label has not. That is only worth a
- * warning: a new client library changes the function's signature, and need not change its answers.
+ * Tells when a costly map's function may have changed and its label has not. Only the operator can
+ * say what follows: a new prompt changes the answers, and a new client library need not.
  */
 public final class CostlyFunctions {
   /** It lasts as long as the answers do, since a later job may return to an earlier label. */
   private static final Note<List<Signature>> NOTE =
-      Note.lasting("costly functions 1", Codec.of(Signature.class).list());
+      Note.lasting("costly functions 2", Codec.of(Signature.class).list());
 
   /** The hash of the function that a job has for one set of answers, and of its two types. */
   record Signature(String map, String answers, long hash) {}
@@ -31,30 +34,38 @@ public final class CostlyFunctions {
     return all.isEmpty() ? state : NOTE.savedIn(state, all);
   }
 
-  /** If an older release built the state and saved no hashes, the {@code live} job's are used. */
-  public static List<String> warnings(JobCode next, State state, Supplier<Optional<JobCode>> live) {
-    List<Signature> answered =
-        Signatures.of(next).functions().stream()
-            .filter(now -> AnswerSets.in(state).contains(now.answers))
-            .toList();
-    if (answered.isEmpty()) {
-      return List.of();
+  /**
+   * Returns the names of the maps that have saved answers, and cannot be shown to have the function
+   * that gave those. If an older release saved no hash, that of the {@code live} job is used.
+   */
+  public static List<String> edited(JobCode next, State state, Supplier<Optional<JobCode>> live) {
+    List<Signature> saved = NOTE.readFrom(state).orElse(List.of());
+    List<String> edited = new ArrayList<>();
+    for (CostlyMap<?, ?> map : CostlyVersions.mapsOf(next.graph())) {
+      String answers = AnswerSets.of(map.name(), CostlyVersions.of(map));
+      if (AnswerSets.in(state).contains(answers)) {
+        OptionalLong before =
+            has(saved, answers)
+                ? hashIn(saved, answers)
+                : live.get().map(job -> hashOf(job, answers)).orElse(OptionalLong.empty());
+        if (before.isEmpty() || !before.equals(hashOf(next, answers))) {
+          edited.add(map.name());
+        }
+      }
     }
-    List<Signature> before =
-        NOTE.readFrom(state)
-            .or(() -> live.get().map(job -> Signatures.of(job).functions()))
-            .orElse(List.of());
-    return answered.stream()
-        .filter(now -> has(before, now.answers) && !before.contains(now))
-        .map(
-            now ->
-                """
-                The function of the costly map '%s', or something that it uses, may have changed, \
-                but the map keeps its saved answers. If it would now answer differently, give it \
-                another version label."""
-                    .formatted(now.map))
-        .distinct()
-        .toList();
+    return edited.stream().distinct().toList();
+  }
+
+  /** Hashes the function that a job has for a set of answers, unless it cannot be inspected. */
+  public static OptionalLong hashOf(JobCode job, String answers) {
+    return hashIn(Signatures.of(job).functions(), answers);
+  }
+
+  private static OptionalLong hashIn(List<Signature> functions, String answers) {
+    return functions.stream()
+        .filter(it -> it.answers.equals(answers))
+        .mapToLong(Signature::hash)
+        .findFirst();
   }
 
   private static boolean has(List<Signature> functions, String answers) {

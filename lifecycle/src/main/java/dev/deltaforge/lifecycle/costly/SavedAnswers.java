@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.costly;
 
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.operator.costly.AnswerLookup;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.run.Run;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** The phase that maintains the saved answers of costly maps around a run. */
@@ -26,7 +28,16 @@ public final class SavedAnswers {
   /** By set of answers, the operators of the run's job that use it. */
   private final Map<String, List<AnswerLookup<?>>> users = new HashMap<>();
 
-  private SavedAnswers(Run run, Destination destination) {
+  private final Functions functions;
+
+  /** Tells whether two jobs have the same function. */
+  public interface Functions {
+    /** Hashes the function that gives a set of answers, unless it cannot be inspected. */
+    OptionalLong hashOf(JobCode job, String answers);
+  }
+
+  private SavedAnswers(Run run, Destination destination, Functions functions) {
+    this.functions = functions;
     this.store = run.store();
     this.run = run;
     this.destination = destination;
@@ -45,8 +56,9 @@ public final class SavedAnswers {
    * <p>The state need not follow from the newest version, and that of a shadow build does not. The
    * result then agrees with the answers of the version that is newest now.
    */
-  public static RunResult around(Start start, Function<Start, RunResult> rest) {
-    return new SavedAnswers(start.run(), start.destination())
+  public static RunResult around(
+      Start start, Function<Start, RunResult> rest, Functions functions) {
+    return new SavedAnswers(start.run(), start.destination(), functions)
         .compute(start.state(), state -> rest.apply(start.with(state).keepingAnswers()));
   }
 
@@ -58,7 +70,8 @@ public final class SavedAnswers {
     State start =
         store.kept().reading(head.number(), () -> importer.addPublished(published, state));
     start = new UnusedAnswers(passes, users).sweep(start, head, store.kept().oldest());
-    UncommittedAnswers uncommitted = new UncommittedAnswers(store.storage(), head.number());
+    UncommittedAnswers uncommitted =
+        new UncommittedAnswers(store.storage(), head.number(), run.job(), functions);
     start = uncommitted.addTo(start, published, users.keySet(), importer);
     start = withEarlierAnswers(start, importer);
     int earlier = run.irreplaceable().size();
@@ -76,9 +89,10 @@ public final class SavedAnswers {
    * Keeps answers that will not be committed, so that a later run can use them. It moves their
    * files.
    */
-  public static void keepUncommitted(Store store, List<Addition> answers) {
+  public static void keepUncommitted(
+      Store store, JobCode job, Functions functions, List<Addition> answers) {
     if (!answers.isEmpty()) {
-      new UncommittedAnswers(store.storage(), store.head().number()).keep(answers);
+      new UncommittedAnswers(store.storage(), store.head().number(), job, functions).keep(answers);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.costly;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.errors.DamagedFileException;
@@ -22,8 +23,11 @@ import org.slf4j.LoggerFactory;
  * does not waste the calls before it. No version names them yet, so losing them costs only calls.
  *
  * @param head the number of the newest version
+ * @param job the one that gave them, or is to import them. A label that no version has had may have
+ *     stood for another function, so only the same function gets them
  */
-record UncommittedAnswers(Storage storage, long head) {
+record UncommittedAnswers(
+    Storage storage, long head, JobCode job, SavedAnswers.Functions functions) {
   private static final Logger LOG = LoggerFactory.getLogger(UncommittedAnswers.class);
 
   /** The folders whose answers a state has imported. They can be deleted once it is published. */
@@ -35,8 +39,8 @@ record UncommittedAnswers(Storage storage, long head) {
     try {
       answers.stream()
           .collect(groupingBy(Addition::set))
-          .values()
-          .forEach(ofOneMap -> UncommittedFolder.make(storage, head, ofOneMap));
+          .forEach(
+              (set, ofOneMap) -> UncommittedFolder.make(storage, head, ofOneMap, makerOf(set)));
     } catch (DeltaForgeException e) {
       LOG.warn(
           "Cannot keep a failed run's answers, which will be asked for again: {}", e.getMessage());
@@ -55,11 +59,15 @@ record UncommittedAnswers(Storage storage, long head) {
     State state = start;
     for (String set : sets) {
       List<UncommittedFolder> folders = new ArrayList<>(found);
-      folders.removeIf(folder -> !folder.set().equals(set));
+      folders.removeIf(folder -> !folder.set().equals(set) || !folder.isOf(makerOf(set), storage));
       state = importUndamaged(set, folders, state, importer);
       folders.forEach(folder -> imported.add(folder.path()));
     }
     return IMPORTED.savedIn(state, imported);
+  }
+
+  private UncommittedFolder.Maker makerOf(String set) {
+    return new UncommittedFolder.Maker(job.identity(), () -> functions.hashOf(job, set));
   }
 
   /** Deletes the folders that turn out to be damaged, also from the list. */

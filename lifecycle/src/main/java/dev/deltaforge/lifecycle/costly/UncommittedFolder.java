@@ -10,8 +10,11 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.zset.Segment;
 import dev.deltaforge.zset.io.OpenFile;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -27,10 +30,32 @@ record UncommittedFolder(String path, String set, List<Segment> segments) {
    */
   private static final String CONTENTS = "/salvaged-answers";
 
+  /** Has the text of a {@link Maker}. Earlier releases wrote none, so theirs are not imported. */
+  private static final String MAKER = "/maker";
+
+  /**
+   * What gave some answers. A job's function is the same as another's if the jobs are, or its
+   * hashes.
+   *
+   * @param function asked only if the jobs differ
+   */
+  record Maker(String job, Supplier<OptionalLong> function) {
+    String text() {
+      return job
+          + "\n"
+          + function.get().stream().mapToObj(Long::toHexString).findAny().orElse("unknown");
+    }
+
+    boolean has(String text) {
+      return text.startsWith(job + "\n")
+          || function.get().stream().anyMatch(hash -> text.endsWith("\n" + Long.toHexString(hash)));
+    }
+  }
+
   private static final Codec<UncommittedFolder> CODEC = Codec.of(UncommittedFolder.class);
 
   /** Moves the files of answers that all belong to one set. Those files hold nothing else. */
-  static void make(Storage storage, long head, List<Addition> answers) {
+  static void make(Storage storage, long head, List<Addition> answers, Maker maker) {
     String path = Folders.STATE + "/" + Folders.uniqueName(head + KEPT_FOR_VERSIONS);
     storage.makeFolder(Folders.STATE);
     storage.makeFolder(path);
@@ -44,7 +69,12 @@ record UncommittedFolder(String path, String set, List<Segment> segments) {
     CODEC.write(out, new UncommittedFolder(path, answers.get(0).set(), moved));
     byte[] contents = out.toArray();
     ByteBuffer.wrap(contents).putInt(checksum(contents));
+    storage.putIfAbsent(path + MAKER, maker.text().getBytes(StandardCharsets.UTF_8));
     storage.putIfAbsent(path + CONTENTS, contents);
+  }
+
+  boolean isOf(Maker maker, Storage storage) {
+    return maker.has(new String(bytesOf(storage, path + MAKER), StandardCharsets.UTF_8));
   }
 
   /** Returns the complete folders, except those at the known paths. */
@@ -56,14 +86,22 @@ record UncommittedFolder(String path, String set, List<Segment> segments) {
         .toList();
   }
 
-  private static Optional<UncommittedFolder> read(Storage storage, String path) {
+  /** A file that is missing or damaged has none. */
+  private static byte[] bytesOf(Storage storage, String path) {
     byte[] contents = new byte[Math.toIntExact(storage.size(path).orElse(0))];
-    if (contents.length <= Integer.BYTES) {
-      return Optional.empty();
+    if (contents.length > 0) {
+      try (OpenFile file = storage.open(path)) {
+        file.read(0, contents, 0, contents.length);
+      } catch (DamagedFileException e) {
+        return new byte[0];
+      }
     }
-    try (OpenFile file = storage.open(path)) {
-      file.read(0, contents, 0, contents.length);
-    } catch (DamagedFileException e) {
+    return contents;
+  }
+
+  private static Optional<UncommittedFolder> read(Storage storage, String path) {
+    byte[] contents = bytesOf(storage, path);
+    if (contents.length <= Integer.BYTES) {
       return Optional.empty();
     }
     return ByteBuffer.wrap(contents).getInt() == checksum(contents)

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.job.StoredJar;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Names;
 import dev.deltaforge.lifecycle.backfill.BackfillEstimate;
 import dev.deltaforge.lifecycle.backfill.BackfillPlan;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
@@ -24,7 +25,9 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,8 @@ import java.util.Set;
 public final class Deployer {
   private final CandidateJob candidate;
   private final List<String> jarWarnings = new ArrayList<>();
+
+  private final Set<String> keptAnswers = new HashSet<>();
 
   /** The job that was deployed, and what its author should know. */
   public record Deployed(JobCode job, List<String> warnings) {}
@@ -76,6 +81,22 @@ public final class Deployer {
     }
   }
 
+  /** Lets these costly maps keep their saved answers, although their functions may have changed. */
+  public Deployer keepingAnswersOf(Collection<String> maps) {
+    List<String> names =
+        CostlyVersions.mapsOf(candidate.graph()).stream().map(map -> map.name()).toList();
+    for (String map : maps) {
+      if (!names.contains(map)) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "The job has no costly map '%s'. Nothing was deployed. %s"
+                .formatted(map, Names.hint(map, names)));
+      }
+    }
+    keptAnswers.addAll(maps);
+    return this;
+  }
+
   /**
    * Returns the name of the live job, for a deployment of these jars that names none. Without jars
    * that must be a built-in job, since a store's own copies are not deployed again. Whoever leaves
@@ -105,7 +126,29 @@ public final class Deployer {
 
   /** Describes what {@link #deployTo} would do, or throws as it would. It only reads the store. */
   public BackfillReport preview(Store store) {
-    return store.atHead(head -> preview(store, revised(store, head), jarWarnings));
+    return store.atHead(
+        head -> {
+          JobCode job = revised(store, head);
+          checkAnswers(store, job, head);
+          return preview(store, job, jarWarnings);
+        });
+  }
+
+  private void checkAnswers(Store store, JobCode job, Version head) {
+    List<String> edited =
+        new ArrayList<>(
+            CostlyFunctions.edited(job, store.state(head.number()), () -> Jobs.live(store)));
+    edited.removeAll(keptAnswers);
+    if (!edited.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          The function of the costly map '%s', or something that it uses, may have changed, but its \
+          version label has not. Nothing was deployed. If it would now answer differently, give it \
+          another label. If its saved answers are still right, deploy with --keep-answers '%s'."""
+              .formatted(
+                  String.join("' and '", edited), String.join("' --keep-answers '", edited)));
+    }
   }
 
   /** Describes what deploying the job would do to the newest version's state. */
@@ -117,16 +160,18 @@ public final class Deployer {
     return store.atHead(
         head -> {
           State state = store.state(head.number());
-          List<String> warnings = new ArrayList<>(ofJars);
-          warnings.addAll(CostlyFunctions.warnings(job, state, () -> Jobs.live(store)));
-          return new BackfillEstimate(BackfillPlan.of(job, state)).report(head, job, warnings);
+          return new BackfillEstimate(BackfillPlan.of(job, state))
+              .report(head, job, List.copyOf(ofJars));
         });
   }
 
   public Deployed deployTo(Store store) {
     List<String> warnings =
         store.deployment().isEmpty() ? List.copyOf(jarWarnings) : preview(store).warnings();
-    return new Deployed(Jobs.deploy(store, candidate), warnings);
+    // A job with the same label may have published its first answers since.
+    JobCode job =
+        Jobs.deploy(store, candidate, head -> checkAnswers(store, candidate.asJob(), head));
+    return new Deployed(job, warnings);
   }
 
   /** Gives the candidate its revision, and returns it as a job. */
@@ -135,7 +180,7 @@ public final class Deployer {
     State state = store.state(head.number());
     if (asLive.identity().equals(head.job())
         && BackfillPlan.of(asLive, state).hasSavedSignatures()
-        && CostlyFunctions.warnings(asLive, state, () -> Jobs.live(store)).isEmpty()) {
+        && CostlyFunctions.edited(asLive, state, () -> Jobs.live(store)).isEmpty()) {
       return asLive;
     }
     // A job that is deployed again while it is built keeps its revision, and so its shadow build,

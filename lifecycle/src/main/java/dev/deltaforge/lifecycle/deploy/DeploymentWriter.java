@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +26,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
   private static final int REMEMBERED_CODES = 100;
 
   /** Makes {@code job} the store's job, unless it could not read the records that are kept. */
-  Deployment make() {
+  Deployment make(Consumer<Version> check) {
     while (true) {
       Optional<Deployment> last = Deployment.of(store);
       if (last.isEmpty()) {
@@ -33,7 +34,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
         store.deploy(first.json());
         return first;
       }
-      Optional<Deployment> next = tryToReplace(last.get());
+      Optional<Deployment> next = tryToReplace(last.get(), check);
       if (next.isPresent()) {
         return next.get();
       }
@@ -44,7 +45,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
    * As {@link #make}, but returns false and changes nothing if another job was deployed meanwhile.
    */
   boolean replace(Deployment last) {
-    while (tryToReplace(last).isEmpty()) {
+    while (tryToReplace(last, head -> {}).isEmpty()) {
       if (!Deployment.of(store).equals(Optional.of(last))) {
         return false;
       }
@@ -53,8 +54,9 @@ record DeploymentWriter(Store store, CandidateJob job) {
   }
 
   /** Commits the job and its schemas together, unless either has been changed meanwhile. */
-  private Optional<Deployment> tryToReplace(Deployment recorded) {
+  private Optional<Deployment> tryToReplace(Deployment recorded, Consumer<Version> check) {
     Version head = CutoverFence.decide(store, recorded);
+    check.accept(head);
     Deployment last = recorded.asOf(head);
     Optional<byte[]> seen = store.schemas();
     boolean mayHaveRecords = mayHaveRecords(seen);

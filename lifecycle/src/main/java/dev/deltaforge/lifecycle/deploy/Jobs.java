@@ -14,10 +14,12 @@ import dev.deltaforge.lifecycle.deploy.Deployment.JobOrigin;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Version;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +53,13 @@ public final class Jobs {
 
   /** Deploys a job as it was last {@linkplain #preview previewed}, if it was. */
   public static JobCode deploy(Store store, CandidateJob candidate) {
+    return deploy(store, candidate, head -> {});
+  }
+
+  /** {@code check} may refuse the job, given the version that it is about to follow. */
+  static JobCode deploy(Store store, CandidateJob candidate, Consumer<Version> check) {
     new Deployments(store).settleIfFailed();
-    JobCode job = load(store, new DeploymentWriter(store, candidate).make());
+    JobCode job = load(store, new DeploymentWriter(store, candidate).make(check));
     new Deployments(store).settle();
     return job;
   }

@@ -10,6 +10,7 @@ import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.lifecycle.backfill.CostlyFunctions;
 import dev.deltaforge.lifecycle.backfill.DriftDetector;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
 import dev.deltaforge.protocol.Machines;
@@ -118,7 +119,7 @@ final class ShadowBuild implements AutoCloseable {
   @Override
   public void close() {
     if (!branch.mayBePublished()) {
-      SavedAnswers.keepUncommitted(store, answers);
+      SavedAnswers.keepUncommitted(store, job, CostlyFunctions::hashOf, answers);
     }
   }
 

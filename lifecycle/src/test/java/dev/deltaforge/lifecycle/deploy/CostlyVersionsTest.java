@@ -31,7 +31,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which saved answers a costly map gets, with a label and without, and when a deployment warns. */
+/**
+ * Which saved answers a costly map gets, with a label and without, and when a deployment is
+ * refused.
+ */
 class CostlyVersionsTest {
   private static final String SOURCE =
       """
@@ -115,14 +118,39 @@ class CostlyVersionsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"body", "helper", "enum field", "enum body", "to string", "last"})
-  void anEditOfTheFunctionUnderTheSameLabelIsWarnedOf(String text) throws IOException {
+  void anEditOfTheFunctionUnderTheSameLabelNeedsTheOperatorsWord(String text) throws IOException {
     build(labelled(SOURCE, "one"));
     Deployer edited = labelled(edit(SOURCE, text), "one");
 
-    assertThat(edited.preview(store).warnings()).singleElement().asString().contains("'ask'");
-    assertThat(edited.deployTo(store).warnings()).hasSize(1);
+    assertRefused(edited);
+    assertThat(words.states()).containsExactly("live");
+    assertThatThrownBy(() -> edited.keepingAnswersOf(List.of("asks")))
+        .hasMessageContaining("no costly map");
+
+    edited.keepingAnswersOf(List.of("ask")).deployTo(store);
     words.run();
     assertThat(takeCalls()).isZero();
+    labelled(edit(edit(SOURCE, text), "downstream"), "one").deployTo(store);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theAnswersOfAFailedDeploymentGoOnlyToTheSameFunction(boolean corrected) throws IOException {
+    build(labelled(SOURCE, "one"));
+    labelled(SOURCE.replace("\"downstream\"", "Long.parseLong(answer)"), "two").deployTo(store);
+    assertThatThrownBy(words::run).hasMessageContaining("NumberFormatException");
+    assertThat(takeCalls()).isEqualTo(1);
+
+    labelled(corrected ? edit(SOURCE, "body") : SOURCE, "two").deployTo(store);
+    words.run();
+
+    assertThat(takeCalls()).isEqualTo(corrected ? 1 : 0);
+    assertThat(words.words()).contains(corrected ? "edited" : "to stringbody");
+  }
+
+  private void assertRefused(Deployer job) {
+    assertThatThrownBy(() -> job.preview(store)).hasMessageContaining("--keep-answers 'ask'");
+    assertThatThrownBy(() -> job.deployTo(store)).hasMessageContaining("--keep-answers 'ask'");
   }
 
   @Test
@@ -133,7 +161,7 @@ class CostlyVersionsTest {
             "var last = Function.<String>identity().andThen(text -> text + \"last\")");
     build(labelled(composed, "one"));
 
-    assertThat(labelled(edit(composed, "last"), "one").preview(store).warnings()).hasSize(1);
+    assertRefused(labelled(edit(composed, "last"), "one"));
   }
 
   @ParameterizedTest
@@ -150,8 +178,7 @@ class CostlyVersionsTest {
                 .formatted(object));
     build(labelled(source, "one"));
 
-    assertThat(labelled(source.replace("'pattern'", "'other'"), "one").preview(store).warnings())
-        .hasSize(1);
+    assertRefused(labelled(source.replace("'pattern'", "'other'"), "one"));
     assertThat(labelled(edit(source, "downstream"), "one").preview(store).warnings()).isEmpty();
   }
 

@@ -216,7 +216,7 @@ class PlanIdentityTest {
     try (Store other = Store.create(new LocalStorage(folder.resolve("other")), 2)) {
       // Unlike Jobs.deploy, this leaves the job unloaded, as it is in another process.
       new DeploymentWriter(other, new CandidateJob(JobOrigin.of("Mine", List.of(jar), Map.of())))
-          .make();
+          .make(head -> {});
       System.setProperty(SETTING, change);
 
       assertThatThrownBy(() -> Jobs.current(other)).hasMessageContaining("it was deployed with");

@@ -22,6 +22,7 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.testkit.JobDriver;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,7 +96,8 @@ class SharedAnswersTest {
                 new RunPhase.Start(
                     second, store.head(), state, batches, choice, destination, false),
                 start ->
-                    second.compute(start.state(), PendingInput.of(batches), choice, destination))
+                    second.compute(start.state(), PendingInput.of(batches), choice, destination),
+                (job, answers) -> OptionalLong.empty())
             .state();
   }
 }

@@ -34,6 +34,13 @@ public final class DeployCommand extends Subcommand {
           "Deploy nothing. Show which steps would be backfilled, why, and at about what cost.")
   boolean dryRun;
 
+  @Option(
+      names = "--keep-answers",
+      paramLabel = "MAP",
+      description =
+          "A costly map whose saved answers are still right, although its function may have changed.")
+  List<String> keptAnswers = List.of();
+
   record Deployed(
       String pipeline,
       boolean changed,
@@ -44,7 +51,8 @@ public final class DeployCommand extends Subcommand {
     try (Store store = Store.open(job.storage())) {
       String pipeline =
           named.orElseGet(() -> Deployer.livePipeline(store, job.jars, job.parameters.keySet()));
-      Deployer deployer = new Deployer(pipeline, job.jars, job.parameters);
+      Deployer deployer =
+          new Deployer(pipeline, job.jars, job.parameters).keepingAnswersOf(keptAnswers);
       if (dryRun) {
         BackfillReport plan = deployer.preview(store);
         warn(plan.warnings());
