@@ -23,6 +23,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Exports versions with a runner, all of whose machines must reach the folder. */
 public final class Exporter {
@@ -50,11 +51,20 @@ public final class Exporter {
 
   /** Writes the records that a version keeps of these inputs, as lines that a batch may hold. */
   public Export exportInputs(long number, List<String> names, String out) {
-    List<String> all = job.graph().inputs().stream().map(Input::name).toList();
+    return exportInputs(number, names, name -> job, out);
+  }
+
+  /** As the other {@code exportInputs}, given a job that declares each input. */
+  public Export exportInputs(
+      long number, List<String> names, Function<String, JobCode> jobs, String out) {
+    List<String> all =
+        Stream.concat(job.graph().inputs().stream().map(Input::name), names.stream())
+            .distinct()
+            .toList();
     List<Split> inputs =
         names.stream()
             .distinct()
-            .map(name -> Split.ofInput(store, number, job, name, 0, 1))
+            .map(name -> Split.ofInput(store, number, jobs.apply(name), name, 0, 1))
             .toList();
     return export(store.version(number), all, inputs, Format.JSONL, out);
   }

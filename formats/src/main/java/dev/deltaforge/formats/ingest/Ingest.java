@@ -229,12 +229,27 @@ public final class Ingest implements AutoCloseable {
       hasBatches = true;
     }
     Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);
-    JobCode now = job.get();
+    JobCode newest = job.get();
+    // The live job's input takes batches for as long as it is live, whatever is being built.
+    JobCode now =
+        submission
+            .input()
+            .filter(name -> hasBatches && !newest.hasInput(name))
+            .flatMap(name -> outgoingJob.get().filter(live -> live.hasInput(name)))
+            .orElse(newest);
     return earlier
         .flatMap(first -> beginRepeat(now, submission, first))
         .orElseGet(
             () ->
-                BatchIngestion.begin(store, now, outgoingBeside(now), later, submission, earlier));
+                BatchIngestion.begin(
+                    store,
+                    now,
+                    now.identity().equals(newest.identity())
+                        ? outgoingBeside(now)
+                        : Optional.empty(),
+                    later,
+                    submission,
+                    earlier));
   }
 
   /** Returns nothing if the id was spent on another input. */

@@ -17,8 +17,10 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -92,6 +94,36 @@ public record Deployments(Store store) {
                     .map(Loaded::job)
                     .findFirst())
         .or(() -> publisher);
+  }
+
+  /**
+   * Returns the job to go by for an input's quarantine: {@code newest}, unless only the publisher
+   * has that input, or none is named.
+   */
+  public JobCode publishing(Optional<String> input, JobCode newest) {
+    return input.filter(newest::hasInput).isPresent()
+        ? newest
+        : Jobs.live(store).filter(live -> input.map(live::hasInput).orElse(true)).orElse(newest);
+  }
+
+  /** Returns {@code newest} or, if that lacks the input, the latest remembered job that has it. */
+  public JobCode declaring(String input, JobCode newest) {
+    return newest.hasInput(input)
+        ? newest
+        : Deployment.of(store).stream()
+            .flatMap(it -> it.andEarlier().stream())
+            .sorted(Comparator.comparing(it -> phaseOf(it) != Phase.LIVE))
+            .filter(it -> it.inputs().containsKey(input))
+            .map(it -> jobOf(it).filter(job -> job.hasInput(input)))
+            .filter(Optional::isPresent)
+            .findFirst()
+            .flatMap(job -> job)
+            .orElse(newest);
+  }
+
+  /** Returns the names of the inputs that any of the store's jobs has declared. */
+  public Set<String> inputs() {
+    return Deployment.of(store).map(it -> it.inputs().keySet()).orElse(Set.of());
   }
 
   /** Returns whether {@link #toBuild} may have something to do. Cheap enough to poll. */

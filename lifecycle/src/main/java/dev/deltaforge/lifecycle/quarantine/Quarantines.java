@@ -60,7 +60,19 @@ public record Quarantines(Store store, JobCode job) {
 
   /** Lists at most {@code limit} records of one input, or of all if none is named. */
   public QuarantineList list(Optional<String> name, int limit) {
-    List<Input<?>> inputs = name.isPresent() ? List.of(job.input(name)) : job.graph().inputs();
+    return list(name.isPresent() ? List.of(job.input(name)) : job.graph().inputs(), limit);
+  }
+
+  /**
+   * Lists at most {@code limit} records of all inputs, also of those that only the other job has.
+   */
+  public QuarantineList listWith(JobCode other, int limit) {
+    List<Input<?>> inputs = new ArrayList<>(job.graph().inputs());
+    other.graph().inputs().stream().filter(it -> !job.hasInput(it.name())).forEach(inputs::add);
+    return list(inputs, limit);
+  }
+
+  private QuarantineList list(List<Input<?>> inputs, int limit) {
     return store.atHead(
         head -> {
           State state = store.state(head.number());

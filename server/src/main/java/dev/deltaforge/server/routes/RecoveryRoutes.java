@@ -9,6 +9,7 @@ import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.scan.Split;
 import dev.deltaforge.engine.state.SetNames;
+import dev.deltaforge.lifecycle.deploy.Deployments;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.protocol.Submission;
@@ -18,8 +19,10 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.State;
 import io.javalin.http.Context;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Lets an operator see the batches, undo them, and take the kept input out of the store. */
@@ -56,11 +59,17 @@ public record RecoveryRoutes(
 
   private void inputs(Context request) throws IOException {
     State state = store.state(new RequestParameters(request).pathNumber("version", Long.MAX_VALUE));
+    Set<String> names = new LinkedHashSet<>();
+    job.get().graph().inputs().forEach(it -> names.add(it.name()));
+    new Deployments(store)
+        .inputs().stream().filter(it -> recordsOf(it, state) > 0).forEach(names::add);
     List<KeptInput> inputs =
-        job.get().graph().inputs().stream()
-            .map(it -> new KeptInput(it.name(), state.digest(SetNames.records(it.name())).rows()))
-            .toList();
+        names.stream().map(it -> new KeptInput(it, recordsOf(it, state))).toList();
     Responses.json(request, Map.of("inputs", inputs));
+  }
+
+  private static long recordsOf(String input, State state) {
+    return state.digest(SetNames.records(input)).rows();
   }
 
   private void split(Context request) throws IOException {
@@ -70,7 +79,7 @@ public record RecoveryRoutes(
         Split.ofInput(
             store,
             version,
-            job.get(),
+            new Deployments(store).declaring(request.pathParam("input"), job.get()),
             request.pathParam("input"),
             (int) given.pathNumber("split", TableRoutes.MOST_SPLITS),
             given.count("of", 1, TableRoutes.MOST_SPLITS));

@@ -116,27 +116,30 @@ public class LocalService implements Service {
 
   @Override
   public Submitted quarantine(QuarantineRequest request) {
-    return quarantines().quarantine(request);
+    return quarantines(request.input()).quarantine(request);
   }
 
   @Override
   public Submitted release(QuarantineRequest request) {
-    return quarantines().release(request);
+    return quarantines(request.input()).release(request);
   }
 
   @Override
   public Submitted releaseAll(QuarantineRequest request) {
-    return quarantines().releaseAll(request);
+    return quarantines(request.input()).releaseAll(request);
   }
 
   @Override
   public QuarantineList quarantined(Optional<String> input, int limit) {
-    return quarantines().list(input, limit);
+    return input.isPresent()
+        ? quarantines(input).list(input, limit)
+        : new Quarantines(store, job.get())
+            .listWith(deployments.publishing(input, job.get()), limit);
   }
 
   @Override
   public byte[] quarantinedRecord(Optional<String> input, List<String> key) {
-    return quarantines().record(input, key);
+    return quarantines(input).record(input, key);
   }
 
   /** Runs the live job. One that is newly deployed waits for {@link #buildDeployment}. */
@@ -212,7 +215,12 @@ public class LocalService implements Service {
   @Override
   public Export exportInputs(long version, List<String> inputs, String out) {
     Exporter exporter = exporter(out);
-    return whilePinned(version, () -> exporter.exportInputs(version, inputs, out));
+    JobCode newest = job.get();
+    return whilePinned(
+        version,
+        () ->
+            exporter.exportInputs(
+                version, inputs, name -> deployments.declaring(name, newest), out));
   }
 
   @Override
@@ -338,8 +346,8 @@ public class LocalService implements Service {
     return deployments.publisher().orElseGet(job);
   }
 
-  private Quarantines quarantines() {
-    return new Quarantines(store, job.get());
+  private Quarantines quarantines(Optional<String> input) {
+    return new Quarantines(store, deployments.publishing(input, job.get()));
   }
 
   private synchronized TableReader tables() {
