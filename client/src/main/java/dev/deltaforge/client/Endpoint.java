@@ -11,18 +11,27 @@ import java.net.http.HttpResponse.BodyHandler;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One server. A request has no time limit, since a run or an upload may rightly take an hour.
  * Instead, while a response is late, the server must keep showing that it is alive.
+ *
+ * <p>It shows that on another connection. A machine that loses power closes none, so the process
+ * that answers may be a later one, which never had the request. Each says who it is, and how old.
  */
 final class Endpoint {
   private static final long CHECK_EVERY_MILLIS = 500;
+  private static final Pattern PROCESS = Pattern.compile("([\\w-]{1,64}); age_ms=(\\d{1,12})");
   private static final SlowStart FIRST_READS = new SlowStart();
   private static final SlowStart FIRST_WRITES = new SlowStart();
 
@@ -34,9 +43,26 @@ final class Endpoint {
    * The latest health check. It is shared by all waiting requests, so that a thousand uploads ask
    * once.
    */
-  private CompletableFuture<?> healthCheck = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Life> healthCheck = CompletableFuture.completedFuture(Life.UNKNOWN);
 
   private long healthCheckedNanos = System.nanoTime();
+
+  /** The processes that have answered at this address. Behind a load balancer they take turns. */
+  private final Set<String> processes = ConcurrentHashMap.newKeySet();
+
+  /**
+   * A sign of life.
+   *
+   * @param isNew whether that process has never answered here before
+   * @param startedAfterNanos a time before which it cannot have had a request, if it said so
+   */
+  private record Life(boolean isNew, OptionalLong startedAfterNanos) {
+    static final Life UNKNOWN = new Life(false, OptionalLong.empty());
+
+    boolean startedAfter(long nanos) {
+      return startedAfterNanos.stream().anyMatch(started -> started - nanos > 0);
+    }
+  }
 
   Endpoint(HttpClient http, URI url, String token) {
     this.http = http;
@@ -96,10 +122,19 @@ final class Endpoint {
 
   private <T> HttpResponse<T> await(CompletableFuture<HttpResponse<T>> response, Duration silence)
       throws IOException, InterruptedException {
+    long sentNanos = System.nanoTime();
     try {
+      CompletableFuture<Life> first = null;
       while (!finishes(response, CHECK_EVERY_MILLIS)) {
-        if (!finishes(CompletableFuture.anyOf(response, healthCheck()), silence.toMillis())) {
+        CompletableFuture<Life> check = healthCheck();
+        first = first == null ? check : first;
+        if (!finishes(CompletableFuture.anyOf(response, check), silence.toMillis())) {
           throw new IOException("no sign of life for %d ms".formatted(silence.toMillis()));
+        }
+        Life life = check.getNow(Life.UNKNOWN);
+        if (!response.isDone()
+            && (life.startedAfter(sentNanos) || (life.isNew && check != first))) {
+          throw new IOException("another process has taken its place");
         }
       }
       return response.get();
@@ -111,18 +146,31 @@ final class Endpoint {
   }
 
   /** Returns something that completes once the server has answered lately, whatever it said. */
-  private synchronized CompletableFuture<?> healthCheck() {
+  private synchronized CompletableFuture<Life> healthCheck() {
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - healthCheckedNanos);
     if (ageMillis >= CHECK_EVERY_MILLIS) {
       HttpRequest probe =
           new Request("GET", "/healthz").to(url).timeout(Duration.ofMinutes(1)).build();
       // A probe that fails says nothing: a server that is stopping still finishes its requests.
-      var answered = new CompletableFuture<>();
-      http.sendAsync(probe, BodyHandlers.discarding()).thenAccept(answered::complete);
+      var answered = new CompletableFuture<Life>();
+      long askedNanos = System.nanoTime();
+      http.sendAsync(probe, BodyHandlers.discarding())
+          .thenAccept(answer -> answered.complete(lifeIn(answer, askedNanos)));
       healthCheck = answered;
       healthCheckedNanos = System.nanoTime();
     }
     return healthCheck;
+  }
+
+  private Life lifeIn(HttpResponse<?> answer, long askedNanos) {
+    Matcher process = PROCESS.matcher(answer.headers().firstValue("DeltaForge-Process").orElse(""));
+    if (!process.matches()) {
+      return Life.UNKNOWN;
+    }
+    long ageNanos = TimeUnit.MILLISECONDS.toNanos(Long.parseLong(process.group(2)) + 1);
+    // The two machines' clocks may run at slightly different rates.
+    return new Life(
+        processes.add(process.group(1)), OptionalLong.of(askedNanos - ageNanos - ageNanos / 100));
   }
 
   private static boolean finishes(CompletableFuture<?> future, long millis)

@@ -35,13 +35,13 @@ final class Failover {
   private static final Duration WRITE_SILENCE = Duration.ofSeconds(5);
   private static final Duration LONE_SILENCE = Duration.ofSeconds(30);
 
-  /** Where nothing listens at all, the URL is more likely wrong than every server restarting. */
-  private static final int ROUNDS_WITH_NOBODY_THERE = 6;
+  /** A server that does not listen may be restarting, but a wrong certificate will stay wrong. */
+  private static final int ROUNDS_WITH_ONLY_FAILED_HANDSHAKES = 6;
 
   private final List<Endpoint> servers;
   private final Duration retryTimeout;
   private volatile int preferred;
-  private volatile boolean everAnswered;
+  private volatile boolean isWorthWaitingFor;
 
   Failover(List<Endpoint> servers, Duration retryTimeout) {
     this.servers = servers;
@@ -115,28 +115,29 @@ final class Failover {
         }
         try {
           T response = server.send(request, handler, silence);
-          everAnswered = true;
+          isWorthWaitingFor = true;
           if (i > 0 && offset == 0) {
             preferred = index;
           }
           return response;
         } catch (ErrorResponseException error) {
-          everAnswered = true;
+          isWorthWaitingFor = true;
           if (error.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
             throw error;
           }
           pauseMillis = Math.max(pauseMillis, error.retryAfter().toMillis());
           problems.append("\n  %s: %s".formatted(server, error.getMessage()));
         } catch (ConnectException | SSLHandshakeException e) {
+          isWorthWaitingFor |= e instanceof ConnectException;
           problems.append("\n  %s: cannot connect (%s)".formatted(server, e));
         } catch (IOException e) {
-          everAnswered = true;
+          isWorthWaitingFor = true;
           problems.append("\n  %s: %s".formatted(server, e.getMessage()));
         }
       }
       firstFailureNanos = round == 0 ? System.nanoTime() : firstFailureNanos;
       if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()
-          || (!everAnswered && round == ROUNDS_WITH_NOBODY_THERE)) {
+          || (!isWorthWaitingFor && round == ROUNDS_WITH_ONLY_FAILED_HANDSHAKES)) {
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
             "No server could answer %s.%s%s"

@@ -26,7 +26,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Against scripted servers. The real server's tests drive this client too. */
 class ClientTest {
@@ -124,6 +127,42 @@ class ClientTest {
     Client client = client(slow, serve(call -> reply(call, 200, "{\"version\": 2}")));
 
     assertThat(client.status().version()).isEqualTo(1);
+  }
+
+  /** The process is younger than the request; or it is older, and took over the address. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2, 999999"})
+  @Timeout(60)
+  void requestIsRepeatedOnceAnotherProcessAnswers(int probesOfTheFirst, int ageMillis)
+      throws IOException {
+    var probes = new AtomicInteger();
+    var asked = new AtomicInteger();
+    URI rebooted =
+        serve(
+            call -> {
+              if (call.getRequestURI().getPath().equals("/healthz")) {
+                boolean isFirst = probes.incrementAndGet() <= probesOfTheFirst;
+                call.getResponseHeaders()
+                    .add("DeltaForge-Process", (isFirst ? "a" : "b") + "; age_ms=" + ageMillis);
+                reply(call, 200, "{}");
+              } else if (asked.incrementAndGet() > 1) {
+                reply(call, 200, "{\"version\": 4}");
+              }
+            });
+
+    assertThat(client(rebooted).status().version()).isEqualTo(4);
+  }
+
+  @Test
+  void serverThatDoesNotListenYetGetsTheWholeRetryTimeout() throws Exception {
+    Duration timeout = Duration.ofSeconds(9);
+    Client client = new Client(List.of(URI.create("http://127.0.0.1:1")), null, timeout);
+    long start = System.nanoTime();
+
+    assertThatThrownBy(client::status).hasMessageContaining("cannot connect");
+
+    // A slow machine can only make this longer.
+    assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(timeout);
   }
 
   @Test

@@ -37,6 +37,29 @@ class RequestHeadersTest extends ServerCase {
     assertThat(Rig.client(server).status().accepted()).isOne();
   }
 
+  @Test
+  void aRequestThatBreaksOffIsWorthRepeating() throws IOException {
+    Server server = rig.start();
+    String head = "POST /v1/inputs/documents/batches/a HTTP/1.1\r\nHost: localhost\r\n";
+    URI url = URI.create(server.url());
+
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket
+          .getOutputStream()
+          .write((head + "Content-Length: 99\r\n\r\n{\"receipts\":[\"2.").getBytes(UTF_8));
+      socket.shutdownOutput();
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 503");
+    }
+  }
+
+  @Test
+  void aHealthCheckNamesItsProcess() throws IOException {
+    assertThat(Rig.raw(rig.start(), "GET /healthz").toString())
+        .containsPattern("DeltaForge-Process: [\\w-]+; age_ms=\\d+");
+  }
+
   private static int statusWith(Server server, int copies, String field) throws IOException {
     String[] fields = Collections.nCopies(copies, field).toArray(String[]::new);
     return Rig.raw(server, "GET /healthz", fields).status();

@@ -37,6 +37,11 @@ final class Problems {
   /** Bounded, or anonymous clients that send slowly could hold every thread. */
   private static final Semaphore DISCARDING = new Semaphore(64);
 
+  /** Jetty's reason for a request whose connection ended, which is no fault of the request. */
+  private static final String EARLY_EOF = "Early EOF";
+
+  private static final Problem BROKE_OFF = Problem.of(503, "The request broke off. Send it again.");
+
   private record Problem(String type, String title, int status, String detail, ErrorCode code) {
     Problem(int status, String detail, ErrorCode code) {
       this("about:blank", HttpStatus.forStatus(status).getMessage(), status, detail, code);
@@ -90,7 +95,10 @@ final class Problems {
   /** Answers a request that Jetty refused before any route saw it. */
   static boolean answer(Request request, Response response, Callback callback) {
     Object reason = request.getAttribute(ErrorHandler.ERROR_MESSAGE);
-    Problem problem = Problem.of(response.getStatus(), "The request was refused: " + reason + ".");
+    Problem problem =
+        EARLY_EOF.equals(reason)
+            ? BROKE_OFF
+            : Problem.of(response.getStatus(), "The request was refused: " + reason + ".");
     response.getHeaders().put(HttpHeader.CONTENT_TYPE, TYPE);
     if (problem.isWorthRetrying()) {
       response.getHeaders().put(HttpHeader.RETRY_AFTER, "1");
@@ -105,7 +113,9 @@ final class Problems {
     } else if (failure instanceof HttpResponseException refused) {
       return Problem.of(refused.getStatus(), shortened(refused.getMessage()));
     } else if (failure instanceof HttpException malformed) {
-      return Problem.of(malformed.getCode(), malformed.getReason());
+      return EARLY_EOF.equals(malformed.getReason())
+          ? BROKE_OFF
+          : Problem.of(malformed.getCode(), malformed.getReason());
     } else if (failure instanceof InterruptedException) {
       return Problem.of(503, "This server is stopping. Ask again.");
     } else if (failure instanceof IOException) {

@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 
 /** How the store and its servers stand, for scripts, for the console and for Prometheus. */
@@ -51,6 +53,8 @@ public final class StatusRoutes {
       List<RunStatus> verifying,
       List<Candidate> servers) {}
 
+  private final UUID process = UUID.randomUUID();
+  private final long startedNanos = System.nanoTime();
   private final HeadReader head;
   private final Election election;
   private final Schedule schedule;
@@ -103,7 +107,10 @@ public final class StatusRoutes {
         new Route(GET, "/v1/activity", READ, limiters.waits(), this::activity));
   }
 
+  /** The header tells a client that waits whether this process can have its request. */
   private void health(Context request) {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startedNanos);
+    request.header("DeltaForge-Process", process + "; age_ms=" + ageMillis);
     DeferredBody.send(request, ContentType.JSON, WIRE.write(new Health("ok", election.leads())));
   }
 
