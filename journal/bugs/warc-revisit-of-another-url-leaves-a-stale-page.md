@@ -6,8 +6,8 @@
 
 **Cause.** Such records were only counted.
 
-**Fix.** The batch does not hold what it says that the page now is, so it is refused, unless it has `--confirm`. To copy the other page lost: it mostly lies in an earlier crawl, whose revision the store may no longer have.
+**Fix.** The batch does not hold what it says that the page now is, so it is refused, unless it has `--skip-revisits`. To copy the other page lost: it mostly lies in an earlier crawl, whose revision the store may no longer have.
 
 **Test.** `WarcTest.revisitsOfAnotherUrlAreCountedAndOneOfA404Deletes` and `TargetContract.revisitRecordsAreReportedAndKeptOutOfSnapshots`, which asserted the old behaviour. They now assert the refusal, and then all that they did.
 
-**Cost.** A crawler that deduplicates across URLs must stop that, or confirm its batches and so accept such pages. `--confirm` and `confirm=true` are no longer refused without a snapshot, and `Submission.Kind` has `CONFIRMED_CHANGES`.
+**Cost.** A crawler that deduplicates across URLs must stop that, or give that option and so accept such pages. It is `skip_revisits=true` over HTTP, and `CHANGES_SKIPPING_REVISITS` in the client.

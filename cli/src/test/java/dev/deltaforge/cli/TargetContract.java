@@ -136,10 +136,10 @@ abstract class TargetContract {
     Path other = Files.writeString(folder.resolve("2.warc"), revisit.formatted("http://b.com/"));
 
     run("submit", target, same, other, "--snapshot", "--confirm").failed(2, "found unchanged");
-    run("submit", target, same, other).failed(2, "another URL", "--confirm");
-    assertThat(json("submit", target, same, other, "--confirm").toString())
+    run("submit", target, same, other).failed(2, "another URL", "--skip-revisits");
+    assertThat(json("submit", target, same, other, "--skip-revisits").toString())
         .endsWith("\"skipped\":2,\"other_url_revisits\":1}");
-    assertThat(Cli.onTerminal("submit", target, other, "--confirm").out())
+    assertThat(Cli.onTerminal("submit", target, other, "--skip-revisits").out())
         .contains("1 revisit record that");
   }
 

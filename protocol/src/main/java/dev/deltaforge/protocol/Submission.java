@@ -26,19 +26,10 @@ public record Submission(String id, Optional<String> input, Kind kind) {
     /** They are deleted, however many they are. */
     CONFIRMED_SNAPSHOT,
     /** They stay, and revisits of another URL are skipped. */
-    CONFIRMED_CHANGES;
+    CHANGES_SKIPPING_REVISITS;
 
     public boolean isSnapshot() {
       return this == SNAPSHOT || this == CONFIRMED_SNAPSHOT;
-    }
-
-    public boolean isConfirmed() {
-      return this == CONFIRMED_SNAPSHOT || this == CONFIRMED_CHANGES;
-    }
-
-    /** Returns this kind with the sender's word that the batch is meant as it is. */
-    public Kind confirmed() {
-      return isSnapshot() ? CONFIRMED_SNAPSHOT : CONFIRMED_CHANGES;
     }
   }
 

@@ -373,7 +373,7 @@ class ReadsTest extends ServerCase {
     assertThat(read.body()).contains("Did you mean 'version'?");
     String batch = "PUT /v1/inputs/documents/batches/x";
     assertThat(raw(server, batch + "?snapshots=true").status()).isEqualTo(400);
-    assertThat(raw(server, batch + "?confirmed=true").status()).isEqualTo(400);
+    assertThat(raw(server, batch + "?confirm=true").status()).isEqualTo(400);
     assertThat(client.status().accepted()).isEqualTo(accepted);
     assertThat(raw(server, "GET /healthz?probe=7").status()).isEqualTo(200);
   }

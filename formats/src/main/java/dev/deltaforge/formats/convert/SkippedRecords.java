@@ -75,8 +75,8 @@ public record SkippedRecords(Count unchanged, Count failed, long otherUrlRevisit
         """
         This batch would leave pages missing or out of date, because a revisit record that refers \
         to another URL does not hold its page. It has %,d such. None of it was accepted.
-        Let the crawler deduplicate only within a URL, or submit it again with --confirm to skip \
-        those records.""");
+        Let the crawler deduplicate only within a URL, or submit it again with --skip-revisits \
+        to leave those pages as they are.""");
   }
 
   private static void refuseIfAny(Count count, String message) {

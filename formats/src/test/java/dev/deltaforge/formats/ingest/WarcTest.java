@@ -353,8 +353,10 @@ class WarcTest extends SiteTest {
             + record("revisit", url("gone") + refersTo + url("x"), "HTTP/1.1 404 No\r\n\r\n"));
 
     Submission changes = Submission.fresh();
-    assertRefused(() -> site.submit(changes, "crawl.warc"), BAD_INPUT, "another URL", "--confirm");
-    Submitted submitted = site.submit(changes.withKind(changes.kind().confirmed()), "crawl.warc");
+    assertRefused(
+        () -> site.submit(changes, "crawl.warc"), BAD_INPUT, "another URL", "--skip-revisits");
+    Submitted submitted =
+        site.submit(changes.withKind(Submission.Kind.CHANGES_SKIPPING_REVISITS), "crawl.warc");
 
     assertThat(site.submit(changes, "crawl.warc").duplicate()).isTrue();
     assertThat(submitted.skipped()).isEqualTo(2);

@@ -128,11 +128,15 @@ public final class BatchRoutes {
 
   static Submission submission(Context request) {
     var given = new RequestParameters(request);
-    Kind kind = given.flag("snapshot") ? Kind.SNAPSHOT : Kind.CHANGES;
+    if (given.flag("confirm") && !given.flag("snapshot")) {
+      throw new BadRequestResponse("'confirm' goes with 'snapshot=true'. Nothing was accepted.");
+    }
+    Kind snapshot = given.flag("confirm") ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
+    Kind changes = given.flag("skip_revisits") ? Kind.CHANGES_SKIPPING_REVISITS : Kind.CHANGES;
     return new Submission(
         request.pathParam("id"),
         Optional.of(request.pathParam("input")),
-        given.flag("confirm") ? kind.confirmed() : kind);
+        given.flag("snapshot") ? snapshot : changes);
   }
 
   private static Optional<String> batchId(Context request) {

@@ -40,12 +40,18 @@ public final class SubmitCommand extends WorkCommand {
   @Option(
       names = "--confirm",
       description =
-          "Accept a snapshot that deletes most of the input, or pages whose fetch failed; "
-              + "or changes with revisit records of another URL.")
+          "Accept a snapshot that deletes most of the input, or pages whose fetch failed.")
   boolean confirmed;
+
+  @Option(
+      names = "--skip-revisits",
+      description =
+          "Accept changes whose revisit records refer to another URL, and leave those pages.")
+  boolean skipsRevisits;
 
   @Override
   protected int call(Service service) {
+    require(snapshot || !confirmed, "--confirm goes with --snapshot. Nothing was accepted.");
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
@@ -74,7 +80,12 @@ public final class SubmitCommand extends WorkCommand {
     Submission submission = Submission.fresh();
     submission = id == null ? submission : submission.withId(id);
     submission = input == null ? submission : submission.withInput(input);
-    Submission.Kind kind = snapshot ? Submission.Kind.SNAPSHOT : Submission.Kind.CHANGES;
-    return submission.withKind(confirmed ? kind.confirmed() : kind);
+    if (!snapshot) {
+      return skipsRevisits
+          ? submission.withKind(Submission.Kind.CHANGES_SKIPPING_REVISITS)
+          : submission;
+    }
+    return submission.withKind(
+        confirmed ? Submission.Kind.CONFIRMED_SNAPSHOT : Submission.Kind.SNAPSHOT);
   }
 }
