@@ -5,6 +5,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
 import java.io.FileNotFoundException;
 import java.net.http.HttpRequest.BodyPublishers;
