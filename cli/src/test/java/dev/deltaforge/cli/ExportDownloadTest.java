@@ -7,6 +7,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,23 @@ class ExportDownloadTest {
   private static final String VERSION =
       """
       {"version": 1, "input_version": 1, "tables": [{"name": "words", "rows": 2}]}""";
+
+  private final List<String> requests = new CopyOnWriteArrayList<>();
+
+  @Test
+  void thePinOfAnExportEndsSoonAfterIt(@TempDir Path out) throws IOException {
+    HttpServer server = serving("{\"word\":\"a\"}\n{\"word\":\"b\"}\n");
+    try {
+      Cli.json("export", urlOf(server), "--out", out, "--version", 1);
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(requests)
+        .filteredOn(request -> request.contains("/pins"))
+        .isNotEmpty()
+        .allMatch(request -> Integer.parseInt(request.replaceAll(".*seconds=", "")) < 60);
+  }
 
   @ParameterizedTest
   @CsvSource({"jsonl, 1 rows came", "parquet, cut short"})
@@ -57,11 +76,12 @@ class ExportDownloadTest {
         .anyMatch(path -> path.endsWith("-open-words/" + file));
   }
 
-  private static HttpServer serving(String rows) throws IOException {
+  private HttpServer serving(String rows) throws IOException {
     HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext(
         "/",
         exchange -> {
+          requests.add(exchange.getRequestURI().toString());
           boolean split = exchange.getRequestURI().getPath().contains("/splits/");
           byte[] body = (split ? rows : VERSION).getBytes(UTF_8);
           exchange.sendResponseHeaders(200, body.length);

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.RetentionState;
+import dev.deltaforge.store.metadata.StoreLogs;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,5 +68,22 @@ class RetentionTest {
     try (Store store = Store.open(Storage.at(book.store.toString()))) {
       return store.kept().oldest();
     }
+  }
+
+  @Test
+  void cancellingADeploymentEndsTheLeaseOfItsKilledBuild() throws IOException {
+    Notebook book = new Notebook(folder);
+    book.publish(book.batch("a", "v1"));
+    try (Store store = Store.open(Storage.at(book.store.toString()))) {
+      RetentionState.Lease lease =
+          RetentionState.Lease.ofBranch(1, Instant.now().plusSeconds(590), 0);
+      StoreLogs.open(store.storage()).retentionState().update(it -> it.withPin("killed", lease));
+    }
+    book.publish(book.batch("a", "v2"));
+    assertThat(oldestAfterClean(book.store, "--keep=1")).isEqualTo(1);
+
+    json("cancel", book.store, "--deployment");
+
+    assertThat(oldestAfterClean(book.store, "--keep=1")).isEqualTo(2);
   }
 }

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.run.Verifier;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
@@ -110,8 +111,24 @@ public final class Engine {
       budget = compactionBudget.getAndSet(0);
     }
     runner.expect(store.state(store.head().number()));
-    compactionBudget.addAndGet(
-        next.compact(new Compactor(runner, job, store.partitions()), budget));
+    try {
+      compactionBudget.addAndGet(
+          next.compact(new Compactor(runner, job, store.partitions()), budget));
+    } catch (RuntimeException e) {
+      // The next run must learn of damage.
+      if (!(e instanceof DamagedFileException)) {
+        discard(next);
+      }
+      throw e;
+    }
+  }
+
+  /** What a failed compaction wrote may fill the disk, and then no batch comes to start a run. */
+  private synchronized void discard(NextVersion next) {
+    if (prepared == next) {
+      prepared = null;
+      next.claim().close();
+    }
   }
 
   /** As {@link #verify(JobCode, long, Progress)}, without progress reports. */

@@ -1,6 +1,7 @@
 package dev.deltaforge.hdfs;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import java.io.FileNotFoundException;
@@ -13,6 +14,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
@@ -28,6 +30,11 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
  * @param failoversAtBarrier what the count of failovers was at the last barrier
  */
 record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarrier) {
+  /** DataNodes run, and none has failed this write, yet none takes it; or a quota on space. */
+  private static final Pattern NO_ROOM =
+      Pattern.compile(
+          "written to 0 of .* are [1-9]\\d* datanode\\(s\\) running and (0|no) node|DiskSpace quota");
+
   /**
    * Stands for a colon, as in Cygwin. HDFS allows none in a name, but a store that is copied from a
    * local disk may have one in a file that it took from its inbox.
@@ -180,6 +187,10 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
   DeltaForgeException failure(String action, String path, IOException cause) {
     // An exception from a server carries that server's stack trace in its message.
     String reason = cause.toString().lines().findFirst().orElse("");
+    if (NO_ROOM.matcher(reason).find()) {
+      return new DiskFullException(
+          "Cannot %s %s (%s).".formatted(action, resolve(path), reason), cause);
+    }
     return new DeltaForgeException(
         ErrorCode.UNAVAILABLE,
         "Cannot %s %s (%s). Nothing that the store held was changed. Try again when HDFS is healthy."

@@ -4,6 +4,8 @@ import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.hdfs.DistributedFileSystem.HdfsDataOutputStreamBuilder;
+import org.apache.hadoop.ipc.RemoteException;
 
 /**
  * One write of one file, through one pipeline. Each DataNode syncs each block as it ends, which
@@ -12,6 +14,8 @@ import org.apache.hadoop.fs.FSDataOutputStream;
  */
 final class SyncedFile {
   private static final int REPLICAS = 3;
+  private static final String RETENTION_LOG = Folders.LOGS + "/upkeep/";
+  private static final long SMALL_BLOCK_BYTES = 1 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
   private static final long LONGEST_PAUSE_MILLIS = 200;
 
@@ -26,7 +30,24 @@ final class SyncedFile {
     this.path = path;
     // The builder makes no missing folder, unless it is told to.
     var builder = hdfs.client().createFile(hdfs.resolve(path));
-    out = builder.overwrite(false).syncBlock().bufferSize(BUFFER_BYTES).build();
+    builder.overwrite(false).syncBlock().bufferSize(BUFFER_BYTES);
+    out = path.startsWith(RETENTION_LOG) ? withSmallBlocks(hdfs, builder) : builder.build();
+  }
+
+  /**
+   * A DataNode takes no file unless a whole block fits. So with small blocks, clean-up can still
+   * commit when nothing else can be written.
+   */
+  private static FSDataOutputStream withSmallBlocks(Hdfs hdfs, HdfsDataOutputStreamBuilder builder)
+      throws IOException {
+    try {
+      return builder.blockSize(SMALL_BLOCK_BYTES).build();
+    } catch (RemoteException e) {
+      if (!String.valueOf(e.getMessage()).contains("min-block-size")) {
+        throw e;
+      }
+      return builder.blockSize(hdfs.client().getDefaultBlockSize(hdfs.resolve(""))).build();
+    }
   }
 
   void write(byte[] bytes, int offset, int length) throws IOException {

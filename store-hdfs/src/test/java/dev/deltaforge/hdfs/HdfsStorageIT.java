@@ -2,6 +2,7 @@ package dev.deltaforge.hdfs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.Fixtures;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.hdfs.DFSTestUtil;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -120,5 +122,18 @@ class HdfsStorageIT extends StorageContract {
     }
 
     assertThat(back.size(taken)).hasValue(10);
+  }
+
+  /** A quota asks for room for a whole block, as a DataNode does. */
+  @Test
+  void cleanUpWorksWhenNoBlockOfDataFits() throws IOException {
+    try (Store store = Store.create(hdfs.connect(directory + "/full"), 1)) {
+      Fixtures.advance(store, "b", 3);
+      var root = new org.apache.hadoop.fs.Path("/" + directory + "/full");
+      hdfs.cluster.getFileSystem(0).setQuota(root, HdfsConstants.QUOTA_DONT_SET, 16 << 20);
+
+      assertThat(store.clean(1).oldestKept()).isEqualTo(3);
+      assertThatThrownBy(() -> Fixtures.submit(store, "more")).hasMessageContaining("disk is full");
+    }
   }
 }

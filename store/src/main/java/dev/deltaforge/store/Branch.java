@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Branch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Branch.class);
-  private static final Duration LEASE = Duration.ofMinutes(10);
+  private static final Duration LEASE = RetentionState.BRANCH_LEASE;
   private static final Duration RENEWAL = Duration.ofSeconds(2);
 
   /** A branch that has missed so many renewals has probably died. */

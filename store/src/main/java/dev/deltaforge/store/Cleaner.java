@@ -45,6 +45,7 @@ final class Cleaner {
   }
 
   CleanUp clean(RetentionOptions options) {
+    storage.finishDeletes();
     return new ReservedSpace(storage).spendIfNeeded(() -> expire(options));
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.store;
 
+import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -44,7 +45,9 @@ public final class OpenDrafts {
 
   /** Abandons the drafts of all other processes. */
   public void abandonAll() {
-    ofOthers().forEach(this::abandon);
+    // This is for a full disk, where a marker may need room.
+    new ReservedSpace(storage)
+        .spendIfNeeded(() -> ofOthers().stream().mapToInt(this::abandon).sum());
   }
 
   /** As {@link #abandonAll}, but spares the one that is likeliest to be alive. */

@@ -23,6 +23,8 @@ public final class Pin implements AutoCloseable {
    */
   private static final int FIRST_FORMAT_WITH_FULL_VERSIONS = 2;
 
+  private static final int FIRST_FORMAT_WITH_LENGTHS = 4;
+
   private final Register<RetentionState> retentionState;
   private final LeaseReleaser releaser;
   private final Clock clock;
@@ -77,13 +79,14 @@ public final class Pin implements AutoCloseable {
   public void renew(Duration lease) {
     Instant until = clock.instant().plus(lease);
     retentionState
-        .updateInSameFormat((before, format) -> before.withPin(name, leaseIn(format, until)))
+        .updateInSameFormat((before, format) -> before.withPin(name, leaseIn(format, until, lease)))
         .checkKept(version);
   }
 
-  private RetentionState.Lease leaseIn(int format, Instant until) {
+  private RetentionState.Lease leaseIn(int format, Instant until, Duration length) {
     boolean freezes = scope == Scope.ALL_VERSIONS && format >= FIRST_FORMAT_WITH_FULL_VERSIONS;
-    return new RetentionState.Lease(version, until, scope == Scope.STORE, freezes, null);
+    Long seconds = format >= FIRST_FORMAT_WITH_LENGTHS ? length.toSeconds() : null;
+    return new RetentionState.Lease(version, until, scope == Scope.STORE, freezes, null, seconds);
   }
 
   @Override

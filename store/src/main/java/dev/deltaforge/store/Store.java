@@ -5,6 +5,7 @@ import dev.deltaforge.protocol.CleanUp;
 import dev.deltaforge.protocol.RolledBack;
 import dev.deltaforge.store.Draft.DraftFolders;
 import dev.deltaforge.store.clean.LeaseReleaser;
+import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
@@ -316,6 +317,18 @@ public final class Store implements AutoCloseable {
   /** Starts a state that grows from the newest version, while later ones are published. */
   public Branch branch() {
     return new Branch(storage, logs, drafts, clock);
+  }
+
+  /**
+   * Makes the leases of all branches run out. One that is alive renews its own, or starts again.
+   */
+  public void giveUpBranches() {
+    logs.retentionState().update(state -> state.lapsing(List.copyOf(state.branches().keySet())));
+  }
+
+  /** Sets aside the room that clean-up needs on a full disk. Each clean-up does so too. */
+  public void reserveSpace() {
+    new ReservedSpace(storage).refill();
   }
 
   /** Returns whether some process seems to be at work on a {@link #branch}. May take seconds. */

@@ -25,6 +25,7 @@ import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
+import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -283,5 +284,16 @@ class VersionsTest {
   private State stateOf(Draft draft) {
     Segment merged = write(storage, draft.stateFolder() + "/merged", "merged");
     return new State(Map.of(Fixtures.WORDS, List.of(merged)), Map.of(), Map.of());
+  }
+
+  @Test
+  void aPinThatWasTakenUnderAFastClockLastsOnlyItsLength() {
+    advance(store, "a", 2);
+    openLater(disk).kept().pin(1, Duration.ofHours(1));
+
+    assertThat(store.clean(1).oldestKept()).isEqualTo(1);
+
+    Clock inTwoHours = Clock.offset(Clock.systemUTC(), Duration.ofHours(2));
+    assertThat(Store.open(disk.connect(), inTwoHours).clean(1).oldestKept()).isEqualTo(2);
   }
 }

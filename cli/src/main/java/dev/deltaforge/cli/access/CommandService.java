@@ -115,10 +115,10 @@ public final class CommandService extends LocalService {
     }
   }
 
-  /** Pins nothing, so that it works for a user who may only read the store. */
+  /** Writes nothing to a store at rest, and works for a user who may only read the store. */
   @Override
   protected <T> T whilePinned(long version, Supplier<T> read) {
-    return read.get();
+    return LatePin.during(store, version, read);
   }
 
   @Override

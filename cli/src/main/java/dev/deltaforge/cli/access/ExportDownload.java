@@ -21,6 +21,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,8 +33,10 @@ public record ExportDownload(Client client, long version, Format format, Source 
   private static final int MOST_SPLITS = 2_000;
   private static final int AT_ONCE = 8;
 
-  /** A pin made through a server cannot be ended early, so its lease is short. */
-  private static final Duration LEASE = Duration.ofHours(1);
+  /** A pin made through a server cannot be ended early, so it is short, and renewed. */
+  private static final Duration LEASE = Duration.ofSeconds(45);
+
+  private static final long RENEWAL_SECONDS = 10;
 
   /** What is exported. An input's records tend to be far larger than a table's rows. */
   public enum Source {
@@ -61,11 +66,25 @@ public record ExportDownload(Client client, long version, Format format, Source 
     List<String> chosen = names.isEmpty() ? all : names.stream().distinct().toList();
     List<Export.Written> tables = chosen.stream().map(name -> find(name, rows)).toList();
     client.pin(version, LEASE);
+    ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    var unused =
+        timer.scheduleWithFixedDelay(
+            this::renewPin, RENEWAL_SECONDS, RENEWAL_SECONDS, TimeUnit.SECONDS);
     try (ExportFolder folder = new ExportFolder(out, version, format, all, chosen)) {
       Staging staging = folder.begin();
       folder.publish(fetch(tables, staging));
       long inputVersion = described.path("input_version").asLong();
       return new Export(version, inputVersion, format, staging.location(), tables);
+    } finally {
+      timer.shutdownNow();
+    }
+  }
+
+  private void renewPin() {
+    try {
+      client.pin(version, LEASE);
+    } catch (DeltaForgeException e) {
+      // The next renewal may be in time. If the version expires, the download says so.
     }
   }
 

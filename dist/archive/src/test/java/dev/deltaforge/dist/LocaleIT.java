@@ -41,4 +41,22 @@ class LocaleIT {
             """
                 .repeat(2));
   }
+
+  /** The C library translates its messages by this variable before any other. */
+  @Test
+  void theSystemsMessagesAreNotTranslated() throws Exception {
+    Product product = new Product(folder);
+    Path java = Files.createDirectories(folder.resolve("jdk/bin")).resolve("java");
+    Path seen = folder.resolve("language");
+    String real = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Files.writeString(
+        java, "#!/bin/sh\necho $LANGUAGE > %s\nexec %s \"$@\"\n".formatted(seen, real));
+    assertThat(java.toFile().setExecutable(true)).isTrue();
+    product.environment.put("JAVA_HOME", folder.resolve("jdk").toString());
+    product.environment.put("LANGUAGE", "de");
+
+    product.run("init", folder.resolve("store"), "--pipeline", "wordcount").json();
+
+    assertThat(seen).hasContent("C");
+  }
 }

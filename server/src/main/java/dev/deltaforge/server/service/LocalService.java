@@ -257,7 +257,10 @@ public class LocalService implements Service {
 
   @Override
   public boolean cancelDeployment() {
-    return deployments.cancel();
+    boolean cancelled = deployments.cancel();
+    // A build that was killed cannot end its own lease.
+    store.giveUpBranches();
+    return cancelled;
   }
 
   @Override

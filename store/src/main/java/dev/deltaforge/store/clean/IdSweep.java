@@ -1,6 +1,7 @@
 package dev.deltaforge.store.clean;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.ArchivedIds;
@@ -55,6 +56,9 @@ public final class IdSweep {
     ArchivedIds after;
     try {
       after = before.plus(receipts, end, storage);
+    } catch (DiskFullException e) {
+      // The ids can wait in the log until there is room.
+      return before;
     } catch (DeltaForgeException e) {
       // A cleaner that archived first deletes the files that this one reads and writes.
       if (logs.retentionState().get().ids().equals(before)) {

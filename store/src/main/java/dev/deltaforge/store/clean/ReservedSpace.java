@@ -1,5 +1,6 @@
 package dev.deltaforge.store.clean;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -7,17 +8,24 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 
-/** A file that only takes up room, so that on a full disk clean-up can still commit its fence. */
+/** Files that only take up room, so that on a full disk clean-up can still commit its fence. */
 public record ReservedSpace(Storage storage) {
   private static final String PATH = Folders.LOGS + "/reserve";
   private static final int BYTES = 256 << 10;
 
-  /** Does work that is safe to repeat, once more without the reserved file if the disk is full. */
+  /** A DataNode takes no file unless a whole block fits, and the smallest has 1 MiB. */
+  private static final int BYTES_ON_HDFS = 4 << 20;
+
+  /** Empty files, each of which holds an inode. A commit that starts an epoch needs two. */
+  private static final List<String> INODES = List.of(PATH + "-1", PATH + "-2", PATH + "-3");
+
+  /** Does work that is safe to repeat, once more without the reserve if the disk is full. */
   public <T> T spendIfNeeded(Supplier<T> work) {
     T result;
     try {
       result = work.get();
     } catch (DiskFullException e) {
+      storage.delete(INODES);
       storage.delete(List.of(PATH));
       result = work.get();
     }
@@ -25,16 +33,20 @@ public record ReservedSpace(Storage storage) {
     return result;
   }
 
-  private void refill() {
+  /** Makes what is missing of the reserve, as far as there is room. */
+  public void refill() {
     try {
       if (storage.stamp(PATH).isEmpty()) {
         // Zeros would take no room on a file system that compresses.
-        byte[] noise = new byte[BYTES];
+        byte[] noise = new byte[storage.location().startsWith("hdfs://") ? BYTES_ON_HDFS : BYTES];
         new Random(0).nextBytes(noise);
         storage.putIfAbsent(PATH, noise);
       }
-    } catch (DiskFullException e) {
-      // The work is done, and the next clean-up tries again.
+      if (storage.stamp(INODES.get(INODES.size() - 1)).isEmpty()) {
+        INODES.forEach(file -> storage.putIfAbsent(file, new byte[0]));
+      }
+    } catch (DeltaForgeException e) {
+      // The work is done, and the next clean-up tries again. HDFS frees room only a little later.
     }
   }
 }

@@ -11,6 +11,7 @@ import java.io.FileNotFoundException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.SyncFailedException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,8 @@ import java.nio.file.Path;
  * close for all.
  */
 final class LocalFiles {
+  private static final long NEARLY_FULL_BYTES = 1 << 20;
+
   private LocalFiles() {}
 
   /** Makes the names in a folder durable. A folder that is gone has none. */
@@ -35,12 +38,19 @@ final class LocalFiles {
   static DeltaForgeException failure(String action, Path path, IOException cause) {
     String message =
         "Cannot %s %s (%s). What the store held is intact.".formatted(action, path, cause);
-    return String.valueOf(cause.getMessage()).matches(".*(No space left|quota exceeded).*")
+    return isFull(path, cause)
         ? new DiskFullException(message, cause)
         : new DeltaForgeException(
             ErrorCode.UNAVAILABLE,
             message + " Check the disk and its permissions, then try again.",
             cause);
+  }
+
+  /** The start script has the system's messages in English. Of a failed sync Java gives none. */
+  private static boolean isFull(Path path, IOException cause) {
+    return cause instanceof SyncFailedException
+        ? path.getParent().toFile().getUsableSpace() < NEARLY_FULL_BYTES
+        : String.valueOf(cause.getMessage()).matches(".*(No space left|quota exceeded).*");
   }
 
   /** A file being written. It has no buffer: writers bring whole chunks. */

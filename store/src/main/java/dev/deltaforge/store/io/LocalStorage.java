@@ -227,6 +227,24 @@ public final class LocalStorage implements Storage {
   }
 
   @Override
+  public void finishDeletes() {
+    List<Path> parents = new ArrayList<>(List.of(root));
+    Folders.DATA.stream()
+        .filter(top -> !top.equals(Folders.INBOX))
+        .map(this::resolve)
+        .forEach(parents::add);
+    list(Folders.LOGS).stream()
+        .map(resolve(Folders.LOGS)::resolve)
+        .filter(log -> Files.isDirectory(log, NOFOLLOW_LINKS))
+        .forEach(parents::add);
+    try {
+      trash.finish(parents);
+    } catch (IOException e) {
+      throw failure("delete files in", root, e);
+    }
+  }
+
+  @Override
   public void deleteIfEmpty(String folder) {
     Path path = resolve(folder);
     if (isReachedDirectly(path) && Files.isDirectory(path, NOFOLLOW_LINKS)) {

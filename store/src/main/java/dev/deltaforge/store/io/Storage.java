@@ -168,6 +168,9 @@ public interface Storage extends FileIO, AutoCloseable {
    */
   void delete(Collection<String> paths);
 
+  /** Frees the room of folders whose {@link #delete} was cut short. It needs none itself. */
+  default void finishDeletes() {}
+
   /** Deletes a folder if it holds nothing. A file that arrives at the same moment is safe. */
   void deleteIfEmpty(String folder);
 

@@ -10,14 +10,19 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
 /**
- * Deletes on a local disk. A folder is moved here and emptied later, so nobody sees half of it.
+ * Deletes on a local disk. A folder is moved here and emptied later, so nobody sees half of it. If
+ * it cannot be moved here, because it is on another file system or because the disk has no room for
+ * this folder, it gets a hidden name where it is.
  *
  * <p>Invariant: a symbolic link is deleted itself and never followed, and what somebody else has
  * put in the trash folder stays. That matters because an export may go to any directory.
@@ -25,14 +30,17 @@ import java.util.regex.Pattern;
 record Trash(Path folder) {
   private static final Pattern OURS = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
+  private static final String ASIDE = ".trash-";
+
   /** Deletes those that exist. The folders among them stay gone after a loss of power. */
   void delete(List<Path> paths) throws IOException {
     Set<Path> parents = new HashSet<>();
+    List<Path> aside = new ArrayList<>();
     for (Path path : paths) {
       if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
         // An empty folder goes in one step as it is.
         if (!path.toFile().delete()) {
-          moveHere(path);
+          moveAway(path).ifPresent(aside::add);
         }
         parents.add(path.getParent());
       } else {
@@ -43,26 +51,52 @@ record Trash(Path folder) {
       LocalFiles.syncFolder(parent);
     }
     if (!parents.isEmpty()) {
-      empty();
+      empty(folder);
+    }
+    for (Path hidden : aside) {
+      empty(hidden);
     }
   }
 
-  private void moveHere(Path doomed) throws IOException {
+  /** Finishes what killed processes began to delete, here and in these folders. */
+  void finish(List<Path> parents) throws IOException {
+    empty(folder);
+    for (Path parent : parents) {
+      for (String name : Objects.requireNonNullElse(parent.toFile().list(), new String[0])) {
+        if (name.startsWith(ASIDE) && OURS.matcher(name.substring(ASIDE.length())).matches()) {
+          // Its move must be durable first, or half of it could come back under its old name.
+          LocalFiles.syncFolder(parent);
+          empty(parent.resolve(name));
+        }
+      }
+    }
+  }
+
+  /** Returns where the folder is now, unless that is in the trash folder, or it is gone. */
+  private Optional<Path> moveAway(Path doomed) throws IOException {
     if (Files.isSymbolicLink(folder)) {
       throw new IOException(folder + " is a link, which clean-up does not follow; remove it");
     }
-    Path place = Files.createDirectories(folder).resolve(UUID.randomUUID().toString());
+    String name = UUID.randomUUID().toString();
     try {
-      Files.move(doomed, place, StandardCopyOption.ATOMIC_MOVE);
+      try {
+        Files.move(
+            doomed, Files.createDirectories(folder).resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        return Optional.empty();
+      } catch (IOException e) {
+        Path hidden = doomed.resolveSibling(ASIDE + name);
+        return Optional.of(Files.move(doomed, hidden, StandardCopyOption.ATOMIC_MOVE));
+      }
     } catch (NoSuchFileException gone) {
       // Another cleaner was first.
+      return Optional.empty();
     }
   }
 
   /** Others may empty the trash too, and what stays in it now goes the next time. */
-  private void empty() throws IOException {
+  private void empty(Path top) throws IOException {
     Files.walkFileTree(
-        folder,
+        top,
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
@@ -96,6 +130,7 @@ record Trash(Path folder) {
   }
 
   private boolean isOurs(Path path) {
-    return OURS.matcher(folder.relativize(path).getName(0).toString()).matches();
+    return !path.startsWith(folder)
+        || OURS.matcher(folder.relativize(path).getName(0).toString()).matches();
   }
 }

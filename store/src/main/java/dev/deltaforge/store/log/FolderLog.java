@@ -2,6 +2,7 @@ package dev.deltaforge.store.log;
 
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
@@ -186,9 +187,14 @@ public final class FolderLog implements CommitLog {
         return storage.putIfAbsent(path(slot), entry);
       }
       String staged = folderOf(slot - 1) + "/." + Folders.uniqueName(slot);
-      return storage.makeFolder(staged)
-          && storage.putIfAbsent(staged + "/" + slot, entry)
-          && storage.move(staged, folderOf(slot));
+      try {
+        return storage.makeFolder(staged)
+            && storage.putIfAbsent(staged + "/" + slot, entry)
+            && storage.move(staged, folderOf(slot));
+      } catch (DiskFullException e) {
+        storage.delete(List.of(staged));
+        throw e;
+      }
     }
 
     /**

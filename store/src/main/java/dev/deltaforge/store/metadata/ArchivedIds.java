@@ -2,7 +2,9 @@ package dev.deltaforge.store.metadata;
 
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.MergingCursor;
@@ -31,7 +33,7 @@ public record ArchivedIds(long slot, List<Segment> segments) {
   private static final int GROWTH = 8;
 
   /** Writes the Z-set that also has {@code receipts}, which are those before {@code nextSlot}. */
-  public ArchivedIds plus(List<Receipt> receipts, long nextSlot, FileIO files) {
+  public ArchivedIds plus(List<Receipt> receipts, long nextSlot, Storage files) {
     int spared = segments.size();
     for (long size = receipts.size();
         spared > 0 && segments.get(spared - 1).entries() < GROWTH * size; ) {
@@ -49,6 +51,10 @@ public record ArchivedIds(long slot, List<Segment> segments) {
       }
       writer.finish().ifPresent(next::add);
       file.finish();
+    } catch (DiskFullException e) {
+      // Nothing names it yet, and it holds all the room that was left.
+      files.delete(List.of(path));
+      throw e;
     }
     return new ArchivedIds(nextSlot, next);
   }

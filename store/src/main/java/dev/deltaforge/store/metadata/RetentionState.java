@@ -3,6 +3,7 @@ package dev.deltaforge.store.metadata;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,11 @@ public record RetentionState(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, RollbackLease> holds,
     @JsonInclude(JsonInclude.Include.NON_NULL) FullVersions checkpoints,
     @JsonInclude(JsonInclude.Include.NON_NULL) Policy policy) {
+  /** How long a branch's lease lasts from its last renewal. */
+  public static final Duration BRANCH_LEASE = Duration.ofMinutes(10);
+
+  private static final Duration CLOCKS_MAY_DIFFER = Duration.ofMinutes(1);
+
   static final RetentionState NEW =
       new RetentionState(
           0, Map.of(), new Progress(0, 0, 0, null), ArchivedIds.NONE, Map.of(), null, null);
@@ -57,19 +63,33 @@ public record RetentionState(
    * @param branchAim null, unless this is the lease of a branch. Then it is the last version that
    *     the branch has tried to publish, or 0. Once it has tried, the lease outlasts its time until
    *     the fence can pass that version in one step.
+   * @param seconds the length for which it was taken, or null in an earlier format
    */
   public record Lease(
       long version,
       Instant until,
       boolean halts,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean freezes,
-      @JsonInclude(JsonInclude.Include.NON_NULL) Long branchAim) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long branchAim,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Long seconds) {
     public static Lease ofBranch(long base, Instant until, long aim) {
-      return new Lease(base, until, false, false, aim);
+      return new Lease(base, until, false, false, aim, BRANCH_LEASE.toSeconds());
     }
 
     private Lease lapsed() {
-      return new Lease(version, Instant.EPOCH, halts, freezes, branchAim);
+      return endingAt(Instant.EPOCH);
+    }
+
+    private Lease endingAt(Instant end) {
+      return new Lease(version, end, halts, freezes, branchAim, seconds);
+    }
+
+    /** A lease that ends further off than its length was taken under a fast clock. */
+    private Lease asSeenAt(Instant now) {
+      return seconds != null
+              && Duration.between(now, until).minus(CLOCKS_MAY_DIFFER).toSeconds() > seconds
+          ? endingAt(now.plusSeconds(seconds))
+          : this;
     }
 
     /** Returns the version that the fence must be able to reach before this lease can end. */
@@ -144,6 +164,7 @@ public record RetentionState(
    */
   public RetentionState expiringBefore(long wanted, Instant now, long publishedInput) {
     Map<String, Lease> live = new HashMap<>(pins);
+    live.replaceAll((name, lease) -> lease.asSeenAt(now));
     Map<String, RollbackLease> needed = new HashMap<>(holds);
     needed.values().removeIf(lease -> lease.lastPlace <= publishedInput);
     long allowed =

@@ -1,6 +1,7 @@
 package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
@@ -9,6 +10,7 @@ import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
@@ -112,6 +114,29 @@ class BackgroundCompactionTest {
     driver.engine().prepare(driver.job());
     publish(notes(0, 50));
     assertThat(depth()).isEqualTo(2);
+  }
+
+  @Test
+  void aCompactionThatMeetsAFullDiskDeletesWhatItWrote() throws IOException {
+    InterceptingRunner.Interceptor fillsTheDisk =
+        new InterceptingRunner.Interceptor() {
+          @Override
+          public <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context) {
+            R result = task.run(context);
+            if (task.getClass().getSimpleName().equals("CompactionTask")) {
+              throw new DiskFullException("Cannot write.", null);
+            }
+            return result;
+          }
+        };
+    start(threads -> new InterceptingRunner(threads, fillsTheDisk));
+    IntStream.range(0, 10).forEach(version -> publish(notes(version * 50, 50)));
+    long before = dataBytes();
+
+    assertThatThrownBy(() -> driver.engine().prepare(driver.job())).hasMessageContaining("full");
+
+    assertThat(dataBytes()).isEqualTo(before);
+    publish(notes(0, 50));
   }
 
   @Test

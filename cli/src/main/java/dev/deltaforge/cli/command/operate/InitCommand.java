@@ -42,6 +42,7 @@ public final class InitCommand extends Subcommand {
     Deployer deployer = new Deployer(pipeline, job.jars, job.parameters);
     try (Store store = withoutJob(job.storage())) {
       Deployer.Deployed deployed = deployer.deployTo(store);
+      store.reserveSpace();
       warn(deployed.warnings());
       JobCode code = deployed.job();
       Created created =
