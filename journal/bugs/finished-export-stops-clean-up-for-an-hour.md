@@ -1,6 +1,6 @@
 # A finished export stopped clean-up for an hour
 
-**Found by** an independent trial of servers.
+**Found by** an independent trial of the clients' record.
 
 **How it showed.** After an export of a second, no version from the exported one on could expire for an hour.
 

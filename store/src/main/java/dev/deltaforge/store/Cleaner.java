@@ -95,17 +95,21 @@ final class Cleaner {
       return byCount;
     }
     long oldest = oldestKept;
-    while (oldest < byCount && isOlderThan(retention.age(), logs.versions().after(oldest))) {
+    while (oldest < byCount && isOlderThan(retention.age(), logs.versions().after(oldest), head)) {
       oldest = logs.versions().after(oldest);
     }
     return oldest;
   }
 
-  private boolean isOlderThan(Duration age, long version) {
-    return logs.versions()
-        .version(version)
-        .map(it -> Duration.between(it.published(), now).compareTo(age) > 0)
-        .orElse(true);
+  private boolean isOlderThan(Duration age, long version, long head) {
+    for (long number = version; number <= head; number = logs.versions().after(number)) {
+      Instant published = logs.versions().version(number).map(Version::published).orElse(null);
+      // A time that is still to come is a fast clock's, and the next version's stands in for it.
+      if (published == null || !published.isAfter(now)) {
+        return published == null || Duration.between(published, now).compareTo(age) > 0;
+      }
+    }
+    return false;
   }
 
   private boolean hasDelta(long version) {

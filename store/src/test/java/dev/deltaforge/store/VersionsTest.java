@@ -147,9 +147,15 @@ class VersionsTest {
   }
 
   @Test
-  void aVersionsAgeCountsFromWhenItWasReplaced() {
+  void aVersionFromAFastClockDoesNotStopExpiry() {
+    publishHoursAgo(90, -48, 80, 0);
+
+    assertThat(store.clean(new Retention(1, Duration.ofHours(10))).oldestKept()).isEqualTo(3);
+  }
+
+  private void publishHoursAgo(int... ages) {
     Instant now = Instant.now();
-    for (int hoursAgo : new int[] {90, 80, 3, 1, 0}) {
+    for (int hoursAgo : ages) {
       try (Draft draft = store.draft(store.head())) {
         Version next = Fixtures.after(draft.base(), List.of());
         Instant published = now.minus(Duration.ofHours(hoursAgo));
@@ -158,6 +164,11 @@ class VersionsTest {
             State.EMPTY);
       }
     }
+  }
+
+  @Test
+  void aVersionsAgeCountsFromWhenItWasReplaced() {
+    publishHoursAgo(90, 80, 3, 1, 0);
 
     assertThat(store.clean(new Retention(1, Duration.ofHours(10))).oldestKept()).isEqualTo(2);
     assertThat(store.clean(new Retention(1, Duration.ofHours(2))).oldestKept()).isEqualTo(3);

@@ -30,10 +30,12 @@ import java.util.function.Supplier;
 public final class LocalStorage implements Storage {
   private final Path root;
   private final Trash trash;
+  private final Ownership ownership;
 
   public LocalStorage(Path root) {
     this.root = root.toAbsolutePath().normalize();
     this.trash = new Trash(this.root.resolve(".trash"));
+    this.ownership = new Ownership(this.root);
   }
 
   @Override
@@ -43,7 +45,16 @@ public final class LocalStorage implements Storage {
 
   @Override
   public NewFile create(String path) {
-    return new LocalFiles.Writer(resolve(path));
+    ownership.claim();
+    Path file = resolve(path);
+    NewFile made = new LocalFiles.Writer(file);
+    try {
+      ownership.bequeath(file);
+      return made;
+    } catch (IOException e) {
+      made.close();
+      throw failure("create", file, e);
+    }
   }
 
   @Override
@@ -69,10 +80,11 @@ public final class LocalStorage implements Storage {
 
   @Override
   public boolean makeFolder(String folder) {
+    ownership.claim();
     Path path = resolve(folder);
     try {
       try {
-        Files.createDirectory(path);
+        ownership.bequeath(Files.createDirectory(path));
       } catch (FileAlreadyExistsException made) {
         // Its maker may not have synced it yet.
       }
@@ -87,10 +99,12 @@ public final class LocalStorage implements Storage {
 
   @Override
   public boolean putIfAbsent(String path, byte[] content) {
+    ownership.claim();
     Path target = resolve(path);
     Path staged = target.resolveSibling("." + UUID.randomUUID());
     try {
       try (FileOutputStream out = new FileOutputStream(staged.toFile())) {
+        ownership.bequeath(staged);
         out.write(content);
         out.getFD().sync();
         Files.createLink(target, staged);
@@ -109,6 +123,7 @@ public final class LocalStorage implements Storage {
 
   @Override
   public boolean move(String from, String to) {
+    ownership.claim();
     Path source = resolve(from);
     Path target = resolve(to);
     try {
@@ -219,6 +234,7 @@ public final class LocalStorage implements Storage {
 
   @Override
   public void delete(Collection<String> paths) {
+    ownership.claim();
     try {
       trash.delete(paths.stream().map(this::resolve).filter(this::isReachedDirectly).toList());
     } catch (IOException e) {
@@ -246,6 +262,7 @@ public final class LocalStorage implements Storage {
 
   @Override
   public void deleteIfEmpty(String folder) {
+    ownership.claim();
     Path path = resolve(folder);
     if (isReachedDirectly(path) && Files.isDirectory(path, NOFOLLOW_LINKS)) {
       path.toFile().delete();
