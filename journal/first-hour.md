@@ -56,11 +56,11 @@ once the live job was deployed again. Now it is not recorded.
 - **A folder with `tally-1.jar` and `tally-2.jar` deployed the old build without a word.** It now warns. It does not refuse, because putting a patched class first is a fair use.
 - **`deploy` without `--pipeline` dropped the live job's parameters,** although it reads as "the same job with these jars". It is now refused unless each is given again.
 
-## `tryMap` still collects a wrapped missing class
+## `tryMap` and a wrapped missing class
 
 A plain map now stops the run for one, and we considered the same for `tryMap`. But a row is retracted by calling the function again, and the function cannot tell a retraction from an insertion.
 A store that already holds such a failure could then neither correct nor delete its record in an incremental run. And a job that looks up classes which its records name expects just these failures.
-So the rule stays, and the guide to the API states it. `FirstHourTest` checks that such failures are retracted, and that they go once the library is deployed.
+So the rule stayed at first. [It has since been changed](bugs/trymap-publishes-a-missing-library.md), because it published a fault of the installation as the records' own.
 
 ## A test of restarts that was covered by chance
 

@@ -34,8 +34,8 @@ A second review found that this covered only `Thread.stop`. A function that pass
 that left its classes in use, as did an exit and a stack overflow. After each of them, and after a cancellation, `CutShortTest` published a row too many.
 To taint the classes whenever such a call throws would have cost every executor its compiled code each time that it lost a speculative race. So the engine now avoids
 throwing there: an unwanted task has a second to reach its next key, and a failure behind a function is held until the function has ended. Only a function that
-does not end is cut short, and that taints. We do not taint after a function's own exception, because a server retries those every 30 s, and a job that
-uses a `ThreadLocal` would leak a class loader each time. Neither of these two costs was measured.
+does not end is cut short, and that taints. At first we did not taint after a function's own exception, because a server retries those every 30 s, and a job that
+uses a `ThreadLocal` would leak a class loader each time. [That published wrong rows](bugs/exception-leaves-a-buffer-in-another-row.md), so now we do, and replace the threads.
 
 A third review found two gaps. An `Error` in a later map, such as an `AssertionError`, still ended the function before it without a taint. And a task that had
 tainted the classes itself took its own failure for another task's doing, so it was repeated, and its record was not reported as one that can be set aside. `CutShortTest` now covers both.

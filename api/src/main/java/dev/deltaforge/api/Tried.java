@@ -2,7 +2,10 @@ package dev.deltaforge.api;
 
 import dev.deltaforge.api.graph.Node;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -13,14 +16,13 @@ import java.util.function.Consumer;
  * corrected or deleted.
  *
  * <p>Only a {@link RuntimeException} is a failure. An {@link Error}, such as a lack of memory, says
- * nothing about the row, and still fails the run. So does an exception that wraps a lack of memory.
+ * nothing about the row, and still fails the run. So does an exception that has an error or a
+ * {@link ClassNotFoundException} among its causes, as that of a future may.
  *
  * @param <T> a row that was tried
  * @param <U> a result
  */
 public final class Tried<T, U> {
-  private static final int DEEPEST_CAUSE = 16;
-
   private final Node<Outcome<T, U>> outcomes;
   private final Class<U> result;
 
@@ -71,12 +73,11 @@ public final class Tried<T, U> {
       function.accept(row, results::add);
       return new Outcome<>(row, results, null);
     } catch (RuntimeException e) {
-      Throwable cause = e;
-      for (int depth = 0; cause != null && depth < DEEPEST_CAUSE; depth++) {
-        if (cause instanceof OutOfMemoryError) {
+      Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+      for (Throwable cause = e; cause != null && seen.add(cause); cause = cause.getCause()) {
+        if (cause instanceof Error || cause instanceof ClassNotFoundException) {
           throw e;
         }
-        cause = cause.getCause();
       }
       return new Outcome<>(row, List.of(), e.getClass().getName());
     }

@@ -75,16 +75,16 @@ class FirstHourTest {
     assertThat(json("status", book.store).get("accepted").asInt()).isEqualTo(2);
   }
 
-  /** To stop the run instead would also stop the retraction of failures that were saved earlier. */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          return java.util.concurrent.CompletableFuture.completedFuture(word).thenApply(w -> Library.same(w)).join(); | java.util.concurrent.CompletionException
-          try { Class.forName("com.example.Tally$Library"); return word; } catch (ClassNotFoundException e) { throw new IllegalStateException(e); } | java.lang.IllegalStateException
+          return java.util.concurrent.CompletableFuture.completedFuture(word).thenApply(w -> Library.same(w)).join(); | none of its jars has the class
+          try { Class.forName("com.example.Tally$Library"); return word; } catch (ClassNotFoundException e) { throw new IllegalStateException(e); } | none of its jars has the class
+          try { return Library.same(word); } catch (LinkageError e) { throw new IllegalStateException(new StackOverflowError()); } | IllegalStateException
           """)
-  void tryMapCollectsAWrappedMissingClassUntilItsLibraryIsDeployed(String body, String exception)
+  void tryMapFailsTheRunForAWrappedErrorOrMissingClass(String body, String message)
       throws IOException {
     Jars.editedTally(
         book.jar,
@@ -97,11 +97,10 @@ class FirstHourTest {
             .formatted(body));
     Path library = moveToALibraryIn(folder.resolve("lib"), "Tally$Library");
     json("deploy", book.store, "--jar", book.jar);
-    json("run", book.store);
-    assertThat(book.published()).containsEntry("red " + exception, 2L).hasSize(3);
+    var before = book.published();
 
-    book.publish(book.batch("a", null, "b", "owl"));
-    assertThat(book.published()).containsOnlyKeys("owl " + exception);
+    Cli.run("run", book.store).failed(1, message);
+    assertThat(book.published()).isEqualTo(before);
 
     json("deploy", book.store, "--jar", book.jar, library);
     json("run", book.store);

@@ -8,6 +8,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.JobRewriter;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.zset.io.FileIO;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -50,6 +52,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
 
   private final List<JarFile> jars = new ArrayList<>();
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
+  private volatile Definition definition;
   private volatile boolean tainted;
   private volatile long deployedAtMillis;
   private volatile JobBinding binding = JobBinding.NONE;
@@ -65,6 +68,8 @@ public final class JobLoader extends ClassLoader implements JobClasses {
 
   /** Soft for the same reason: a plan holds the job's functions. */
   private volatile SoftReference<Planned> planned = new SoftReference<>(null);
+
+  private record Definition(String className, Map<String, String> parameters) {}
 
   private record Planned(Graph graph, Object plan) {
     /** Compares no function of the job. A graph that borrows inputs shares its other lists. */
@@ -90,6 +95,8 @@ public final class JobLoader extends ClassLoader implements JobClasses {
     List<StoredJar> stored = jars.stream().map(StoredJar::at).toList();
     JobLoader loader = new JobLoader();
     stored.forEach(jar -> loader.add(jar.path(), jar.read(files)));
+    // A task that loads its job may be interrupted in define.
+    TaskMonitor.current().loads(loader);
     Graph graph = loader.graphOf(className, parameters);
     String code = JobIdentity.of(className, stored, parameters, PlanFingerprint.NONE);
     return bound(
@@ -107,6 +114,17 @@ public final class JobLoader extends ClassLoader implements JobClasses {
         new JobCode(identity, graph, job.className(), job.jars(), plan, job.parameters());
     loader.job = new SoftReference<>(bound);
     return bound;
+  }
+
+  /** Defines a graph's job again, in classes that nobody else uses, if it came from jars. */
+  public static Optional<Graph> afresh(Graph graph) {
+    if (!(graph.loader() instanceof JobLoader used)) {
+      return Optional.empty();
+    }
+    JobLoader loader = used.copy();
+    Graph fresh = loader.graphOf(used.definition.className(), used.definition.parameters());
+    loader.bind(fresh, used.binding);
+    return Optional.of(fresh.borrowing(graph.borrowed()));
   }
 
   /** Returns a loader of the same jars that has loaded nothing yet. */
@@ -159,6 +177,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
 
   /** Runs a job's {@code define}. */
   public Graph graphOf(String className, Map<String, String> parameters) {
+    definition = new Definition(className, parameters);
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
         return Pipeline.graphOf(job, parameters);

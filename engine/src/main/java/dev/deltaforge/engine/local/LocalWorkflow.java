@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 
 /** Stages on a thread pool. An attempt's blocks are delivered only once it has succeeded. */
 final class LocalWorkflow implements Workflow {
@@ -68,7 +69,14 @@ final class LocalWorkflow implements Workflow {
     AtomicReference<Throwable> failure = new AtomicReference<>();
     List<CompletableFuture<R>> results = new ArrayList<>();
     for (Task<R> task : stage.tasks()) {
-      results.add(CompletableFuture.supplyAsync(() -> attempt(stage, task, failure), pool));
+      CompletableFuture<R> result = new CompletableFuture<>();
+      Consumer<RuntimeException> giveUp =
+          reason -> {
+            failure.accumulateAndGet(reason, EITHER);
+            pool.replaceThreads();
+            result.complete(null);
+          };
+      results.add(result.completeAsync(() -> attempt(stage, task, failure, giveUp), pool));
     }
     // Every task is awaited, so that none still writes when the caller tidies up after a failure.
     List<R> done = results.stream().map(CompletableFuture::join).toList();
@@ -107,15 +115,23 @@ final class LocalWorkflow implements Workflow {
 
   /** Returns the task's result; or null, once this or another task has failed for good. */
   private <R extends Serializable> R attempt(
-      Stage<R> stage, Task<R> task, AtomicReference<Throwable> failure) {
+      Stage<R> stage,
+      Task<R> task,
+      AtomicReference<Throwable> failure,
+      Consumer<RuntimeException> giveUp) {
     for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
       running.incrementAndGet();
       try {
         Context context = new Context(stage.number(), task.shard(), failure);
         R result =
-            new TaskSupervisor(recordBudget, context::checkWanted, null)
+            new TaskSupervisor(recordBudget, context::checkWanted, null, giveUp)
                 .run(
                     () -> {
+                      if (context.hasBegun && failure.get() != null) {
+                        // A failure taints the other tasks' classes. To repeat them gains nothing.
+                        throw new CancellationException("Another task has failed.");
+                      }
+                      context.hasBegun = true;
                       context.sent.clear();
                       return task.run(context);
                     });
@@ -173,6 +189,7 @@ final class LocalWorkflow implements Workflow {
     private final int shard;
     private final AtomicReference<Throwable> failure;
     private final List<SentBlock> sent = new ArrayList<>();
+    private boolean hasBegun;
 
     Context(int stage, int shard, AtomicReference<Throwable> failure) {
       this.failure = failure;

@@ -3,12 +3,16 @@ package dev.deltaforge.engine.local;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.TaskSupervisor;
+import dev.deltaforge.engine.watch.TaskThread;
 import dev.deltaforge.zset.BlockCache;
 import dev.deltaforge.zset.io.FileIO;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -167,12 +171,23 @@ public final class ThreadRunner implements Runner {
     /** Threads that are at work stay until a later call, so that there are never too many. */
     synchronized TaskThreads readyFor(JobCode job) {
       ClassLoader loader = job.graph() == null ? null : job.graph().loader();
-      if (!lastJob.refersTo(loader) && !isBusy() && !isClosed) {
+      if ((!lastJob.refersTo(loader) || JobClasses.areTainted(loader)) && !isBusy() && !isClosed) {
         pool.shutdown();
         pool = newPool();
         lastJob = new WeakReference<>(loader);
       }
       return this;
+    }
+
+    /** Goes on without a thread that is stuck. Those that are at work end with their tasks. */
+    synchronized void replaceThreads() {
+      if (!isClosed) {
+        List<Runnable> waiting = new ArrayList<>();
+        pool.getQueue().drainTo(waiting);
+        pool.shutdown();
+        pool = newPool();
+        waiting.forEach(pool::execute);
+      }
     }
 
     @Override
@@ -201,14 +216,8 @@ public final class ThreadRunner implements Runner {
           0,
           TimeUnit.SECONDS,
           new LinkedBlockingQueue<>(),
-          TaskThreads::daemon,
+          TaskThread::new,
           (tooLate, closed) -> tooLate.run());
-    }
-
-    private static Thread daemon(Runnable work) {
-      Thread thread = new Thread(work, "deltaforge-task");
-      thread.setDaemon(true);
-      return thread;
     }
   }
 }

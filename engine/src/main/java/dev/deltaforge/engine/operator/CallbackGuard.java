@@ -35,12 +35,14 @@ public final class CallbackGuard {
       sink.accept(row, weight);
     } catch (RuntimeException | AssertionError | LinkageError e) {
       failure = e;
+      monitor.noteThrown(e);
     } catch (Error e) {
       failure = e;
       monitor.noteCutShort();
       throw e;
     } catch (Throwable e) {
       failure = undeclared(e);
+      monitor.noteThrown(e);
     }
   }
 

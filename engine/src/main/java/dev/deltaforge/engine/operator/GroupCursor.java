@@ -6,6 +6,7 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.watch.Heap;
 import dev.deltaforge.engine.watch.OutOfHeapException;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -13,12 +14,14 @@ import dev.deltaforge.zset.ZSetCursor;
 import java.util.function.Consumer;
 
 /** Walks sorted rows key by key. As a cursor, it gives the rows of the current key. */
-public final class GroupCursor extends Cursor {
+public final class GroupCursor extends Cursor implements TaskMonitor.Place {
+  private final TaskMonitor monitor = TaskMonitor.current();
   private final Cursor rows;
   private final Shape keyShape;
   private final RowWriter key = new RowWriter();
   private final RowReader in = new RowReader();
   private SetWriter copy;
+  private String step;
   private Position position = Position.START;
 
   /** Where {@link #rows} stands. */
@@ -72,6 +75,7 @@ public final class GroupCursor extends Cursor {
       return false;
     }
     standOn(rows);
+    monitor.step();
     if (copy != null) {
       copy.add(rows);
     }
@@ -110,6 +114,8 @@ public final class GroupCursor extends Cursor {
 
   /** Runs {@code work}. If the job's code throws, says in which operator and at which key. */
   public void withKey(String operator, Runnable work) {
+    step = operator;
+    TaskMonitor.Place outer = monitor.moveTo(this);
     try {
       work.run();
     } catch (ThreadDeath stopped) {
@@ -118,8 +124,16 @@ public final class GroupCursor extends Cursor {
       if (Heap.ranOut(e) && !(e instanceof DeltaForgeException)) {
         throw new OutOfHeapException(operator, keyText(), e);
       }
+      monitor.noteThrown(e);
       throw OperatorFailures.explain(e, operator, keyText());
+    } finally {
+      var unused = monitor.moveTo(outer);
     }
+  }
+
+  @Override
+  public String describe() {
+    return "in step '%s', at key %s".formatted(step, keyText());
   }
 
   private static final class FoldingCursor extends Cursor {

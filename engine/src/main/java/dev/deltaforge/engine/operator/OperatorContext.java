@@ -20,7 +20,9 @@ import java.io.Serializable;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 
 /** One operator's work in one task: what it may read, write and send, and its statistics. */
 public final class OperatorContext {
@@ -37,6 +39,7 @@ public final class OperatorContext {
   private final TaskMonitor monitor = TaskMonitor.current();
   private final long[] channelIds;
   private BackfillScope scope = BackfillScope.ALL;
+  private Supplier<Optional<FreshCopy>> freshCopies = Optional::empty;
   private RowOutput output;
   private long source;
   private Serializable reported;
@@ -65,6 +68,20 @@ public final class OperatorContext {
         };
     this.spool = spool;
     this.memoryBytes = memoryBytes;
+  }
+
+  /** The same operator, in classes of the job's that have run nothing but its {@code define}. */
+  public record FreshCopy(Operator operator, ClassLoader loader) {}
+
+  /** Says how to make a {@link #freshCopy}, and returns this context. */
+  public OperatorContext withFreshCopies(Supplier<Optional<FreshCopy>> copies) {
+    freshCopies = copies;
+    return this;
+  }
+
+  /** Loads the job once more. Returns nothing if it came from no jars. */
+  public Optional<FreshCopy> freshCopy() {
+    return freshCopies.get();
   }
 
   public ShardInput shardInput() {

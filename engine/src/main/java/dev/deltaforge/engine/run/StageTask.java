@@ -2,7 +2,9 @@ package dev.deltaforge.engine.run;
 
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.operator.OperatorContext;
+import dev.deltaforge.engine.operator.OperatorContext.FreshCopy;
 import dev.deltaforge.engine.operator.OperatorStats;
 import dev.deltaforge.engine.operator.PrefetchingCursor;
 import dev.deltaforge.engine.operator.ShardInput;
@@ -32,6 +34,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -107,15 +110,16 @@ record StageTask(
       Function<Plan.PlanNode, OperatorContext> newContext =
           planNode ->
               new OperatorContext(
-                  planNode.operator().name(),
-                  planNode.channel(),
-                  shardInput,
-                  reader,
-                  files,
-                  shuffleWriter,
-                  spool,
-                  memory,
-                  channelIds);
+                      planNode.operator().name(),
+                      planNode.channel(),
+                      shardInput,
+                      reader,
+                      files,
+                      shuffleWriter,
+                      spool,
+                      memory,
+                      channelIds)
+                  .withFreshCopies(() -> freshCopy(graph, planNode.channel()));
       RowMeter meter = new RowMeter(limit, shardInput, shuffleWriter, context::checkWanted);
       List<TaskResult.OfStep> steps =
           runSteps(plan, shuffleReader, shuffleWriter, meter, newContext);
@@ -158,6 +162,11 @@ record StageTask(
       cache.beginRun(destination.stateFolder());
     }
     return cache;
+  }
+
+  @Override
+  public boolean runsJobCode() {
+    return true;
   }
 
   @Override
@@ -209,6 +218,13 @@ record StageTask(
         context.stats(),
         context.reported(),
         cpuNanos() - cpuStart);
+  }
+
+  private static Optional<FreshCopy> freshCopy(Graph graph, int channel) {
+    return JobLoader.afresh(graph)
+        .map(
+            fresh ->
+                new FreshCopy(Plan.of(fresh).planNodes().get(channel).operator(), fresh.loader()));
   }
 
   private static long cpuNanos() {

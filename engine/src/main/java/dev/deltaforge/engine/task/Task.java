@@ -7,6 +7,11 @@ public interface Task<R extends Serializable> extends Serializable {
   /** Returns its shard, which decides the blocks it gets and the machine that suits it best. */
   int shard();
 
+  /** Returns whether it calls any function of the job's. */
+  default boolean runsJobCode() {
+    return false;
+  }
+
   /** Returns whether it runs the job's maps on input records. */
   default boolean mapsRecords() {
     return false;

@@ -1,6 +1,9 @@
 package dev.deltaforge.engine.watch;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,7 +17,7 @@ import java.util.function.Supplier;
 public final class TaskMonitor implements AutoCloseable {
   private static final ThreadLocal<TaskMonitor> CURRENT =
       ThreadLocal.withInitial(
-          () -> new TaskMonitor(new TaskSupervisor(null, () -> {}, null), false));
+          () -> new TaskMonitor(new TaskSupervisor(null, () -> {}, null, never -> {}), false));
 
   /** Why the record under way had to stop. */
   public enum Alarm {
@@ -23,6 +26,12 @@ public final class TaskMonitor implements AutoCloseable {
     HEAP,
     /** The collector is thrashing, and nothing says that this record is the reason. */
     CROWDED
+  }
+
+  /** Where a task is at work. */
+  public interface Place {
+    /** Returns words such as "in step 'count', at key red". */
+    String describe();
   }
 
   /** An alarm holds only for as long as the task is at this position. */
@@ -43,6 +52,15 @@ public final class TaskMonitor implements AutoCloseable {
   private volatile boolean overdue;
   private volatile boolean crowded;
   private volatile JobClasses classes;
+  private volatile DeltaForgeException stall;
+  private boolean resultStands;
+  private Runnable release;
+
+  // The watchdog reads these without a lock. They stand still whenever it matters.
+  private long steps;
+  private long stepsBeforeKey;
+  private Place place;
+
   private boolean ranOutOfMemory;
   private boolean causedTaint;
   private boolean wasStopped;
@@ -57,10 +75,13 @@ public final class TaskMonitor implements AutoCloseable {
     nextToReport = supervisor.crashReporter() == null ? Long.MAX_VALUE : 0;
   }
 
-  static TaskMonitor start(TaskSupervisor supervisor, boolean isolated) {
+  /** Starts to watch this thread. {@code release} is run if the task is given up. */
+  static TaskMonitor start(TaskSupervisor supervisor, boolean isolated, Runnable release) {
     TaskMonitor monitor = new TaskMonitor(supervisor, isolated);
+    monitor.release = release;
     monitor.watchdog = Watchdog.start(monitor, supervisor, isolated);
     CURRENT.set(monitor);
+    TaskThread.runs(monitor);
     return monitor;
   }
 
@@ -82,6 +103,7 @@ public final class TaskMonitor implements AutoCloseable {
    * a speculative attempt that has lost, is first given time to reach its next key.
    */
   public void checkWithinFunction() {
+    steps++;
     if (overdue || isAlarmed()) {
       taint();
       throw new ThreadDeath();
@@ -91,6 +113,62 @@ public final class TaskMonitor implements AutoCloseable {
   /** Says whose code the task is about to run. */
   public void uses(ClassLoader loader) {
     classes = loader instanceof JobClasses reloadable ? reloadable : null;
+    if (classes != null && Thread.currentThread().isInterrupted()) {
+      // They have run nothing for this task yet, and so are spared the interrupt.
+      classes = null;
+      throw TaskSupervisor.interrupted(null);
+    }
+  }
+
+  /** Says that this thread is about to define a job. Outside a task, it does nothing. */
+  public void loads(ClassLoader loader) {
+    if (watchdog != null) {
+      uses(loader);
+    }
+  }
+
+  /** Says that the task has got on by one row. */
+  public void step() {
+    steps++;
+  }
+
+  /** Says where the task goes on, and returns where it was, which may be null. */
+  public Place moveTo(Place next) {
+    Place before = place;
+    place = next;
+    stepsBeforeKey = ++steps;
+    return before;
+  }
+
+  /** Returns whether no other task runs in this process. */
+  public boolean isIsolated() {
+    return isolated;
+  }
+
+  /**
+   * Says what the task has caught. Unless the engine threw that, it may have ended a function of
+   * the job's half-way, and so taints its classes.
+   */
+  public void noteThrown(Throwable thrown) {
+    if (!(thrown instanceof DeltaForgeException
+        || thrown instanceof ThreadDeath
+        || isOrderToStop(thrown))) {
+      noteCutShort();
+    }
+  }
+
+  /** Says that the task's failure came from what an earlier call had left in its classes. */
+  public void noteVictim() {
+    causedTaint = false;
+  }
+
+  /** Says that the task's result holds nothing that its classes computed once they were tainted. */
+  public void noteResultStands() {
+    resultStands = true;
+  }
+
+  boolean resultStands() {
+    return resultStands;
   }
 
   /** Returns whether the task's {@link JobClasses} are tainted, by itself or by another task. */
@@ -200,6 +278,57 @@ public final class TaskMonitor implements AutoCloseable {
     watchdog.cancel(false);
     clearInterruptOfStop();
     CURRENT.remove();
+    TaskThread.runs(null);
+  }
+
+  long steps() {
+    return steps;
+  }
+
+  long stepsInKey() {
+    return steps - stepsBeforeKey;
+  }
+
+  /** Ends the task, which has stood still in the job's code for so long. */
+  void markStuck(Duration time) {
+    if (stall == null) {
+      stall = stuck(time);
+    }
+  }
+
+  /** Returns the failure of a task that was stuck, and otherwise null. */
+  DeltaForgeException stall() {
+    return stall;
+  }
+
+  /** Lets everybody go on without the task, whose thread does not heed a stop. */
+  void giveUp(Duration time) {
+    RuntimeException reason = reasonToStop();
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      if (reason == null) {
+        markStuck(time);
+      }
+      taint();
+      // Should it ever wake, it ends at once.
+      unwanted = true;
+      overdue = true;
+      watchdog.cancel(false);
+    }
+    release.run();
+    supervisor.giveUp().accept(reason == null ? stall : reason);
+  }
+
+  /** Returns why nobody waits for the task any more, or null if somebody does. */
+  RuntimeException reasonToStop() {
+    try {
+      supervisor.checkWanted().run();
+      return null;
+    } catch (RuntimeException unwanted) {
+      return unwanted;
+    }
   }
 
   long position() {
@@ -236,20 +365,20 @@ public final class TaskMonitor implements AutoCloseable {
   }
 
   /** Stops code that will not stop by itself, provided that it is still meant to. */
-  synchronized void force(Thread task) {
+  synchronized boolean force(Thread task) {
     overdue = unwanted;
-    if (unwanted || isAlarmed()) {
-      stop(task);
-    }
+    return (unwanted || isAlarmed()) && stop(task);
   }
 
-  /** Stops the task if it is in the job's code. */
-  synchronized void stop(Thread task) {
-    if (!closed && ForcedStop.isSafe(task)) {
-      taint();
-      wasStopped = true;
-      ForcedStop.stop(task);
+  /** Stops the task if it is in the job's code, and returns whether it was. */
+  synchronized boolean stop(Thread task) {
+    if (closed || !ForcedStop.isSafe(task)) {
+      return false;
     }
+    taint();
+    wasStopped = true;
+    ForcedStop.stop(task);
+    return true;
   }
 
   /** Says that the job's code was cut short, and may have left its static fields half updated. */
@@ -260,7 +389,26 @@ public final class TaskMonitor implements AutoCloseable {
   }
 
   private boolean isAlarmed() {
-    return crowded || (raised != null && alarmAt(position()) != null);
+    return crowded || stall != null || (raised != null && alarmAt(position()) != null);
+  }
+
+  /** An operator that passes the order on may have wrapped it once. */
+  private boolean isOrderToStop(Throwable thrown) {
+    RuntimeException order = thrown instanceof RuntimeException ? reasonToStop() : null;
+    return order != null
+        && (order.getClass().isInstance(thrown) || order.getClass().isInstance(thrown.getCause()));
+  }
+
+  private DeltaForgeException stuck(Duration time) {
+    Place at = place;
+    return new DeltaForgeException(
+        ErrorCode.USER_CODE,
+        """
+        The job is stuck %s: its code has not returned for %d s. Nothing was published, and the \
+        batches stay pending. If it waits for a service, run again once that is back. If it needs \
+        that long, raise --record-budget. Otherwise fix the job, or replace, delete or quarantine \
+        the record at fault."""
+            .formatted(at == null ? "in a task" : at.describe(), time.toSeconds()));
   }
 
   /** Returns the alarm that holds for that position, or null. */

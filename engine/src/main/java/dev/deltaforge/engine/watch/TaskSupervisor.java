@@ -4,10 +4,11 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.PoisonRecordException;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -20,13 +21,20 @@ import java.util.function.Supplier;
  * @param recordBudget how much CPU time the maps may spend on one input record
  * @param checkWanted throws if nobody waits for the task any more. Any thread may call it
  * @param crashReporter null, unless an earlier attempt may have killed its process
+ * @param giveUp is told, by another thread, why to go on without a task whose thread cannot be
+ *     stopped. Whatever that thread returns later means nothing
  */
 public record TaskSupervisor(
-    Duration recordBudget, Runnable checkWanted, CrashReporter crashReporter) {
+    Duration recordBudget,
+    Runnable checkWanted,
+    CrashReporter crashReporter,
+    Consumer<RuntimeException> giveUp) {
   public static final Duration DEFAULT_RECORD_BUDGET = Duration.ofSeconds(20);
 
-  /** There is one for the process, as there is one heap. */
-  private static final ReadWriteLock ISOLATION = new ReentrantReadWriteLock(true);
+  private static final int ALL = Integer.MAX_VALUE;
+
+  /** A task takes one permit, or all to be alone. The process has one of these, as of the heap. */
+  private static final Semaphore ISOLATION = new Semaphore(ALL, true);
 
   /** An attempt's outcome cannot be trusted, since its {@link JobClasses} were tainted. */
   private static final class Disturbed extends RuntimeException {
@@ -51,46 +59,46 @@ public record TaskSupervisor(
         throw e;
       }
       return holding(
-          ISOLATION.writeLock(),
-          () -> {
+          ALL,
+          release -> {
             if (!Heap.keepReserve()) {
               // No task is running, and the heap is full all the same.
               throw e;
             }
-            return isolated(attempt);
+            return isolated(attempt, release);
           });
     }
   }
 
   /** Runs the task once no other is running in this process. */
   public <R> R runIsolated(Supplier<R> attempt) {
-    return holding(ISOLATION.writeLock(), () -> isolated(attempt));
+    return holding(ALL, release -> isolated(attempt, release));
   }
 
   /** A task that another has disturbed gets one more attempt before it has to run alone. */
   private <R> R shared(Supplier<R> attempt) {
     try {
-      return holding(ISOLATION.readLock(), () -> watched(attempt, false));
+      return holding(1, release -> watched(attempt, false, release));
     } catch (Disturbed e) {
       if (e.ranOutOfMemory) {
         throw e;
       }
-      return holding(ISOLATION.readLock(), () -> watched(attempt, false));
+      return holding(1, release -> watched(attempt, false, release));
     }
   }
 
-  private <R> R isolated(Supplier<R> attempt) {
+  private <R> R isolated(Supplier<R> attempt, Runnable release) {
     // Otherwise the watchdog would go by how full the heap was at the last failure.
     System.gc();
     try {
-      return watched(attempt, true);
+      return watched(attempt, true, release);
     } catch (OutOfHeapException e) {
       throw Heap.hasRoom() ? e.confirmed() : e;
     }
   }
 
-  private <R> R watched(Supplier<R> attempt, boolean isolated) {
-    TaskMonitor monitor = TaskMonitor.start(this, isolated);
+  private <R> R watched(Supplier<R> attempt, boolean isolated, Runnable release) {
+    TaskMonitor monitor = TaskMonitor.start(this, isolated, release);
     R result;
     try (monitor) {
       monitor.check();
@@ -101,6 +109,11 @@ public record TaskSupervisor(
       if (Heap.ranOut(e)) {
         monitor.noteOutOfMemory();
         throw e;
+      }
+      monitor.noteThrown(e);
+      if (monitor.stall() != null) {
+        monitor.taint();
+        throw monitor.stall();
       } else if (e instanceof PoisonRecordException || e instanceof OutOfHeapException) {
         throw e;
       } else if (monitor.isCrowded()) {
@@ -111,36 +124,41 @@ public record TaskSupervisor(
         checkWanted.run();
         throw new DeltaForgeException(
             ErrorCode.UNAVAILABLE, "A task was stopped. Nothing was published; run again.");
-      } else if (JobClasses.areTaintedBy(e) || JobClasses.areTaintedBy(e.getCause())) {
-        monitor.taint();
       }
       throw e;
     }
-    if (monitor.isTainted() && !isolated) {
+    if (monitor.isTainted() && !isolated && !monitor.resultStands()) {
       throw new Disturbed(monitor.ranOutOfMemory());
     }
     return result;
   }
 
-  private <R> R holding(Lock lock, Supplier<R> work) {
+  static DeltaForgeException interrupted(InterruptedException cause) {
+    return new DeltaForgeException(
+        ErrorCode.UNAVAILABLE, "A task was interrupted. Nothing was published; run again.", cause);
+  }
+
+  /** Gives the work what returns its permits early. */
+  private <R> R holding(int permits, Function<Runnable, R> work) {
+    AtomicInteger held = new AtomicInteger(permits);
+    Runnable release = () -> ISOLATION.release(held.getAndSet(0));
     try {
       do {
         checkWanted.run();
-      } while (!lock.tryLock(1, TimeUnit.SECONDS));
+      } while (!ISOLATION.tryAcquire(permits, 1, TimeUnit.SECONDS));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       checkWanted.run();
-      throw new DeltaForgeException(
-          ErrorCode.UNAVAILABLE, "A task was interrupted. Nothing was published; run again.", e);
+      throw interrupted(e);
     }
     try {
-      return work.get();
+      return work.apply(release);
     } catch (OutOfMemoryError e) {
       // The heap may also run out around the attempt, most likely once the reserve is taken again.
       var unused = Heap.ranOut(e);
       throw e;
     } finally {
-      lock.unlock();
+      release.run();
     }
   }
 }

@@ -14,13 +14,16 @@ import java.util.concurrent.TimeUnit;
  * watchdog stops the task then too.
  */
 final class Watchdog implements Runnable {
-  private static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A virtual machine that was frozen may count the whole pause as its threads' CPU time. */
   private static final long MOST_NANOS_A_SAMPLE = 5 * PERIOD_NANOS;
 
   /** For how many samples an unwanted task is left to stop by itself. */
   private static final int GRACE = 10;
+
+  /** After so many stops without effect, as on a thread that reads a socket, a task is given up. */
+  private static final int MOST_STOPS = 30;
 
   // At what share of the old generation a record that fills it is stopped. It is best stopped
   // early, before other threads starve; but in isolation a stop means blame, so it comes late.
@@ -36,6 +39,9 @@ final class Watchdog implements Runnable {
   private final Thread task = Thread.currentThread();
   private int samplesUnwanted;
   private int samplesStranded;
+  private int stops;
+  private long stepsAtStop;
+  private final StallDetector stall;
   private Charges charges;
   private GcThrashingDetector thrashing;
 
@@ -43,6 +49,7 @@ final class Watchdog implements Runnable {
     this.heapLimit = isolated ? ISOLATED_HEAP_LIMIT : SHARED_HEAP_LIMIT;
     this.monitor = monitor;
     this.supervisor = supervisor;
+    this.stall = new StallDetector(monitor, task, supervisor.recordBudget());
   }
 
   /** Watches the calling thread until the result is cancelled. */
@@ -57,15 +64,16 @@ final class Watchdog implements Runnable {
   @Override
   public void run() {
     try {
-      if (isWanted()) {
+      if (monitor.reasonToStop() == null) {
         sampleCollector();
         sampleRecord();
         stopIfThrashing();
         releaseIfStranded();
+        stopIfStuck();
       } else {
         monitor.markUnwanted();
         if (++samplesUnwanted > GRACE) {
-          monitor.force(task);
+          force();
         }
       }
     } catch (OutOfMemoryError ignored) {
@@ -73,12 +81,22 @@ final class Watchdog implements Runnable {
     }
   }
 
-  private boolean isWanted() {
-    try {
-      supervisor.checkWanted().run();
-      return true;
-    } catch (RuntimeException unwanted) {
-      return false;
+  private void force() {
+    if (monitor.force(task)) {
+      stops = monitor.steps() == stepsAtStop ? stops + 1 : 0;
+      stepsAtStop = monitor.steps();
+      if (stops > MOST_STOPS && (samplesUnwanted > 0 || monitor.stall() != null)) {
+        monitor.giveUp(stall.stalled());
+      }
+    }
+  }
+
+  private void stopIfStuck() {
+    if (!thrashing.isSuspected() && stall.isStuck(THREADS.getThreadCpuTime(task.getId()))) {
+      monitor.markStuck(stall.stalled());
+    }
+    if (monitor.stall() != null) {
+      force();
     }
   }
 
@@ -133,7 +151,7 @@ final class Watchdog implements Runnable {
     if (alarm != null) {
       monitor.raise(position, alarm);
     }
-    monitor.force(task);
+    force();
   }
 
   private long allocatedBytes() {

@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.ingest;
 
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
@@ -7,6 +8,7 @@ import dev.deltaforge.engine.report.ShardRunner;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.parse.HelperThreads;
@@ -54,10 +56,17 @@ record ParseTask(int shard, String input, ParseConfig config, List<FileSource> f
   }
 
   @Override
+  public boolean runsJobCode() {
+    return true;
+  }
+
+  @Override
   public Result run(TaskContext context) {
+    Graph graph = context.graph();
+    TaskMonitor.current().uses(graph.loader());
     Input<?> declared =
-        context.graph().inputs().stream().filter(it -> it.name().equals(input)).findAny().get();
-    ClassLoader loader = context.graph().loader();
+        graph.inputs().stream().filter(it -> it.name().equals(input)).findAny().get();
+    ClassLoader loader = graph.loader();
     BufferPool buffers = new BufferPool(context.memoryBytes(), Duration.ZERO);
     try (HelperThreads alone = new HelperThreads(1)) {
       return new Result(

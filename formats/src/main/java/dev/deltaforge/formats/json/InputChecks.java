@@ -8,6 +8,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.BodyFormat.BodyDecoder;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.KeyScales;
+import dev.deltaforge.engine.watch.JobClasses;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,6 +61,9 @@ public final class InputChecks<T extends Record> {
         problem = input.recordCheck().get().apply(records.read(in.reset(row.bytes(), 0)));
       }
     } catch (RuntimeException | StackOverflowError e) {
+      if (e instanceof StackOverflowError && loader instanceof JobClasses classes) {
+        classes.taint();
+      }
       problem = Optional.of("its code threw " + e);
     }
     return problem.map(InputChecks::describe);

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,16 @@ class CutShortTest {
         @SuppressWarnings("unchecked")
         static <E extends Throwable> void sneak(Throwable checked) throws E { throw (E) checked; }
 
+        // Neither an interrupt nor a stop ends this.
+        static void read(Note note) {
+          try {
+            Process silent = new ProcessBuilder("sh", "-c", "read go; mkdir \\"$0\\"; read never", note.id()).start();
+            silent.getOutputStream().write(10);
+            silent.getOutputStream().flush();
+            silent.getInputStream().read();
+          } catch (java.io.IOException e) { throw new IllegalStateException(e); }
+        }
+
         static Note check(Note note) {
           if (note.text().equals("a later map sneaks")) Mine.<RuntimeException>sneak(new Exception());
           if (note.text().equals("a later map breaks")) Mine.<RuntimeException>sneak(new Throwable());
@@ -53,12 +65,20 @@ class CutShortTest {
         }
 
         static void obey(String stage, Note note, Consumer<Note> out) {
+          if (busy && note.text().equals("map is fussy")) throw new IllegalStateException();
           if (busy) out.accept(new Note("left over", ""));
           busy = true;
           if (note.text().startsWith(stage)) {
             switch (note.text().substring(stage.length())) {
               case " exits" -> System.exit(1);
               case " overflows" -> dive(0);
+              case " throws" -> throw new IllegalArgumentException();
+              case " sleeps" -> {
+                new java.io.File(note.id()).mkdir();
+                while (!Thread.interrupted()) java.util.concurrent.locks.LockSupport.park();
+                return;
+              }
+              case " reads" -> read(note);
               case " emits" -> {
                 new java.io.File(note.id()).mkdir();
                 while (true) out.accept(new Note("", "dropped"));
@@ -119,6 +139,8 @@ class CutShortTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "map throws",
+        "reducer throws",
         "map exits",
         "map overflows",
         "reducer exits",
@@ -158,14 +180,61 @@ class CutShortTest {
     assertNextVersionIsSound();
   }
 
-  /** To load the job again costs its compiled code, so a function is left to end if it can. */
+  /** To load the job again costs its compiled code, so only a failure leads to that. */
   @Test
-  void aFailureBehindAFunctionDoesNotCostTheJobItsClasses() throws IOException {
+  void theJobKeepsItsClassesUntilAFunctionFails() throws IOException {
     JobCode job = Jobs.current(store);
+    assertNextVersionIsSound();
+    assertThat(JobClasses.areTainted(job.graph().loader())).isFalse();
+
     submit("a later map throws");
     assertThatThrownBy(this::run).hasMessageContaining("by zero");
 
-    assertThat(JobClasses.areTainted(job.graph().loader())).isFalse();
+    assertThat(JobClasses.areTainted(job.graph().loader())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"map reads", "reducer reads"})
+  void afterACancellationOfARead(String behaviour) throws IOException {
+    submit(behaviour);
+    var cancelled = CompletableFuture.supplyAsync(this::cancelOnceEmitting);
+    assertThatThrownBy(this::run).hasMessageContaining("The run was cancelled");
+    assertThat(cancelled.join()).containsExactly("run");
+
+    assertNextVersionIsSound();
+  }
+
+  @Test
+  void afterTheRunnerWasClosed() throws IOException {
+    submit("map sleeps");
+    var closed =
+        CompletableFuture.runAsync(
+            () -> {
+              awaitKey();
+              runner.close();
+            });
+    assertThatThrownBy(this::run).hasMessageContaining("closed");
+    closed.join();
+
+    runner = new ThreadRunner(store.storage(), 1);
+    engine = Lifecycle.engine(store, cancellations.cancellable(runner));
+    assertNextVersionIsSound();
+  }
+
+  @Test
+  void aRecordThatFailsOnWhatAnotherHasLeftIsNotBlamed() throws IOException {
+    submit(
+        IntStream.range(0, 20)
+            .mapToObj(id -> line(id, id % 7 == 0 ? "map throws" : "map is fussy"))
+            .toList());
+
+    assertThatThrownBy(this::run)
+        .isInstanceOfSatisfying(
+            PoisonRecordException.class,
+            e ->
+                assertThat(e.records())
+                    .extracting(FailedRecord::key)
+                    .containsExactlyInAnyOrder("0", "7", "14"));
   }
 
   /** A record can be quarantined only if the error names it. */
@@ -181,10 +250,14 @@ class CutShortTest {
   }
 
   private List<String> cancelOnceEmitting() {
+    awaitKey();
+    return cancellations.cancelAll();
+  }
+
+  private void awaitKey() {
     while (!Files.exists(key)) {
       LockSupport.parkNanos(1_000_000);
     }
-    return cancellations.cancelAll();
   }
 
   private void assertNextVersionIsSound() throws IOException {
@@ -198,10 +271,16 @@ class CutShortTest {
   }
 
   private void submit(String text) throws IOException {
-    String line = "{\"id\": \"%s\", \"text\": \"%s\"}".formatted(key, text);
+    submit(List.of(line(key, text)));
+  }
+
+  private static String line(Object id, String text) {
+    return "{\"id\": \"%s\", \"text\": \"%s\"}".formatted(id, text);
+  }
+
+  private void submit(List<String> lines) throws IOException {
     try (Ingest ingest = Jobs.ingest(store, 1)) {
-      ingest.submit(
-          Submission.fresh(), List.of(Files.writeString(folder.resolve("batch.jsonl"), line)));
+      ingest.submit(Submission.fresh(), List.of(Files.write(folder.resolve("batch.jsonl"), lines)));
     }
   }
 }

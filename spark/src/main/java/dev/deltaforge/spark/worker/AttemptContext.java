@@ -34,7 +34,7 @@ record AttemptContext(
 
   @Override
   public Graph graph() {
-    return job.load(files());
+    return JobThreads.load(() -> job.load(files()));
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.io.Serializable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.plugin.PluginContext;
@@ -52,7 +54,7 @@ final class SupervisedAttempt implements CrashReporter {
       awaitLease();
     }
     if (!task.mapsRecords()) {
-      return supervisor(null).run(attempt);
+      return supervised(null, supervisor -> supervisor.run(attempt));
     }
     boolean succeeded = false;
     try {
@@ -61,9 +63,13 @@ final class SupervisedAttempt implements CrashReporter {
         throw new PoisonRecordException(List.of(instructions.culprit()), null);
       }
       suspects = instructions.suspects();
-      TaskSupervisor supervisor = supervisor(instructions.reports() ? this : null);
       R result =
-          suspects.equals(Range.NONE) ? supervisor.run(attempt) : supervisor.runIsolated(attempt);
+          supervised(
+              instructions.reports() ? this : null,
+              supervisor ->
+                  suspects.equals(Range.NONE)
+                      ? supervisor.run(attempt)
+                      : supervisor.runIsolated(attempt));
       succeeded = true;
       return result;
     } finally {
@@ -87,14 +93,24 @@ final class SupervisedAttempt implements CrashReporter {
     report(Range.NONE);
   }
 
-  private TaskSupervisor supervisor(CrashReporter crashReporter) {
+  private <R> R supervised(CrashReporter crashReporter, Function<TaskSupervisor, R> work) {
+    return task.runsJobCode()
+        ? JobThreads.attempt(giveUp -> work.apply(supervisor(crashReporter, giveUp)))
+        : work.apply(supervisor(crashReporter, never -> {}));
+  }
+
+  private TaskSupervisor supervisor(
+      CrashReporter crashReporter, Consumer<RuntimeException> giveUp) {
     long budgetMillis =
         driver
             .conf()
             .getTimeAsMs(
                 WorkerPlugin.RECORD_BUDGET, TaskSupervisor.DEFAULT_RECORD_BUDGET.toMillis() + "ms");
     return new TaskSupervisor(
-        Duration.ofMillis(budgetMillis), () -> SparkCalls.endIfKilled(spark), crashReporter);
+        Duration.ofMillis(budgetMillis),
+        () -> SparkCalls.endIfKilled(spark),
+        crashReporter,
+        giveUp);
   }
 
   private void awaitLease() {

@@ -76,13 +76,22 @@ final class CallBatcher<V, A> implements AutoCloseable {
     while (!underWay.isEmpty()) {
       saveOldest();
     }
+    if (caller.failure() != null) {
+      // The run fails, and keeps only the answers, which all came from sound classes.
+      TaskMonitor.current().noteResultStands();
+    } else if (caller.hasMetTaint()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "The job was loaded afresh during the calls of '%s'. Nothing was published; run again."
+              .formatted(map.name()));
+    }
     context.stats().rowsOut = saved;
     context.report(caller.failure());
   }
 
   @Override
   public void close() {
-    caller.stop();
+    caller.abandon();
     pool.shutdownNow();
   }
 

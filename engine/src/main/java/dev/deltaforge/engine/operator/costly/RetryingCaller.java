@@ -3,6 +3,7 @@ package dev.deltaforge.engine.operator.costly;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.costly.CostlyMap;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,7 +30,11 @@ final class RetryingCaller<V, A> {
   private final CostlyMap<V, A> map;
   private final AtomicReference<DeltaForgeException> failure = new AtomicReference<>();
   private final CountDownLatch stopped = new CountDownLatch(1);
+  private final TaskMonitor task = TaskMonitor.current();
+  private final AtomicInteger underWay = new AtomicInteger();
+  private volatile boolean metTaint;
 
+  /** Must be made on the task's thread. */
   RetryingCaller(CostlyMap<V, A> map) {
     this.map = map;
   }
@@ -38,7 +44,7 @@ final class RetryingCaller<V, A> {
     long pauseMillis = FIRST_PAUSE_MILLIS;
     for (int attempt = 1; stopped.getCount() > 0; attempt++) {
       try {
-        return encode(values, map.function().call(values));
+        return callOnce(values);
       } catch (OutOfMemoryError e) {
         throw e;
       } catch (Error e) {
@@ -63,6 +69,44 @@ final class RetryingCaller<V, A> {
   /** Starts no further call, and ends the pauses between attempts. */
   void stop() {
     stopped.countDown();
+  }
+
+  /** Stops, and taints the job's classes if a call is under way, which may then be interrupted. */
+  void abandon() {
+    stop();
+    if (underWay.get() > 0) {
+      task.taint();
+    }
+  }
+
+  /** Returns whether it has left values unanswered, since the job's classes were tainted. */
+  boolean hasMetTaint() {
+    return metTaint;
+  }
+
+  private List<byte[]> callOnce(List<V> values) throws Exception {
+    underWay.incrementAndGet();
+    try {
+      if (stopped.getCount() == 0) {
+        return List.of();
+      }
+      List<byte[]> answers =
+          task.isTainted() ? List.of() : encode(values, map.function().call(values));
+      if (!task.isTainted()) {
+        return answers;
+      }
+      metTaint = true;
+      stop();
+      return List.of();
+    } catch (Throwable e) {
+      // A function that is retried has to expect its own exceptions.
+      if (e instanceof Error || map.limits().attempts() == 1) {
+        task.taint();
+      }
+      throw e;
+    } finally {
+      underWay.decrementAndGet();
+    }
   }
 
   /** Each answer is read back, because one that cannot be would fail every later run. */

@@ -8,10 +8,10 @@ import dev.deltaforge.engine.operator.KeyText;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.watch.ClassInitializers;
 import dev.deltaforge.engine.watch.Heap;
-import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.OutOfHeapException;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.FailedRecord.Cause;
 import dev.deltaforge.errors.PoisonRecordException;
@@ -19,12 +19,29 @@ import dev.deltaforge.zset.Partitions;
 import java.math.BigDecimal;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 
 /**
  * Knows which record one task is mapping, and decides whether that record is to blame for a
  * failure. It collects the records that throw, so that a single run can name them all.
  */
 final class FailedRecords {
+  /** A task looks for no further records once it has spent this long on trying some again. */
+  private static final long MOST_RETRY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A job may fill much of the heap, so the process has one fresh copy at a time. */
+  private static final Lock ONE_COPY = new ReentrantLock(true);
+
+  private enum Verdict {
+    FAILS,
+    PASSES,
+    UNKNOWN
+  }
+
   private final TaskMonitor monitor = TaskMonitor.current();
   private final String input;
   private final String step;
@@ -33,6 +50,7 @@ final class FailedRecords {
   private RowWriter record;
   private int keyEnd;
   private boolean retraction;
+  private long retryNanos;
 
   FailedRecords(String input, String step, Shape key) {
     this.input = input;
@@ -63,18 +81,28 @@ final class FailedRecords {
   }
 
   /**
-   * Takes what was thrown since {@link #enter}, and returns whether the record is to blame. Throws
-   * if the task is not to go on to other records.
+   * Takes what was thrown since {@link #enter}, and returns whether the task has failed and is to
+   * go on to other records. If it returns false, the caller throws what it caught.
+   *
+   * @param afresh loads the job once more, and gives what maps the record in those classes
    */
-  boolean blame(Throwable thrown) {
+  boolean blame(Throwable thrown, Supplier<Optional<Runnable>> afresh) {
     boolean outOfMemory = Heap.ranOut(thrown);
+    boolean wasSound = failure == null && !monitor.mayHaveMetTaint();
     if (outOfMemory) {
       monitor.noteOutOfMemory();
+    } else if (!monitor.isFlushing()) {
+      monitor.noteThrown(thrown);
     }
     TaskMonitor.Alarm alarm = monitor.abandonRecord().orElse(null);
     if (monitor.isFlushing()) {
       // The disk, the cluster, or a reducer that combines the rows of many records has failed.
       return false;
+    } else if (failure != null
+        && monitor.isTainted()
+        && (alarm != null || outOfMemory || thrown instanceof ThreadDeath)) {
+      // This may come from what the record before has left behind.
+      throw failure;
     } else if (alarm == null && ClassInitializers.areIn(thrown.getStackTrace())) {
       return false;
     } else if (alarm == TaskMonitor.Alarm.TIME) {
@@ -88,24 +116,59 @@ final class FailedRecords {
       String detail = "it exhausted the heap of %d MiB, with no other task running";
       throw new OutOfHeapException(
           current(Cause.HEAP, detail.formatted(Heap.MAX_BYTES >> 20)), thrown);
-    } else if (monitor.mayHaveMetTaint()) {
-      // Another record's abort may have left static fields broken. The task will be run again.
-      return false;
-    } else if (thrown instanceof JobHooks.ExitError) {
-      add(current(Cause.EXECUTOR_DIED, thrown.getMessage()), thrown);
-    } else if (OperatorFailures.isOfRecord(thrown)) {
-      add(current(Cause.THREW, OperatorFailures.describe(thrown)), thrown);
-    } else {
+    } else if (!OperatorFailures.isOfRecord(thrown)) {
       return false;
     }
-    if (JobClasses.areTaintedBy(thrown)) {
-      monitor.taint();
+    // Another record's failure, even one that is not noticed yet, may have broken static fields.
+    Verdict verdict = wasSound && monitor.isIsolated() ? Verdict.FAILS : retry(afresh);
+    if (verdict == Verdict.FAILS || (verdict == Verdict.UNKNOWN && wasSound)) {
+      add(
+          thrown instanceof JobHooks.ExitError
+              ? current(Cause.EXECUTOR_DIED, thrown.getMessage())
+              : current(Cause.THREW, OperatorFailures.describe(thrown)),
+          thrown);
+    } else if (failure == null) {
+      // The task will be run again.
+      monitor.noteVictim();
+      return false;
     }
-    // In tainted classes, a later record could fail for what this one left behind.
-    if (failure.isFull() || monitor.isTainted()) {
+    if (failure.isFull() || verdict == Verdict.UNKNOWN || retryNanos > MOST_RETRY_NANOS) {
       throw failure;
     }
     return true;
+  }
+
+  /** Maps the record once more, in classes that no other record has touched. */
+  private Verdict retry(Supplier<Optional<Runnable>> afresh) {
+    long start = System.nanoTime();
+    try {
+      if (!ONE_COPY.tryLock(MOST_RETRY_NANOS / 3, TimeUnit.NANOSECONDS)) {
+        return Verdict.UNKNOWN;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return Verdict.UNKNOWN;
+    }
+    try {
+      return afresh.get().map(this::verdictOn).orElse(Verdict.FAILS);
+    } catch (DeltaForgeException | OutOfMemoryError cannotBeLoaded) {
+      return Verdict.UNKNOWN;
+    } finally {
+      ONE_COPY.unlock();
+      retryNanos += System.nanoTime() - start;
+    }
+  }
+
+  private Verdict verdictOn(Runnable maps) {
+    monitor.enterRecord();
+    try {
+      maps.run();
+      monitor.leaveRecord();
+      return Verdict.PASSES;
+    } catch (Throwable e) {
+      boolean wasStopped = monitor.abandonRecord().isPresent() || Heap.ranOut(e);
+      return !wasStopped && OperatorFailures.isOfRecord(e) ? Verdict.FAILS : Verdict.UNKNOWN;
+    }
   }
 
   /** Says that no more records follow, and throws if any has failed. */

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.cost.MapWork;
@@ -28,6 +29,7 @@ import dev.deltaforge.zset.ZSetCursor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Applies the real changes to the kept input, and maps them: the new record with weight +1, the old
@@ -119,6 +121,12 @@ public record Mapper<T>(
     }
   }
 
+  private void mapOnly(RowWriter fields, OperatorContext context) {
+    output
+        .open(context)
+        .accept(codec.orElseThrow().read(new RowReader().reset(fields.bytes(), 0)), 1);
+  }
+
   private final class Pass {
     private final OperatorContext context;
     private final InputChange result;
@@ -133,7 +141,11 @@ public record Mapper<T>(
     private final RowWriter oldFingerprint = new RowWriter();
     private final RowWriter newFingerprint = new RowWriter();
     private final RowReader in = new RowReader();
+    private RowWriter currentFields;
     private Sink<T> sink;
+
+    /** This is allocated beforehand, since the failure may be that the heap is full. */
+    private final Supplier<Optional<Runnable>> afresh = this::mapsAfresh;
 
     Pass(OperatorContext context) {
       this.context = context;
@@ -232,19 +244,32 @@ public record Mapper<T>(
     private boolean runMaps(RowWriter record, int keyEnd, int weight) {
       RowWriter fields = kept.fieldsOf(record, keyEnd);
       failed.enter(record, keyEnd, weight < 0);
+      currentFields = fields;
       try {
         sink.accept(codec.orElseThrow().read(in.reset(fields.bytes(), 0)), weight);
         failed.leave();
         return true;
       } catch (Throwable e) {
-        if (!failed.blame(e)) {
-          throw e;
-        }
         // The task has failed. It sends nothing more, and goes on only to find other such records.
         made.discardAll();
+        if (!failed.blame(e, afresh)) {
+          throw e;
+        }
         sink = output.open(context);
         return false;
       }
+    }
+
+    private Optional<Runnable> mapsAfresh() {
+      return context
+          .freshCopy()
+          .map(
+              copy ->
+                  () -> {
+                    try (var unused = ContextLoader.set(copy.loader())) {
+                      ((Mapper<?>) copy.operator()).mapOnly(currentFields, context);
+                    }
+                  });
     }
 
     private void copy(Cursor row, RowWriter into) {

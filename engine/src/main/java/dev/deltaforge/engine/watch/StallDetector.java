@@ -1,0 +1,73 @@
+package dev.deltaforge.engine.watch;
+
+import java.time.Duration;
+
+/**
+ * Finds out whether a task is stuck in one call of the job's code: a wait that never ends, which
+ * uses no CPU time, or a loop in a reducer, which has no budget. It counts samples, so that a
+ * frozen process is not stuck. Confined to the watchdog's thread.
+ */
+final class StallDetector {
+  private static final int BUDGETS = 10;
+  private static final Duration LEAST_LIMIT = Duration.ofSeconds(30);
+
+  /** A function may compute for long on a large group, so each row adds this part of a budget. */
+  private static final double BUDGETS_A_ROW = 0.001;
+
+  /** A look at the stack pauses all threads, so it is taken once in this many samples. */
+  private static final int SAMPLES_A_LOOK = 10;
+
+  /** When any task of this process was last seen at work. */
+  private static long lastBusyNanos = System.nanoTime();
+
+  private final TaskMonitor monitor;
+  private final Thread task;
+  private final long budgetNanos;
+  private long lastSteps = -1;
+  private long lastCpuNanos;
+  private long samples;
+  private long stalledSamples;
+
+  StallDetector(TaskMonitor monitor, Thread task, Duration budget) {
+    this.monitor = monitor;
+    this.task = task;
+    this.budgetNanos = budget.toNanos();
+  }
+
+  /** Takes a sample, and returns whether the task has now stood still for too long. */
+  boolean isStuck(long cpuNanos) {
+    long steps = monitor.steps();
+    if (steps == 0) {
+      return false;
+    }
+    boolean computes = cpuNanos - lastCpuNanos > Watchdog.PERIOD_NANOS / 50;
+    boolean moved = steps != lastSteps;
+    lastCpuNanos = cpuNanos;
+    lastSteps = steps;
+    samples = moved ? 0 : samples + 1;
+    if (moved || (samples % SAMPLES_A_LOOK == 0 && hasNoLimit())) {
+      stalledSamples = 0;
+      lastBusyNanos =
+          moved || ClassInitializers.areIn(task.getStackTrace())
+              ? System.nanoTime()
+              : lastBusyNanos;
+    } else if (computes) {
+      stalledSamples++;
+      lastBusyNanos = System.nanoTime();
+    } else if (System.nanoTime() - lastBusyNanos > 2 * SAMPLES_A_LOOK * Watchdog.PERIOD_NANOS) {
+      // Until then it may be waiting for another task, which holds a lock or loads a model.
+      stalledSamples++;
+    }
+    double limit = Math.max(LEAST_LIMIT.toNanos(), (double) BUDGETS * budgetNanos);
+    return stalled().toNanos() > limit + monitor.stepsInKey() * BUDGETS_A_ROW * budgetNanos;
+  }
+
+  Duration stalled() {
+    return Duration.ofNanos(stalledSamples * Watchdog.PERIOD_NANOS);
+  }
+
+  /** Neither the engine, which may wait for a disk or a costly map, nor an initializer has one. */
+  private boolean hasNoLimit() {
+    return !ForcedStop.isSafe(task) || ClassInitializers.areIn(task.getStackTrace());
+  }
+}

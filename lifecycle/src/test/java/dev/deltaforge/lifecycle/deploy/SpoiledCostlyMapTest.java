@@ -1,0 +1,90 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.Cancellations;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No answer is saved from classes in which a call was interrupted, or has failed its run. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class SpoiledCostlyMapTest {
+  /** The first call makes the folder that its value names, and leaves its classes spoiled. */
+  private static final String SOURCE =
+      """
+      public class Mine implements Job {
+        record Note(String id) {}
+        static volatile boolean spoiled;
+
+        static String ask(String id) {
+          if (new java.io.File(id).mkdir()) {
+            spoiled = true;
+            if (id.endsWith("error")) throw new AssertionError();
+            if (id.endsWith("exception")) throw new IllegalStateException();
+            new java.io.File(id, "waits").mkdir();
+            while (!Thread.interrupted()) java.util.concurrent.locks.LockSupport.park();
+          }
+          return spoiled ? "wrong" : "right";
+        }
+
+        public void define(Pipeline job) {
+          var map = dev.deltaforge.api.costly.CostlyMap.of("ask", String.class, String.class, Mine::ask).version("1").attempts(1);
+          job.output("right", job.input(Input.of("notes", Note.class, "id"))
+              .costlyMap(map, Note::id, Note.class, (note, answer) -> new Note(answer))
+              .filter(note -> note.id().equals("right")), "id");
+        }
+      }""";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancellation", "error", "exception"})
+  void after(String end) throws IOException {
+    Path key = folder.resolve(end);
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+        ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      Jobs.deploy(store, "Mine", List.of(JobJars.build(folder, folder.resolve("a.jar"), SOURCE)));
+      try (Ingest ingest = Jobs.ingest(store, 1)) {
+        Path batch = Files.writeString(folder.resolve("a.jsonl"), "{\"id\": \"" + key + "\"}");
+        ingest.submit(Submission.fresh(), List.of(batch));
+      }
+      Cancellations cancellations = new Cancellations();
+      Engine engine = Lifecycle.engine(store, cancellations.cancellable(runner));
+      Runnable run =
+          () -> cancellations.during("run", () -> engine.run(Jobs.current(store), Mode.AUTO));
+      var cancelled =
+          CompletableFuture.runAsync(
+              () -> {
+                if (end.equals("cancellation")) {
+                  while (!Files.exists(key.resolve("waits"))) {
+                    LockSupport.parkNanos(1_000_000);
+                  }
+                  cancellations.cancelAll();
+                }
+              });
+      assertThatThrownBy(run::run).hasMessageContaining("stay pending");
+      cancelled.join();
+
+      run.run();
+
+      assertThat(store.head().table("right").digest().rows()).isEqualTo(1);
+    }
+  }
+}
