@@ -460,14 +460,53 @@ abstract class TargetContract {
   void aRecordThatStopsARunComesWithItsQuarantineCommand() throws IOException {
     publish(book.batch("a", "red fox"));
     json("submit", target, book.file("{\"id\": \"-it's $x\", \"text\": \"boom\"}"));
-    String command = "deltaforge quarantine %s --input notes -- '-it'\\''s $x'".formatted(target);
+    var failed = run("run", target);
+    String fingerprint = json("status", target).at("/last_failure/records/0/fingerprint").asText();
+    String command =
+        "deltaforge quarantine %s --input notes --fingerprint %s -- '-it'\\''s $x'"
+            .formatted(target, fingerprint);
 
-    run("run", target).failed(1, command);
+    failed.failed(1, command);
     assertThat(run("status", target).out()).contains(command);
 
-    run("quarantine", target, "--input", "notes", "--", "-it's $x").succeeded();
+    run("quarantine", target, "--input", "notes", "--fingerprint", fingerprint, "--", "-it's $x")
+        .succeeded();
     json("run", target);
     book.assertExact();
+  }
+
+  @Test
+  void thePrintedCommandSparesARecordThatWasFixedMeanwhile() throws IOException {
+    json("submit", target, book.file("{\"id\": \"a\", \"text\": \"boom\"}"));
+    Object[] command = quarantineCommandOfARun();
+    json("submit", target, book.batch("a", "red fox"));
+
+    run(command).succeeded();
+
+    assertThat(json("run", target).get("records").asInt()).isEqualTo(1);
+    book.assertExact();
+  }
+
+  @Test
+  void thePrintedCommandFindsAKeyThatIsTooLongToPrint() throws IOException {
+    publish(book.batch("a", "red fox"));
+    json(
+        "submit",
+        target,
+        book.file("{\"id\": \"%s\", \"text\": \"boom\"}".formatted("x".repeat(400))));
+
+    run(quarantineCommandOfARun()).succeeded();
+
+    assertThat(json("run", target).get("quarantined_records").asInt()).isEqualTo(1);
+    book.assertExact();
+  }
+
+  private Object[] quarantineCommandOfARun() {
+    String error = run("run", target).err();
+    return error
+        .substring(error.indexOf("deltaforge quarantine") + "deltaforge".length())
+        .strip()
+        .split(" ");
   }
 
   @Test

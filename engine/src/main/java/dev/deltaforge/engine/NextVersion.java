@@ -153,7 +153,7 @@ public final class NextVersion implements AutoCloseable {
     long inputVersion = base.inputVersion() + batches.size();
     Duration wall = Duration.ofNanos(System.nanoTime() - startNanos);
     RunReport report =
-        result.report(number, inputVersion, wall, run.tracker().machines(), warnings);
+        result.report(job.graph(), number, inputVersion, wall, run.tracker().machines(), warnings);
     draft.commit(
         new Version(
             number,

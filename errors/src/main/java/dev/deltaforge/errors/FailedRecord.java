@@ -1,6 +1,9 @@
 package dev.deltaforge.errors;
 
 import java.io.Serializable;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -26,6 +29,19 @@ public record FailedRecord(
     Cause cause,
     String detail)
     implements Serializable {
+
+  /** Starts a word that stands for a key which cannot be typed. */
+  public static final String KEY_HASH = "key-hash:";
+
+  /** Returns the word that stands for the key with these bytes, which are in hexadecimal. */
+  public static String hashedKey(String keyHex) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(HexFormat.of().parseHex(keyHex));
+      return KEY_HASH + HexFormat.of().formatHex(hash, 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("Every JDK has SHA-256.", e);
+    }
+  }
 
   /** How the record's code failed. */
   public enum Cause {

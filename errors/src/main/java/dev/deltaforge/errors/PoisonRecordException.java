@@ -73,18 +73,25 @@ public final class PoisonRecordException extends DeltaForgeException {
             ADVICE);
   }
 
-  /** A key is input, and the command will be pasted into a shell. So its fields are quoted. */
+  /**
+   * A key is input, and the command will be pasted into a shell. So its fields are quoted. By then
+   * the key may have a sound record, so the command names the revision.
+   */
   private static String command(FailedRecord record) {
     List<String> key = record.keyFields();
-    boolean printable = !key.isEmpty() && key.stream().noneMatch(UNPRINTABLE.asPredicate());
-    return "\nTo publish without that record, quarantine it and run again:\n  %s --input %s %s%s"
+    boolean printable =
+        !key.isEmpty()
+            && !key.get(0).startsWith(FailedRecord.KEY_HASH)
+            && key.stream().noneMatch(UNPRINTABLE.asPredicate());
+    return "\nTo publish without that record, quarantine it and run again:\n  %s --input %s --fingerprint %s %s%s"
         .formatted(
             COMMAND,
             quoted(record.input()),
+            record.fingerprint(),
             printable && key.stream().anyMatch(field -> field.startsWith("-")) ? "-- " : "",
             printable
                 ? key.stream().map(PoisonRecordException::quoted).collect(Collectors.joining(" "))
-                : "KEY");
+                : FailedRecord.hashedKey(record.keyHex()));
   }
 
   /** Returns a word as a POSIX shell needs it. */

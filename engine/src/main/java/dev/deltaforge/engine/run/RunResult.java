@@ -147,7 +147,12 @@ public final class RunResult {
   }
 
   public RunReport report(
-      long version, long inputVersion, Duration wall, Machines machines, List<String> warnings) {
+      Graph job,
+      long version,
+      long inputVersion,
+      Duration wall,
+      Machines machines,
+      List<String> warnings) {
     List<RunReport.StageReport> stages =
         Stream.concat(prelude.stages().stream(), totals.stages().stream()).toList();
     double cpuS = stages.stream().mapToDouble(RunReport.StageReport::cpuS).sum();
@@ -158,7 +163,7 @@ public final class RunResult {
         choice.reason(),
         totals.changes().changedRecords(),
         SetNames.recordsIn(state),
-        SetNames.quarantinedIn(state),
+        SetNames.quarantinedIn(state, job),
         RunReport.seconds(wall.toNanos()),
         RunReport.seconds(Math.round(cpuS * 1e9)),
         tasks.plus(prelude.tasks()),

@@ -2,6 +2,7 @@ package dev.deltaforge.engine.state;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.costly.ValueKey;
+import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,9 +28,9 @@ public final class SetNames {
     return INPUT + input + QUARANTINED;
   }
 
-  /** Returns how many records of all inputs are quarantined. */
-  public static long quarantinedIn(State state) {
-    return rowsIn(state, SetNames::isQuarantined);
+  /** Returns how many records are quarantined, without those of inputs that the job has dropped. */
+  public static long quarantinedIn(State state, Graph job) {
+    return job.inputs().stream().mapToLong(it -> state.digest(quarantined(it.name())).rows()).sum();
   }
 
   /** The records without bodies: partition, key, fingerprint, a hash of what the record maps to. */

@@ -98,7 +98,8 @@ final class ShadowBuild implements AutoCloseable {
               CATCH_UP);
       Duration wall = Duration.ofNanos(System.nanoTime() - start);
       catchUps.add(
-          later.report(head.number(), head.inputVersion(), wall, Machines.NONE, List.of()));
+          later.report(
+              job.graph(), head.number(), head.inputVersion(), wall, Machines.NONE, List.of()));
       outcome = outcome.endingAs(later);
     }
     reached = head;

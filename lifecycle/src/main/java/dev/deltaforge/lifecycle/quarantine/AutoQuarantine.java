@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -33,10 +34,16 @@ import org.slf4j.LoggerFactory;
  * are the quarantine batches accepted, and only if the resulting state is within the limits. So a
  * run that fails quarantines nothing, and as the limits are read from the state, no retry, restart
  * or change of leader can get around them.
+ *
+ * <p>Such a batch counts only in the version that its run was to make. If that version is made
+ * without it, or by another job, the batch does nothing.
  */
 public final class AutoQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(AutoQuarantine.class);
   private static final int MAX_REASON_LENGTH = 500;
+
+  /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
+  private static final String FOR_VERSION = "for-version-";
 
   private final Store store;
   private final Version head;
@@ -62,9 +69,10 @@ public final class AutoQuarantine {
     return run(start.batches(), start.choice());
   }
 
-  private RunResult run(List<Batch> pending, ModeChoice requested) {
+  private RunResult run(List<Batch> batches, ModeChoice requested) {
+    List<Batch> pending = batches.stream().map(this::voidedIfOvertaken).toList();
     Attempts attempts = new Attempts(pending, requested);
-    RunResult outcome = attempts.untilSuccess();
+    RunResult outcome = attempts.withSecondChances();
     if (attempts.quarantines.isEmpty()) {
       return reflecting(pending, outcome);
     }
@@ -88,6 +96,29 @@ public final class AutoQuarantine {
     return run(store.batches(head.inputVersion(), last), attempts.choice);
   }
 
+  private Batch voidedIfOvertaken(Batch batch) {
+    if (!(batch.operation() instanceof Operation.Quarantine quarantine)
+        || !batch.content().startsWith(FOR_VERSION)) {
+      return batch;
+    }
+    String[] meant = batch.content().substring(FOR_VERSION.length()).split(" ", 2);
+    long number = Long.parseLong(meant[0]);
+    boolean counts = number > head.number() && meant[1].equals(start.job().identity());
+    if (number > head.number() && number <= store.head().number()) {
+      // The build of a new job also takes in batches that the live job has published since.
+      Version made = store.version(number);
+      counts = made.job().equals(meant[1]) && made.batchIds().contains(batch.id());
+    }
+    return counts
+        ? batch
+        : Batch.of(
+            batch.id(),
+            batch.input(),
+            batch.content(),
+            batch.received(),
+            new Operation.Quarantine(List.of(), quarantine.reason()));
+  }
+
   private RunResult reflecting(List<Batch> all, RunResult outcome) {
     return outcome.withLaterBatches(all.subList(start.batches().size(), all.size()));
   }
@@ -104,13 +135,13 @@ public final class AutoQuarantine {
         : reason.substring(0, MAX_REASON_LENGTH) + "…";
   }
 
-  private static Batch quarantineOf(FailedRecord record) {
+  private Batch quarantineOf(FailedRecord record) {
     var revision = new Operation.Revision(record.keyHex(), record.fingerprint());
     String id = "quarantine-" + UUID.randomUUID();
     return Batch.of(
         id,
         record.input(),
-        id,
+        FOR_VERSION + (head.number() + 1) + " " + start.job().identity(),
         Instant.now(),
         new Operation.Quarantine(List.of(revision), reasonOf(record)));
   }
@@ -131,37 +162,73 @@ public final class AutoQuarantine {
       return Stream.concat(pending.stream(), quarantines.stream()).toList();
     }
 
-    RunResult untilSuccess() {
+    /**
+     * A record that ran out of time may have been charged for what its map sets up on first use. So
+     * it is quarantined only if it does so again after all the others have been mapped.
+     */
+    RunResult withSecondChances() {
+      RunResult outcome = untilSuccess();
+      Map<List<String>, FailedRecord> before = new LinkedHashMap<>(failed);
+      List<Batch> quarantinesBefore = List.copyOf(quarantines);
+      ModeChoice choiceBefore = choice;
+      failed.values().removeIf(record -> record.cause() == FailedRecord.Cause.TIME);
+      if (failed.size() == before.size()) {
+        return outcome;
+      }
+      quarantines.clear();
+      failed.values().forEach(record -> quarantines.add(quarantineOf(record)));
       while (true) {
-        try {
-          return rest.apply(start.with(batches()).with(choice));
-        } catch (PoisonRecordException e) {
-          boolean progress = false;
-          for (FailedRecord record : e.records()) {
-            progress |=
-                record.retraction()
-                    ? switchToFullRunFor("the record " + record.key())
-                    : quarantine(record);
-          }
-          if (!progress) {
-            throw e;
-          }
-          if (failed.size() > policy.limit()) {
-            throw refusal(overLimit());
-          }
-        } catch (DeltaForgeException e) {
-          boolean mayBeTheQuarantined =
-              e.code() == ErrorCode.NON_DETERMINISTIC && isQuarantinePending();
-          if (!mayBeTheQuarantined
-              || !switchToFullRunFor("a record that no longer maps to the same rows")) {
-            throw e;
-          }
+        Optional<RunResult> better = attempt();
+        if (better.isPresent()) {
+          return better.get();
+        } else if (failed.keySet().equals(before.keySet()) && choice.equals(choiceBefore)) {
+          quarantines.clear();
+          quarantines.addAll(quarantinesBefore);
+          return outcome;
         }
       }
     }
 
+    private RunResult untilSuccess() {
+      while (true) {
+        Optional<RunResult> outcome = attempt();
+        if (outcome.isPresent()) {
+          return outcome.get();
+        }
+      }
+    }
+
+    /** Returns nothing if the run has failed, and another attempt may get further. */
+    private Optional<RunResult> attempt() {
+      try {
+        return Optional.of(rest.apply(start.with(batches()).with(choice)));
+      } catch (PoisonRecordException e) {
+        boolean progress = false;
+        for (FailedRecord record : e.records()) {
+          progress |=
+              record.retraction()
+                  ? switchToFullRunFor("the record " + record.key())
+                  : quarantine(record);
+        }
+        if (!progress) {
+          throw e;
+        }
+        if (failed.size() > policy.limit()) {
+          throw refusal(overLimit());
+        }
+      } catch (DeltaForgeException e) {
+        boolean mayBeTheQuarantined =
+            e.code() == ErrorCode.NON_DETERMINISTIC && isQuarantinePending();
+        if (!mayBeTheQuarantined
+            || !switchToFullRunFor("a record that no longer maps to the same rows")) {
+          throw e;
+        }
+      }
+      return Optional.empty();
+    }
+
     void checkLimits(State next) {
-      if (SetNames.quarantinedIn(next) > policy.limit()) {
+      if (SetNames.quarantinedIn(next, start.job().graph()) > policy.limit()) {
         throw refusal(overLimit());
       }
       for (FailedRecord record : failed.values()) {

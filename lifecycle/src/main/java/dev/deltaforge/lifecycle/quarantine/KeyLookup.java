@@ -9,10 +9,12 @@ import dev.deltaforge.engine.input.PendingInput.PendingOperations;
 import dev.deltaforge.engine.operator.input.KeyHistory;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ final class KeyLookup {
   private final Input<?> input;
   private final Map<String, KeyHistory> histories = new HashMap<>();
   private final Map<String, String> published = new HashMap<>();
+  private DamagedFileException unread;
 
   /**
    * Reads the keys' rows in {@code state}, and every pending key of the input, but no pending body.
@@ -54,6 +57,8 @@ final class KeyLookup {
         if (part >= operations.supersededParts()) {
           throw e;
         }
+        // The later snapshot decides which record a key has, but not whether that is quarantined.
+        unread = e;
       }
     }
     histories.values().forEach(KeyHistory::finish);
@@ -70,8 +75,55 @@ final class KeyLookup {
 
   /** Returns the fingerprint of the key's record, if that is quarantined. */
   Optional<String> quarantined(RecordKey key) {
+    if (unread != null) {
+      throw unread;
+    }
     KeyHistory history = histories.get(key.hex());
     return history.note() == null ? Optional.empty() : Optional.of(history.fingerprint());
+  }
+
+  /**
+   * Returns the key, in hexadecimal, for which a {@linkplain FailedRecord#hashedKey word} stands.
+   * It reads the pending keys first, and then all that are kept.
+   */
+  static Optional<String> withHash(
+      Store store, Input<?> input, State state, PendingInput pending, String hash) {
+    for (Part part : pending.parts().getOrDefault(input.name(), List.of())) {
+      try (SegmentReader reader = new SegmentReader(store.storage())) {
+        Optional<String> key =
+            withHash(reader.cursor(part.index()), PartLayout.HEADER, input, hash);
+        if (key.isPresent()) {
+          return key;
+        }
+      }
+    }
+    for (String set :
+        List.of(SetNames.quarantined(input.name()), SetNames.fingerprints(input.name()))) {
+      try (SegmentReader reader = new SegmentReader(store.storage())) {
+        ZSetCursor rows = reader.set(state.segments(set));
+        for (int partition = 0; partition < store.partitions(); partition++) {
+          Optional<String> key =
+              withHash(rows.selectPartition(partition), Partitions.PREFIX, input, hash);
+          if (key.isPresent()) {
+            return key;
+          }
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<String> withHash(Cursor rows, int keyStart, Input<?> input, String hash) {
+    Shape shape = input.keyShape();
+    RowReader in = new RowReader();
+    while (rows.next()) {
+      shape.skip(in.reset(rows.row(), keyStart));
+      String key = HexFormat.of().formatHex(rows.row(), keyStart, in.position());
+      if (FailedRecord.hashedKey(key).equals(hash)) {
+        return Optional.of(key);
+      }
+    }
+    return Optional.empty();
   }
 
   private void replay(int part, Cursor lines) {

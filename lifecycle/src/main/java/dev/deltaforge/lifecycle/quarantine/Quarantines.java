@@ -8,6 +8,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.Submitted;
@@ -141,6 +142,15 @@ public record Quarantines(Store store, JobCode job) {
       return List.of();
     }
     Input<?> input = job.input(request.input());
+    if (request.fingerprint().isPresent()
+        && request.keys().size() == 1
+        && request.keys().get(0).matches(FailedRecord.KEY_HASH + "[0-9a-f]{32}")) {
+      return store.acceptedAs(request.id()).isPresent()
+          ? List.of()
+          : List.of(
+              new Operation.Revision(
+                  keyWithHash(input, request.keys().get(0)), request.fingerprint().get()));
+    }
     List<RecordKey> keys = RecordKey.parseAll(input, request.keys(), store.partitions());
     if (request.fingerprint().isPresent()) {
       QuarantineRequest.require(keys.size() == 1, "A fingerprint goes with exactly one key.");
@@ -173,6 +183,22 @@ public record Quarantines(Store store, JobCode job) {
       }
     }
     return records;
+  }
+
+  private String keyWithHash(Input<?> input, String hash) {
+    return store
+        .atHead(
+            head -> {
+              PendingRollback pending = PendingRollback.of(pendingAfter(head));
+              State base = store.state(pending.toVersion().orElse(head.number()));
+              return KeyLookup.withHash(store, input, base, PendingInput.of(pending.later()), hash);
+            })
+        .orElseThrow(
+            () ->
+                new DeltaForgeException(
+                    ErrorCode.NOT_FOUND,
+                    "The input '%s' has no record with the key %s. Nothing was accepted."
+                        .formatted(input.name(), hash)));
   }
 
   private boolean isRepeatForDroppedInput(QuarantineRequest request) {

@@ -34,6 +34,7 @@ final class Redaction {
         String code = failure.path("code").asText();
         if (failure instanceof ObjectNode fields && !code.equals(ErrorCode.CANCELLED.name())) {
           fields.put("message", messageFor(code, failure.at("/records/0")));
+          failure.path("records").forEach(record -> withhold(record, "fingerprint"));
         }
       }
     }

@@ -3,6 +3,7 @@ package dev.deltaforge.testkit.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
@@ -10,6 +11,7 @@ import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
@@ -25,6 +27,7 @@ import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -225,18 +228,95 @@ class QuarantineTest {
   }
 
   @Test
-  void aSnapshotStillGetsPastADamagedBatch() throws IOException {
+  void aSnapshotGetsPastADamagedBatchOnceNoQuarantineDependsOnIt() throws IOException {
     quarantine("3");
     driver.run();
     upsert(0, 5, 2);
     String damaged = store.batches(2, 3).get(0).parts().get(0).index().file();
     Files.write(folder.resolve("store").resolve(damaged), new byte[8]);
     driver.submitSnapshot("items", items(0, 10, 1));
+    Quarantines quarantines = new Quarantines(store, driver.job());
 
+    // The unread batch has changed the record, so the snapshot brings it back as a live one.
+    assertThatThrownBy(driver::run).hasMessageContaining(damaged).hasMessageContaining("release");
+    assertThatThrownBy(() -> quarantines.release(QuarantineRequest.of("items", List.of("3"))))
+        .hasMessageContaining(damaged);
+
+    quarantines.releaseAll(QuarantineRequest.of("items", List.of()));
+    quarantine("4");
     driver.run();
 
-    assertThat(listed()).hasSize(1);
+    assertThat(listed()).extracting(it -> it.key().get("id").asInt()).containsExactly(4);
     assertThat(sum()).isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theQuarantineOfARunThatDidNotPublishDoesNothing(boolean wasOvertaken) {
+    upsert(20, 21, BAD);
+    store.copyTo(new LocalStorage(folder.resolve("copy")));
+    Batch late;
+    try (Store copy = Store.open(new LocalStorage(folder.resolve("copy")));
+        Runner its = new ThreadRunner(copy.storage(), 1)) {
+      Lifecycle.engine(copy, its, new PoisonPolicy(1)).run(driver.job(), Mode.INCREMENTAL);
+      late = copy.batches(2, 3).get(0);
+    }
+    onMap = item -> new Item(item.id(), Math.abs(item.value()));
+    if (wasOvertaken) {
+      driver.run();
+    }
+    try (var upload = store.upload()) {
+      upload.accept(late);
+    }
+
+    JobCode job = wasOvertaken ? driver.job() : JobCode.of("fixed", this::define);
+    RunReport report = driver.engine().run(job, Mode.AUTO);
+
+    assertThat(report.inputVersion()).isEqualTo(3);
+    assertThat(report.quarantinedRecords()).isZero();
+    assertThat(report.records()).isEqualTo(21);
+  }
+
+  @Test
+  void aRecordThatPaidForItsMapsSetUpIsNotQuarantined() {
+    AtomicBoolean isSetUp = new AtomicBoolean();
+    onMap =
+        item -> {
+          for (boolean spins = !isSetUp.getAndSet(true); spins || item.id() == 30; ) {
+            TaskMonitor.current().check();
+          }
+          return item;
+        };
+    upsert(20, 25, 1);
+
+    try (Runner hasty =
+        new ThreadRunner(store.storage(), 1).withRecordBudget(Duration.ofSeconds(1))) {
+      Engine engine = Lifecycle.engine(store, hasty, new PoisonPolicy(5));
+      assertThat(engine.run(driver.job(), Mode.INCREMENTAL).records()).isEqualTo(25);
+
+      upsert(29, 32, 1);
+      assertThat(engine.run(driver.job(), Mode.INCREMENTAL).records()).isEqualTo(27);
+    }
+    assertThat(listed()).extracting(it -> it.key().get("id").asInt()).containsExactly(30);
+    assertThat(sum()).isEqualTo(27);
+  }
+
+  @Test
+  void theQuarantineOfADroppedInputDoesNotCountTowardsTheLimit() {
+    Job both =
+        pipeline -> {
+          define(pipeline);
+          pipeline.output("old", pipeline.input(Input.of("old", Item.class, "id")), "id");
+        };
+    JobDriver before = new JobDriver(both, store, runner);
+    before.submit("old", items(0, 3, 1));
+    JobCode job = JobCode.of("both", both);
+    new Quarantines(store, job).quarantine(QuarantineRequest.of("old", List.of("1")));
+    assertThat(driver.engine().run(job, Mode.AUTO).quarantinedRecords()).isEqualTo(1);
+    assertThat(driver.engine().run(driver.job(), Mode.AUTO).quarantinedRecords()).isZero();
+    upsert(20, 21, BAD);
+
+    assertThat(runWithLimit(1).quarantinedRecords()).isEqualTo(1);
   }
 
   @Test

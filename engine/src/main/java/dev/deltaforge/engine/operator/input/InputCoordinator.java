@@ -15,15 +15,22 @@ import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.engine.state.StateEdit.Addition;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Cursor;
+import dev.deltaforge.zset.Partitions;
+import dev.deltaforge.zset.SegmentReader;
+import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * The driver's part of the input steps, like Flink's {@code SourceCoordinator}. It assigns the
@@ -126,10 +133,9 @@ public final class InputCoordinator
     stores.apply(mapped, next);
   }
 
-  /** Superseded parts are left out, unless a record is or may be in quarantine. */
+  /** Superseded parts are left out, unless they may decide whether a record stays in quarantine. */
   private void assignParts(String input, PendingOperations operations) {
-    boolean needsAll =
-        !operations.marks().isEmpty() || run.base().digest(SetNames.quarantined(input)).rows() > 0;
+    boolean needsAll = operations.supersededParts() > 0 && quarantineOutlasts(input, operations);
     int first = needsAll ? 0 : operations.supersededParts();
     List<Part> inOrder = needsAll ? pending.allParts(input) : pending.parts().get(input);
     int[] readers =
@@ -140,6 +146,48 @@ public final class InputCoordinator
           .computeIfAbsent(input, none -> new TreeMap<>())
           .put(first + i, inOrder.get(i));
     }
+  }
+
+  /** Returns whether a quarantine from before the last snapshot has no release after it. */
+  private boolean quarantineOutlasts(String input, PendingOperations operations) {
+    int snapshot = operations.snapshots().get(operations.snapshots().size() - 1).batch();
+    NavigableSet<String> released = new TreeSet<>();
+    Set<String> quarantined = new HashSet<>();
+    operations
+        .marks()
+        .forEach(
+            (key, marks) -> {
+              for (PendingOperations.Mark mark : marks) {
+                if (mark.note() == null && mark.batch() > snapshot) {
+                  released.add(key + mark.fingerprint());
+                } else if (mark.note() != null && mark.batch() < snapshot) {
+                  quarantined.add(key + mark.fingerprint());
+                }
+              }
+            });
+    String set = SetNames.quarantined(input);
+    long kept = run.base().digest(set).rows();
+    if (!released.containsAll(quarantined) || kept > released.size()) {
+      return true;
+    }
+    try (SegmentReader reader = new SegmentReader(run.store().storage())) {
+      ZSetCursor rows = reader.set(run.base().segments(set));
+      for (int partition = 0; kept > 0 && partition < run.shards().partitions(); partition++) {
+        for (Cursor row = rows.selectPartition(partition); row.next(); ) {
+          if (!startsWithAny(row, released)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** No key is the start of another, so a row that starts with a key and a fingerprint has them. */
+  private static boolean startsWithAny(Cursor row, NavigableSet<String> revisions) {
+    String bytes = HexFormat.of().formatHex(row.row(), Partitions.PREFIX, row.length());
+    String nearest = revisions.floor(bytes);
+    return nearest != null && bytes.startsWith(nearest);
   }
 
   /** Any task may open all files that are read in place, so there is a limit to those. */

@@ -75,11 +75,12 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
           try {
             scan(ordinal, part, context);
           } catch (DamagedFileException e) {
-            // A snapshot is the way to get past a damaged batch. Superseded lines decide only
-            // whether a record that the snapshot brings again stays quarantined.
-            if (ordinal >= operations.supersededParts()) {
-              throw e;
-            }
+            throw ordinal >= operations.supersededParts()
+                ? e
+                : new DamagedFileException(
+                    e,
+                    "A snapshot replaces its batch, but that batch decides which records stay in"
+                        + " quarantine. If the damage lasts, release them all, and run again.");
           }
         });
   }
