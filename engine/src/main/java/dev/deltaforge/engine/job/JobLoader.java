@@ -8,6 +8,9 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.JobRewriter;
+import dev.deltaforge.engine.watch.JobSettings;
+import dev.deltaforge.engine.watch.JvmDefaults;
+import dev.deltaforge.engine.watch.JvmHooks;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -52,6 +55,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
 
   private final List<JarFile> jars = new ArrayList<>();
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
+  private final JobSettings settings = new JobSettings();
   private volatile Definition definition;
   private volatile boolean tainted;
   private volatile long deployedAtMillis;
@@ -148,6 +152,11 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   @Override
+  public JobSettings settings() {
+    return settings;
+  }
+
+  @Override
   public void taint() {
     tainted = true;
   }
@@ -178,6 +187,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   /** Runs a job's {@code define}. */
   public Graph graphOf(String className, Map<String, String> parameters) {
     definition = new Definition(className, parameters);
+    JvmDefaults defaults = JvmDefaults.guard(this);
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
         return Pipeline.graphOf(job, parameters);
@@ -198,6 +208,9 @@ public final class JobLoader extends ClassLoader implements JobClasses {
       throw unfit(className, ours ? e.getMessage() : e.toString(), e);
     } catch (RuntimeException | LinkageError | JobHooks.ExitError e) {
       throw unfit(className, e.toString(), e);
+    } finally {
+      defaults.close();
+      settings.noteDefined();
     }
   }
 
@@ -210,6 +223,8 @@ public final class JobLoader extends ClassLoader implements JobClasses {
       return Lambdas.class;
     } else if (name.equals(JobHooks.class.getName())) {
       return JobHooks.class;
+    } else if (name.equals(JvmHooks.class.getName())) {
+      return JvmHooks.class;
     }
     URL resource = findResource(classFile(name));
     if (resource == null) {

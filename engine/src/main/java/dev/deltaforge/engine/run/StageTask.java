@@ -88,7 +88,7 @@ record StageTask(
     long wallStart = System.nanoTime();
     long cpuStart = cpuNanos();
     Graph graph = context.graph();
-    TaskMonitor.current().uses(graph.loader());
+    TaskMonitor.current().computesWith(graph.loader());
     Plan plan = Plan.of(graph);
     FileIO store = EngineFiles.of(context.files());
     Thresholds.Spills spills = shardInput.thresholds().spills();

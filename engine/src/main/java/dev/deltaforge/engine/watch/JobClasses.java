@@ -10,6 +10,8 @@ public interface JobClasses {
 
   boolean isTainted();
 
+  JobSettings settings();
+
   static boolean areTainted(ClassLoader loader) {
     return loader instanceof JobClasses classes && classes.isTainted();
   }

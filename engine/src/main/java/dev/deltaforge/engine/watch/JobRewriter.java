@@ -16,10 +16,11 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
 /**
- * Rewrites a job's classes as they are loaded, in three ways. {@code System.exit}, {@code
+ * Rewrites a job's classes as they are loaded, in four ways. {@code System.exit}, {@code
  * Runtime.exit} and {@code Runtime.halt} throw instead of ending the process. {@code catch
  * (Throwable)} no longer swallows that error, or the one by which a task is stopped. And code that
- * allocates leaves the {@link Headroom} to other threads.
+ * allocates leaves the {@link Headroom} to other threads. Settings of the JVM, and look-ups of
+ * plug-ins, go through {@link JvmHooks}.
  *
  * <p>This guards against careless code. It is no sandbox: reflection gets past it.
  */
@@ -74,7 +75,8 @@ public final class JobRewriter {
     @Override
     public MethodVisitor visitMethod(
         int access, String name, String descriptor, String signature, String[] exceptions) {
-      MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
+      MethodVisitor next =
+          new JvmCalls(super.visitMethod(access, name, descriptor, signature, exceptions));
       return new MethodRewriter(
           tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next));
     }
@@ -144,6 +146,77 @@ public final class JobRewriter {
 
     private void check() {
       super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOKS, "allocates", "()V", false);
+    }
+  }
+
+  /** Sends the calls that concern the whole JVM through {@link JvmHooks}. */
+  private static final class JvmCalls extends MethodVisitor {
+    private static final String OWNER = JvmHooks.class.getName().replace('.', '/');
+
+    /** Each has a namesake among the hooks, with the same descriptors. */
+    private static final Map<String, Set<String>> REPLACED =
+        Map.of(
+            "java/util/TimeZone", Set.of("setDefault"),
+            "java/util/SimpleTimeZone", Set.of("setDefault"),
+            "java/util/Locale", Set.of("setDefault"),
+            "java/lang/Boolean", Set.of("getBoolean"),
+            "java/lang/Integer", Set.of("getInteger"),
+            "java/lang/Long", Set.of("getLong"),
+            "java/lang/System",
+                Set.of(
+                    "getProperty",
+                    "getProperties",
+                    "setProperty",
+                    "setProperties",
+                    "clearProperty"));
+
+    JvmCalls(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      if (isReplaced(owner, name)) {
+        super.visitMethodInsn(opcode, OWNER, name, descriptor, false);
+      } else if (looksUp(opcode, owner, name)) {
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, OWNER, "beforeLookUp", "()V", false);
+        super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, OWNER, "afterLookUp", "()V", false);
+      } else {
+        super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+      }
+    }
+
+    @Override
+    public void visitInvokeDynamicInsn(
+        String name, String descriptor, Handle bootstrap, Object... arguments) {
+      Object[] rewritten = arguments.clone();
+      for (int i = 0; i < rewritten.length; i++) {
+        if (rewritten[i] instanceof Handle method
+            && isReplaced(method.getOwner(), method.getName())) {
+          rewritten[i] =
+              new Handle(Opcodes.H_INVOKESTATIC, OWNER, method.getName(), method.getDesc(), false);
+        }
+      }
+      super.visitInvokeDynamicInsn(name, descriptor, bootstrap, rewritten);
+    }
+
+    private static boolean isReplaced(String owner, String name) {
+      return REPLACED.getOrDefault(owner, Set.of()).contains(name);
+    }
+
+    /** The JDK's factories, as of XML parsers and script engines, look for plug-ins too. */
+    private static boolean looksUp(int opcode, String owner, String name) {
+      boolean mayBeFactory =
+          owner.startsWith("javax/")
+              || owner.startsWith("org/xml/")
+              || owner.startsWith("org/w3c/")
+              || owner.equals("java/sql/DriverManager")
+              || owner.equals("java/util/ServiceLoader");
+      return mayBeFactory
+          ? opcode == Opcodes.INVOKESTATIC || name.equals("<init>")
+          : name.equals("getContextClassLoader");
     }
   }
 

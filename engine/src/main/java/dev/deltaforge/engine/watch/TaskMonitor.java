@@ -53,6 +53,7 @@ public final class TaskMonitor implements AutoCloseable {
   private volatile boolean crowded;
   private volatile JobClasses classes;
   private volatile DeltaForgeException stall;
+  private volatile JvmDefaults defaults;
   private boolean resultStands;
   private Runnable release;
 
@@ -117,6 +118,27 @@ public final class TaskMonitor implements AutoCloseable {
       // They have run nothing for this task yet, and so are spared the interrupt.
       classes = null;
       throw TaskSupervisor.interrupted(null);
+    }
+  }
+
+  /** As {@link #uses}, for a task whose result rests on the JVM's settings. */
+  public void computesWith(ClassLoader loader) {
+    uses(loader);
+    if (classes != null && watchdog != null) {
+      defaults = JvmDefaults.guard(classes);
+      checkSettings();
+    }
+  }
+
+  /** Throws if the task's classes have tried to change the JVM. */
+  void checkSettings() {
+    Optional<String> refusal = defaults == null ? Optional.empty() : classes.settings().refusal();
+    if (refusal.isPresent()) {
+      // If only one record does that, the job can go on without it.
+      noteCutShort();
+      throw new DeltaForgeException(
+          ErrorCode.USER_CODE,
+          refusal.get() + " Nothing was published, and the batches stay pending.");
     }
   }
 
@@ -279,6 +301,7 @@ public final class TaskMonitor implements AutoCloseable {
     clearInterruptOfStop();
     CURRENT.remove();
     TaskThread.runs(null);
+    endGuard();
   }
 
   long steps() {
@@ -317,6 +340,7 @@ public final class TaskMonitor implements AutoCloseable {
       overdue = true;
       watchdog.cancel(false);
     }
+    endGuard();
     release.run();
     supervisor.giveUp().accept(reason == null ? stall : reason);
   }
@@ -390,6 +414,12 @@ public final class TaskMonitor implements AutoCloseable {
 
   private boolean isAlarmed() {
     return crowded || stall != null || (raised != null && alarmAt(position()) != null);
+  }
+
+  private void endGuard() {
+    if (defaults != null) {
+      defaults.close();
+    }
   }
 
   /** An operator that passes the order on may have wrapped it once. */

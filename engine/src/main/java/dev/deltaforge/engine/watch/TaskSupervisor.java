@@ -111,6 +111,8 @@ public record TaskSupervisor(
         throw e;
       }
       monitor.noteThrown(e);
+      // A record may fail only because a setting did not take effect.
+      monitor.checkSettings();
       if (monitor.stall() != null) {
         monitor.taint();
         throw monitor.stall();
@@ -127,6 +129,7 @@ public record TaskSupervisor(
       }
       throw e;
     }
+    monitor.checkSettings();
     if (monitor.isTainted() && !isolated && !monitor.resultStands()) {
       throw new Disturbed(monitor.ranOutOfMemory());
     }

@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.codehash;
 
+import dev.deltaforge.engine.watch.JobSettings;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.ValueHasher;
@@ -71,7 +72,7 @@ public record ExternalRead(Kind kind, String owner, String name) {
       case FIELD -> hash(Collections.singletonList(valueIn(job)), jobClass, job);
       case HELD -> hash(parts.apply(name), jobClass, job);
       case FILE -> new Hashes(NamedFiles.hashOf(name), 0, 0);
-      case SETTING -> hash(setting(name));
+      case SETTING -> hash(setting(name, job));
       case TIME_ZONE -> hash(TimeZone.getDefault().getID());
       case LOCALE -> hash(Locale.getDefault() + " " + Locale.getDefault(Locale.Category.FORMAT));
       case CHARSET -> hash(Charset.defaultCharset().name());
@@ -79,10 +80,10 @@ public record ExternalRead(Kind kind, String owner, String name) {
   }
 
   /** Describes what a name means now, as a system property and as an environment variable. */
-  static String setting(String name) {
+  static String setting(String name, ClassLoader job) {
     return name.isEmpty()
         ? ""
-        : Optional.ofNullable(System.getProperty(name))
+        : Optional.ofNullable(JobSettings.asDefined(job, name))
             + " "
             + Optional.ofNullable(System.getenv(name));
   }

@@ -473,7 +473,8 @@ final class ReachableCode {
           .filter(Objects::nonNull)
           .forEach(files::add);
     }
-    note("setting " + name + " " + ExternalRead.setting(name), 0);
+    ClassLoader job = Thread.currentThread().getContextClassLoader();
+    note("setting " + name + " " + ExternalRead.setting(name, job), 0);
   }
 
   void useStatic(String owner, String name, boolean reads) {

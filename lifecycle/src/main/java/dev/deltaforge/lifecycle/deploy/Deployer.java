@@ -9,6 +9,7 @@ import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.StoredJar;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
@@ -31,6 +32,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -54,6 +56,10 @@ public final class Deployer {
   /** Loads the job, and throws unless it could be deployed to a new store. */
   public Deployer(String pipeline, List<Path> jars, Map<String, String> parameters) {
     candidate = CandidateJob.of(pipeline, jars, parameters, JvmSettings::checkUnchangedBy);
+    Optional<String> refusal = ((JobClasses) candidate.graph().loader()).settings().refusal();
+    if (refusal.isPresent()) {
+      throw new DeltaForgeException(ErrorCode.BAD_USAGE, refusal.get() + " Nothing was deployed.");
+    }
     List<String> names = candidate.jars().stream().map(StoredJar::name).toList();
     DuplicateBuilds.refuse(candidate.className(), candidate.jarFiles(), names);
     jarWarnings.addAll(MissingClasses.warnings(candidate.className(), candidate.jarFiles()));

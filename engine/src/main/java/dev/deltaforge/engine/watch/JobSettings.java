@@ -1,0 +1,119 @@
+package dev.deltaforge.engine.watch;
+
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * What one job's classes have tried to set in the JVM, which they share with other jobs. Nothing of
+ * it takes effect there. Libraries keep notes in system properties, so a job that sets one gets a
+ * copy of its own. But a setting that the JDK reads cannot be one job's alone. To ignore it would
+ * give other rows than the author meant, so such a job must not run. Thread-safe.
+ */
+public final class JobSettings {
+  private static final Pattern READ_BY_THE_JDK =
+      Pattern.compile(
+          "(java|javax|jdk|sun|com\\.sun|user|file|line|path|native|os|http|https|ftp|networkaddress"
+              + "|org\\.xml|org\\.w3c)\\..*|socks.*");
+
+  /** Libraries set these as they start, and no result depends on them. */
+  private static final Set<String> HARMLESS = Set.of("java.awt.headless", "sun.nio.ch.bugLevel");
+
+  private static volatile boolean anyHasProperties;
+
+  private Properties copied;
+  private volatile Properties own;
+  private volatile Properties defined;
+  private volatile String change;
+
+  /** Returns a system property as a job's {@code define} has left it for that job. */
+  public static String asDefined(ClassLoader loader, String key) {
+    Properties defined = loader instanceof JobClasses job ? job.settings().defined : null;
+    return defined != null && defined.containsKey(key)
+        ? defined.getProperty(key)
+        : System.getProperty(key);
+  }
+
+  /** Says that the job's {@code define} has ended. */
+  public synchronized void noteDefined() {
+    if (own != null) {
+      Properties changed = new Properties();
+      changedKeys().forEach(key -> changed.put(key, own.getProperty(key, "(cleared)")));
+      defined = changed;
+    }
+  }
+
+  /** Returns why the job must not run, if it has tried to change what the JDK reads. */
+  public Optional<String> refusal() {
+    return Optional.ofNullable(change)
+        .or(this::changedProperty)
+        .map(
+            """
+            The job or one of its libraries changes the JVM's %s. Jobs share a JVM, so that would \
+            change the rows of other jobs too. Pass the value to the code that needs it, or set \
+            the same value for every process with DELTAFORGE_JAVA_OPTS and \
+            spark.executor.extraJavaOptions."""
+                ::formatted);
+  }
+
+  /** Notes an attempt to change a default, such as the time zone. */
+  void noteChange(String what) {
+    change = change == null ? what : change;
+  }
+
+  /** Returns false while no job in this process has properties of its own. */
+  static boolean anyHasProperties() {
+    return anyHasProperties;
+  }
+
+  String property(String key) {
+    return own == null ? System.getProperty(key) : own.getProperty(key);
+  }
+
+  synchronized Properties properties() {
+    if (own == null) {
+      copied = (Properties) System.getProperties().clone();
+      own = (Properties) copied.clone();
+      anyHasProperties = true;
+    }
+    return own;
+  }
+
+  /** Sets a property, or with null clears it, and returns its value before. */
+  synchronized String set(String key, String value) {
+    Object before = value == null ? properties().remove(key) : properties().put(key, value);
+    if (isShared(key) && !Objects.equals(value, copied.get(key))) {
+      noteChange("system property " + key);
+    }
+    return before instanceof String text ? text : null;
+  }
+
+  synchronized void replace(Properties all) {
+    var unused = properties();
+    own = all == null ? (Properties) copied.clone() : all;
+  }
+
+  private Optional<String> changedProperty() {
+    return own == null
+        ? Optional.empty()
+        : changedKeys().stream()
+            .filter(JobSettings::isShared)
+            .sorted()
+            .findFirst()
+            .map("system property "::concat);
+  }
+
+  private synchronized Set<String> changedKeys() {
+    Set<String> keys = new HashSet<>(own.stringPropertyNames());
+    keys.addAll(copied.stringPropertyNames());
+    keys.removeIf(key -> Objects.equals(own.getProperty(key), copied.getProperty(key)));
+    return keys;
+  }
+
+  private static boolean isShared(String key) {
+    return READ_BY_THE_JDK.matcher(key).matches() && !HARMLESS.contains(key);
+  }
+}

@@ -1,0 +1,158 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TimeZone;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Jobs share a JVM. None changes it for another, and each finds its own plug-ins on any thread. */
+class SharedJvmTest {
+  private static final String JOB =
+      """
+      public class Mine implements Job {
+        record Row(String id) {}
+        public void define(Pipeline job) {
+          org.library.Lib.start(job.parameters().string("mode", ""));
+          job.output("out", job.input(Input.of("rows", Row.class, "id")).filter(row -> org.library.Lib.keep()), "id");
+        }
+      }""";
+
+  private static final String LIBRARY =
+      """
+      package org.library;
+      import java.util.*;
+      public class Lib {
+        public static void start(String mode) { %s }
+        public static boolean keep() { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }
+      }""";
+
+  private final TimeZone zone = TimeZone.getDefault();
+  private final Locale locale = Locale.getDefault();
+
+  @TempDir Path folder;
+  private Store store;
+  private JobCode job;
+
+  @BeforeEach
+  void createStore() {
+    store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+  }
+
+  @AfterEach
+  void theJvmIsAsItWas() {
+    store.close();
+    assertThat(TimeZone.getDefault()).isEqualTo(zone);
+    assertThat(Locale.getDefault()).isEqualTo(locale);
+    assertThat(System.getProperties()).doesNotContainKeys("ftp.proxyHost", "library.mode");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TimeZone.setDefault(TimeZone.getTimeZone("GMT+01:23")); | time zone
+          List.of(Locale.KOREA).forEach(Locale::setDefault); | locale
+          System.setProperty("ftp.proxyHost", "proxy"); | property ftp.proxyHost
+          System.getProperties().put("ftp.proxyHost", "proxy"); | property ftp.proxyHost
+          try { Locale.class.getMethod("setDefault", Locale.class).invoke(null, Locale.KOREA); } catch (Exception e) {} | locale
+          """)
+  void aLibraryMayNotChangeWhatTheJdkReads(String change, String what) throws IOException {
+    assertThatThrownBy(() -> deploy(change, "return true;", ""))
+        .hasMessageContainingAll(what, "Nothing was deployed");
+
+    deploy("", change + " return true;", "");
+    submit();
+    assertThatThrownBy(this::run).hasMessageContainingAll(what, "Nothing was published");
+  }
+
+  @Test
+  void toSetWhatIsSetAlreadyIsNoChange() throws IOException {
+    deploy(
+        "TimeZone.setDefault(TimeZone.getDefault());",
+        "Locale.setDefault(Locale.Category.FORMAT, Locale.getDefault(Locale.Category.FORMAT)); return true;",
+        "");
+    submit();
+
+    assertThat(run()).isEqualTo(1);
+  }
+
+  @Test
+  void aLibrarysOwnPropertyHoldsForItsJobAlone() throws IOException {
+    String start = "if (!mode.isEmpty()) System.setProperty(\"library.mode\", mode);";
+    String keep = "return Boolean.getBoolean(\"library.mode\");";
+    deploy(start, keep, "true");
+    submit();
+    assertThat(run()).isEqualTo(1);
+
+    deploy(start, keep, "");
+    assertThat(run()).isZero();
+
+    deploy(start, keep, "true");
+    assertThat(run()).isEqualTo(1);
+  }
+
+  @Test
+  void aThreadOfTheCommonPoolFindsTheJobsPlugIns() throws IOException {
+    deploy(
+        "",
+        """
+        var found = new java.util.concurrent.ArrayBlockingQueue<Boolean>(1);
+        java.util.concurrent.ForkJoinPool.commonPool().execute(() -> found.add(
+            ServiceLoader.load(Lib.class).findFirst().isPresent()
+                && Thread.currentThread().getContextClassLoader() == Lib.class.getClassLoader()));
+        return found.take();""",
+        "");
+    submit();
+
+    assertThat(run()).isEqualTo(1);
+  }
+
+  private void deploy(String start, String keep, String mode) throws IOException {
+    Map<String, String> files =
+        Map.of(
+            "Mine.java",
+            JOB,
+            "Lib.java",
+            LIBRARY.formatted(start, keep),
+            "META-INF/services/org.library.Lib",
+            "org.library.Lib");
+    Path jar = JobJars.of(Files.createTempDirectory(folder, "job"), "mine.jar", files, List.of());
+    job = new Deployer("Mine", List.of(jar), Map.of("mode", mode)).deployTo(store).job();
+  }
+
+  private void submit() throws IOException {
+    try (Ingest ingest = Jobs.ingest(store, 1)) {
+      Path batch = Files.writeString(folder.resolve("a.jsonl"), "{\"id\": \"a\"}");
+      ingest.submit(Submission.fresh(), List.of(batch));
+    }
+  }
+
+  /** Returns how many rows it has published. */
+  private long run() {
+    try (ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      Lifecycle.engine(store, runner).run(job, Mode.AUTO);
+      return store.head().table("out").digest().rows();
+    }
+  }
+}
