@@ -38,7 +38,9 @@ final class ForcedStop {
   static boolean isSafe(Thread task) {
     boolean metJob = false;
     for (StackTraceElement frame : task.getStackTrace()) {
-      if (isIn(frame, OURS)) {
+      if (isAllocationCheck(frame)) {
+        continue;
+      } else if (isIn(frame, OURS)) {
         return metJob && isIn(frame, OPERATORS);
       } else if (frame.getMethodName().equals("<clinit>") && frame.getModuleName() != null) {
         // A class of the JDK whose initializer fails is lost to the whole process.
@@ -47,6 +49,14 @@ final class ForcedStop {
       metJob |= frame.getModuleName() == null;
     }
     return false;
+  }
+
+  /** A loop of the job's may spend much of its time there, and it only reads. */
+  private static boolean isAllocationCheck(StackTraceElement frame) {
+    return (frame.getMethodName().equals("allocates")
+            && frame.getClassName().equals(JobHooks.class.getName()))
+        || (frame.getMethodName().equals("check")
+            && frame.getClassName().equals(Headroom.class.getName()));
   }
 
   /** Allocates nothing, since the heap may be nearly full. */

@@ -1,9 +1,9 @@
 package dev.deltaforge.lifecycle.codehash;
 
-import dev.deltaforge.engine.watch.JobSettings;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.ValueHasher;
+import dev.deltaforge.engine.watch.JobSettings;
 import java.nio.charset.Charset;
 import java.util.Collections;
 import java.util.List;
