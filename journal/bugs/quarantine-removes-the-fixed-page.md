@@ -1,6 +1,6 @@
 # The printed `quarantine` command removes the fixed page
 
-**Found by** an independent trial of the operator's tools.
+**Found by** an independent trial of the operator's tools. Another showed the same with no race, when the command was printed for a failed retraction.
 
 **How it showed.** A fixed page arrived between a failure and the pasting of its command. The fixed page was quarantined, and stayed out however often it was crawled.
 

@@ -55,10 +55,11 @@ public final class Lifecycle implements Phases {
   @Override
   public RunPhase aroundAttempts() {
     return RunPhase.NONE
-        .then(Lifecycle::hasBatchesOfUndeclaredInputs, UndeclaredInputs::around)
         .then(
             start -> quarantinesAutomatically || start.has(Batch.Kind.QUARANTINE),
-            (start, rest) -> new AutoQuarantine(start, poison, rest).run());
+            (start, rest) -> new AutoQuarantine(start, poison, rest).run())
+        // The phase before may take in further batches.
+        .then(Lifecycle::hasBatchesOfUndeclaredInputs, UndeclaredInputs::around);
   }
 
   @Override

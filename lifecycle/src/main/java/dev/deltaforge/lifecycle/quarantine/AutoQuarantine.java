@@ -45,6 +45,9 @@ public final class AutoQuarantine {
   /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
   private static final String FOR_VERSION = "for-version-";
 
+  /** How often a run takes in later batches, to reach its own quarantines in the log. */
+  private static final int MOST_CATCH_UPS = 2;
+
   private final Store store;
   private final Version head;
   private final PoisonPolicy policy;
@@ -66,10 +69,10 @@ public final class AutoQuarantine {
    * before them.
    */
   public RunResult run() {
-    return run(start.batches(), start.choice());
+    return run(start.batches(), start.choice(), 0);
   }
 
-  private RunResult run(List<Batch> batches, ModeChoice requested) {
+  private RunResult run(List<Batch> batches, ModeChoice requested, int catchUps) {
     List<Batch> pending = batches.stream().map(this::voidedIfOvertaken).toList();
     Attempts attempts = new Attempts(pending, requested);
     RunResult outcome = attempts.withSecondChances();
@@ -92,8 +95,13 @@ public final class AutoQuarantine {
     if (last == head.inputVersion() + attempts.batches().size()) {
       return reflecting(attempts.batches(), outcome);
     }
+    if (catchUps == MOST_CATCH_UPS) {
+      // Under a stream of poison records it never would. So these quarantines hold from this
+      // version on, and their batches do nothing when the next one takes them in.
+      return reflecting(pending, outcome);
+    }
     // Other batches were accepted in between, and may have changed the very same keys.
-    return run(store.batches(head.inputVersion(), last), attempts.choice);
+    return run(store.batches(head.inputVersion(), last), attempts.choice, catchUps + 1);
   }
 
   private Batch voidedIfOvertaken(Batch batch) {
@@ -163,15 +171,21 @@ public final class AutoQuarantine {
     }
 
     /**
-     * A record that ran out of time may have been charged for what its map sets up on first use. So
-     * it is quarantined only if it does so again after all the others have been mapped.
+     * A record that ran out of time may have been charged for what its map sets up on first use,
+     * and executors may have died under one by chance. So such a record is quarantined only if it
+     * fails again after all the others have been mapped.
      */
     RunResult withSecondChances() {
       RunResult outcome = untilSuccess();
       Map<List<String>, FailedRecord> before = new LinkedHashMap<>(failed);
       List<Batch> quarantinesBefore = List.copyOf(quarantines);
       ModeChoice choiceBefore = choice;
-      failed.values().removeIf(record -> record.cause() == FailedRecord.Cause.TIME);
+      failed
+          .values()
+          .removeIf(
+              record ->
+                  record.cause() == FailedRecord.Cause.TIME
+                      || record.cause() == FailedRecord.Cause.EXECUTOR_DIED);
       if (failed.size() == before.size()) {
         return outcome;
       }

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.Runner;
+import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
@@ -298,6 +299,47 @@ class QuarantineTest {
       assertThat(engine.run(driver.job(), Mode.INCREMENTAL).records()).isEqualTo(27);
     }
     assertThat(listed()).extracting(it -> it.key().get("id").asInt()).containsExactly(30);
+    assertThat(sum()).isEqualTo(27);
+  }
+
+  @Test
+  void aRecordUnderWhichAProcessDiedByChanceIsNotQuarantined() {
+    AtomicBoolean hasDied = new AtomicBoolean();
+    onMap =
+        item -> {
+          if (!hasDied.getAndSet(true)) {
+            JobHooks.exit(137);
+          }
+          return item;
+        };
+    upsert(20, 21, 1);
+
+    assertThat(runWithLimit(1).records()).isEqualTo(21);
+    assertThat(store.accepted()).isEqualTo(2);
+  }
+
+  @Test
+  void aVersionIsPublishedThoughEachAttemptIsFollowedByAnotherPoisonRecord() {
+    onMap =
+        item -> {
+          if (item.value() < 0 && item.value() > -50) {
+            upsert(20, 21, item.value() - 1);
+          }
+          return item;
+        };
+    upsert(0, 1, 5);
+    upsert(20, 21, BAD);
+
+    RunReport first = runWithLimit(1);
+
+    assertThat(store.accepted()).isLessThan(20);
+    assertThat(first.quarantinedRecords()).isEqualTo(1);
+    assertThat(sum()).isEqualTo(24);
+    assertThat(driver.engine().verify(driver.job(), first.version()).ok()).isTrue();
+
+    onMap = item -> item;
+    upsert(20, 21, 3);
+    assertThat(runWithLimit(1).quarantinedRecords()).isZero();
     assertThat(sum()).isEqualTo(27);
   }
 

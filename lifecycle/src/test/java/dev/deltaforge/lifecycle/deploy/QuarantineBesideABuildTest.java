@@ -1,0 +1,80 @@
+package dev.deltaforge.lifecycle.deploy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.engine.Engine;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
+import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class QuarantineBesideABuildTest {
+  /** A poison record makes the folder that it names, and fails once that has a folder "go". */
+  private static final String SOURCE =
+      """
+      public class Mine implements Job {
+        record Note(String id) {}
+        static Note read(Note note) {
+          if (note.id().length() == 1) return note;
+          new java.io.File(note.id()).mkdir();
+          while (!new java.io.File(note.id(), "go").exists()) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+          throw new IllegalStateException();
+        }
+        public void define(Pipeline job) {
+          for (String name : job.parameters().string("inputs").split(" "))
+            job.output(name, job.input(Input.of(name, Note.class, "id")).map(Note.class, Mine::read), "id");
+        }
+      }""";
+
+  @TempDir Path folder;
+
+  @Test
+  void aRunTakesInABatchForTheNewJobsInputThatCameBeforeItsQuarantine() throws IOException {
+    List<Path> jars = List.of(JobJars.build(folder, folder.resolve("a.jar"), SOURCE));
+    Path poison = folder.resolve("poison");
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
+        ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
+      JobCode live = Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old"));
+      Engine engine = Lifecycle.engine(store, runner, new PoisonPolicy(1));
+      submit(store, "old", "a");
+      engine.run(live, Mode.AUTO);
+      Jobs.deploy(store, "Mine", jars, Map.of("inputs", "old new"));
+      submit(store, "old", poison);
+
+      var run = CompletableFuture.supplyAsync(() -> engine.run(live, Mode.AUTO));
+      while (!Files.exists(poison) && !run.isDone()) {
+        LockSupport.parkNanos(1_000_000);
+      }
+      submit(store, "new", "b");
+      Files.createDirectory(poison.resolve("go"));
+
+      assertThat(run.join().inputVersion()).isEqualTo(4);
+      assertThat(run.join().quarantinedRecords()).isEqualTo(1);
+    }
+  }
+
+  private void submit(Store store, String input, Object id) throws IOException {
+    Path batch = Files.writeString(folder.resolve("a.jsonl"), "{\"id\": \"" + id + "\"}");
+    Submission fresh = Submission.fresh();
+    try (Ingest ingest = Jobs.ingest(store, 1)) {
+      ingest.submit(new Submission(fresh.id(), Optional.of(input), fresh.kind()), List.of(batch));
+    }
+  }
+}
