@@ -38,6 +38,7 @@ public final class CancelRequests {
    * Asks every run and verification on the store to stop, and returns the names of those that did.
    */
   public static List<String> cancelAll(Storage storage) {
+    // Only earlier releases take the number for a time.
     String request = PREFIX + System.currentTimeMillis();
     storage.putIfAbsent(request, new byte[0]);
     try {
@@ -64,7 +65,7 @@ public final class CancelRequests {
 
   static Listener listen(Storage storage, String name, Runnable cancel) {
     Listener listener = new Listener(storage, name, cancel);
-    LATER.execute(listener::poll);
+    listener.poll();
     return listener;
   }
 
@@ -87,7 +88,10 @@ public final class CancelRequests {
     private final Storage storage;
     private final String name;
     private final Runnable cancel;
-    private final long beganMillis = System.currentTimeMillis();
+
+    /** The requests that were there when it began; or null, until the storage has answered. */
+    private volatile List<String> earlier;
+
     private volatile boolean ended;
     private String answer;
 
@@ -109,7 +113,9 @@ public final class CancelRequests {
         return;
       }
       try {
-        filesOf(storage, PREFIX).stream().filter(this::applies).findAny().ifPresent(this::obey);
+        List<String> requests = filesOf(storage, PREFIX);
+        earlier = earlier == null ? requests : earlier;
+        requests.stream().filter(this::applies).findAny().ifPresent(this::obey);
       } catch (DeltaForgeException ignored) {
         // The operation itself reports a storage that stays unavailable.
       } finally {
@@ -119,8 +125,7 @@ public final class CancelRequests {
 
     /** A request that a crash has left behind does not cancel what begins later. */
     private boolean applies(String file) {
-      String millis = file.substring(PREFIX.length());
-      return millis.matches("\\d{1,18}") && Long.parseLong(millis) >= beganMillis;
+      return file.matches(PREFIX + "\\d{1,18}") && !earlier.contains(file);
     }
 
     private synchronized void obey(String request) {

@@ -25,6 +25,8 @@ public final class Cancellations {
   /** How long a cancellation waits to see its effect. */
   static final long TIMEOUT_SECONDS = 30;
 
+  private static final ThreadLocal<Operation> CURRENT = new ThreadLocal<>();
+
   private final Optional<Storage> storage;
   private final Map<Thread, Operation> underWay = new ConcurrentHashMap<>();
 
@@ -50,18 +52,26 @@ public final class Cancellations {
     Optional<CancelRequests.Listener> requests =
         storage.map(it -> CancelRequests.listen(it, name, operation::cancel));
     boolean stopped = false;
+    Operation outer = CURRENT.get();
+    CURRENT.set(operation);
     try {
       return work.get();
     } catch (RuntimeException e) {
       stopped = operation.isCancelled();
       throw stopped ? cancelled(name, e) : e;
     } finally {
+      CURRENT.set(outer);
       underWay.remove(Thread.currentThread());
       if (requests.isPresent()) {
         requests.get().ended(stopped);
       }
       operation.stopped.complete(stopped);
     }
+  }
+
+  /** For work that waits without a workflow, which a cancellation would have ended. */
+  public static boolean isCancelledOnThisThread() {
+    return CURRENT.get() != null && CURRENT.get().isCancelled();
   }
 
   /**

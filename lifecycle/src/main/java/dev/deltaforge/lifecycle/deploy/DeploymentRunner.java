@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,14 +34,24 @@ public final class DeploymentRunner {
   private static final Logger LOG = LoggerFactory.getLogger(DeploymentRunner.class);
   private static final long POLL_SECONDS = 1;
 
+  /** Each look waits for a renewal of the build's lease, so these take about ten minutes. */
+  private static final int MOST_LOOKS = 300;
+
   private final Store store;
   private final Engine engine;
   private final Deployments deployments;
   private final Cancellations cancellations = new Cancellations();
   private final Cutover cutover;
+  private final BooleanSupplier othersBuild;
 
   /** {@code engine} is the one that makes this process's other runs. */
   public DeploymentRunner(Store store, Engine engine, Runner runner, Runner background) {
+    this(store, engine, runner, background, store::hasLivingBranch);
+  }
+
+  DeploymentRunner(
+      Store store, Engine engine, Runner runner, Runner background, BooleanSupplier othersBuild) {
+    this.othersBuild = othersBuild;
     this.store = store;
     this.engine = engine;
     deployments = new Deployments(store);
@@ -95,13 +106,33 @@ public final class DeploymentRunner {
   }
 
   private Optional<RunReport> buildUnlessOthersDo(Mode mode, Progress progress) {
-    if (deployments.seemsToBuild() && store.hasLivingBranch()) {
-      LOG.warn("Another process is building the new job, so this run uses the old one.");
+    if (deployments.seemsToBuild() && othersBuild.getAsBoolean()) {
+      awaitCutover();
+      if (deployments.seemsToBuild()) {
+        LOG.warn("Another process is building the new job, so this run uses the old one.");
+      }
       return Optional.empty();
     }
     return deployments
         .toBuild()
         .flatMap(it -> build(it, mode, !hasBatchesUnknownTo(it.job()), progress));
+  }
+
+  /**
+   * The other process cannot pause this one's runs, and would lose every race to them if its last
+   * round takes longer than their period. So once it has tried to commit, they wait for it.
+   */
+  private void awaitCutover() {
+    for (int look = 0; look < MOST_LOOKS && deployments.isCuttingOver(); look++) {
+      if (look == 0) {
+        LOG.warn("Another process is switching to the new job, and this run waits for that.");
+      }
+      if (Cancellations.isCancelledOnThisThread()) {
+        throw new CancellationException();
+      } else if (!othersBuild.getAsBoolean()) {
+        return;
+      }
+    }
   }
 
   private Optional<RunReport> build(

@@ -166,6 +166,14 @@ public record Deployments(Store store) {
             || tryLoad(newest).filter(it -> isSame(it.job(), build.job())).isPresent());
   }
 
+  /** Returns whether a process has tried for the cutover as the newest version, or the next. */
+  boolean isCuttingOver() {
+    return Deployment.of(store)
+        .map(newest -> newest.rollout().claimed())
+        .filter(version -> version >= store.peekHead())
+        .isPresent();
+  }
+
   /** As {@link #wants}, but a yes holds for the next version. See {@link CutoverFence}. */
   boolean claimCutover(Build build) {
     return claim(build.job(), newest -> wants(build, newest));

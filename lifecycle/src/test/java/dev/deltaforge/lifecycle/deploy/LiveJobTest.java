@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,26 @@ class LiveJobTest {
           madeHead.set(other.store.head().job());
         },
         after -> assertThat(after.store.head().job()).isEqualTo(madeHead.get()));
+  }
+
+  @Test
+  void aRunWaitsOnceAnotherProcessHasTriedToCommitTheCutover() {
+    startWithADeployment();
+    try (WordStore server = open(disk)) {
+      var build = server.deployments.toBuild().orElseThrow();
+      AtomicInteger looks = new AtomicInteger();
+      // It stands for a build that lives, and that ends while the run waits.
+      BooleanSupplier isAlive = () -> looks.incrementAndGet() < 4 || server.build().isPresent();
+      assertThat(server.deployments.claimCutover(build)).isTrue();
+      server.submit("notes", "fox");
+
+      try (WordStore cron = open(disk)) {
+        assertThat(cron.runBeside(isAlive).version()).isEqualTo(3);
+      }
+
+      assertThat(server.store.version(2).job()).contains("second.jar");
+      assertThat(server.store.head().inputVersion()).isEqualTo(2);
+    }
   }
 
   @Test

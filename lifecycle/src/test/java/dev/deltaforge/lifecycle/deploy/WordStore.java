@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -205,6 +206,12 @@ final class WordStore implements AutoCloseable {
   /** Runs as the command line would. */
   RunReport run(Runnable... meanwhile) {
     return deploymentRunner(meanwhile).runOnce(Mode.AUTO, Progress.IGNORED);
+  }
+
+  /** Runs as the command line would, and asks {@code isAlive} whether another process builds. */
+  RunReport runBeside(BooleanSupplier isAlive) {
+    return new DeploymentRunner(store, engine, runner, runner, isAlive)
+        .runOnce(Mode.AUTO, Progress.IGNORED);
   }
 
   /** Returns the states of the deployments, newest first. */

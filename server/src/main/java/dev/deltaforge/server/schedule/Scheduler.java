@@ -27,6 +27,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,6 +56,7 @@ public final class Scheduler implements Leader {
   private final Maintenance maintenance;
   private final ActivityReporter reporter;
   private final DeploymentPoller deploymentPoller;
+  private final StorageWatchdog watchdog;
   private final RequestQueue runs = new RequestQueue();
   private final RequestQueue adminTasks = new RequestQueue();
   private final ExecutorService threads =
@@ -74,6 +76,25 @@ public final class Scheduler implements Leader {
 
   /** Starts at once. {@code wakeUp} is raised when a batch may have been accepted. */
   public Scheduler(LeaderWork work, Schedule schedule, Election election, Signal wakeUp) {
+    this(
+        work,
+        schedule,
+        election,
+        wakeUp,
+        StorageWatchdog.PERIOD,
+        () -> election.members().size() > 1);
+  }
+
+  Scheduler(
+      LeaderWork work,
+      Schedule schedule,
+      Election election,
+      Signal wakeUp,
+      Duration probePeriod,
+      BooleanSupplier hasRivals) {
+    watchdog =
+        new StorageWatchdog(
+            probePeriod, hasRivals, work::seemsPending, () -> resignation.complete(null));
     this.work = work;
     this.schedule = schedule;
     this.election = election;
@@ -108,6 +129,7 @@ public final class Scheduler implements Leader {
 
   @Override
   public void close() {
+    watchdog.close();
     reporter.close();
     threads.shutdown();
     notes.shutdown();

@@ -82,6 +82,23 @@ class SchedulerTest {
     }
   }
 
+  @Test
+  void leaderResignsWhileItsCallsToTheStorageHang() throws Exception {
+    cluster.answers = new CompletableFuture<>();
+    try (Scheduler leader =
+        new Scheduler(
+            cluster,
+            Schedule.OFF,
+            new SingleServerElection(),
+            new Signal(),
+            Duration.ofMillis(1),
+            () -> true)) {
+      leader.resignation().get();
+    } finally {
+      cluster.answers.complete(null);
+    }
+  }
+
   private Scheduler lead() {
     return new Scheduler(cluster, Schedule.OFF, new SingleServerElection(), new Signal());
   }
@@ -100,6 +117,7 @@ class SchedulerTest {
     final BlockingQueue<Byte> seen = new LinkedBlockingQueue<>();
     volatile Store store;
     volatile Exception trouble;
+    volatile CompletableFuture<Void> answers = CompletableFuture.completedFuture(null);
 
     @Override
     public Optional<Instant> connect() {
@@ -109,6 +127,7 @@ class SchedulerTest {
 
     @Override
     public long seemsPending() {
+      answers.join();
       return 0;
     }
 

@@ -35,12 +35,14 @@ final class GroupCommitter {
   private final BatchTail tail;
   private final CoalescedCall<BatchProposal, Map<String, Receipt>> commits =
       new CoalescedCall<>(this::commitInTurn);
+  private final RightOfWay rightOfWay;
   private long pauseNanos;
 
   GroupCommitter(Storage storage, CommitLog log, BatchTail tail) {
     this.storage = storage;
     this.log = log;
     this.tail = tail;
+    rightOfWay = new RightOfWay(storage);
   }
 
   /**
@@ -86,14 +88,17 @@ final class GroupCommitter {
    */
   private Map<String, Receipt> commitInTurn(List<BatchProposal> proposals) {
     LockSupport.parkNanos(pauseNanos);
+    rightOfWay.beforeCommit();
     while (true) {
       long start = System.nanoTime();
       Optional<Map<String, Receipt>> receipts = tryCommit(proposals);
       if (receipts.isPresent()) {
         long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
         pauseNanos = commits.hasQueue() ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
+        rightOfWay.won();
         return receipts.get();
       }
+      rightOfWay.lost();
     }
   }
 

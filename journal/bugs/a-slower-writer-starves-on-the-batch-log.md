@@ -1,0 +1,13 @@
+# A slower writer starved on the batch log
+
+**Found by** an independent trial of the known losses and hangs.
+
+**How it showed.** A `submit` whose commits took 200 ms neither succeeded nor failed beside 20 batches a second.
+
+**Cause.** Nothing ordered the writers, and a winner paused only if it had a queue itself.
+
+**Fix.** After 12 lost races a writer leaves the file `slow-writer`. The others look for it before every 16th commit, and wait while it is there, for up to 5 s (`RightOfWay`).
+
+**Test.** `SlowWriterTest`.
+
+**Cost.** One more call to the storage in 16 commits, and a pause of 5 s after a writer dies while it asks. A writer that needs over 5 s for one commit can still starve. Not measured.
