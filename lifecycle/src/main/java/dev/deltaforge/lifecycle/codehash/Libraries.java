@@ -6,11 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 
 /**
  * The reviewed list: what we know of well-known libraries, and could not tell from their bytecode.
  * A library that is not named here is followed like the job's own code.
+ *
+ * <p>No string here may start like the name of a library that we use ourselves. The shaded jar for
+ * a team's own Spark would have it renamed, and it would no longer match the job's library.
  */
 final class Libraries {
   private static final String LOGGING_PACKAGES =
@@ -41,14 +45,16 @@ final class Libraries {
 
   private static final Pattern BINDER =
       Pattern.compile(
-          "com/fasterxml/jackson/(core|annotation|databind|datatype/(jsr310|jdk8))/"
+          "(?:com)/fasterxml/jackson/(core|annotation|databind|datatype/(jsr310|jdk8))/"
               + "|com/google/gson/");
 
   static final List<String> BINDER_ANNOTATIONS =
-      List.of(
-          "Lcom/fasterxml/jackson/annotation/",
-          "Lcom/fasterxml/jackson/databind/annotation/",
-          "Lcom/google/gson/annotations/");
+      Stream.of(
+              "fasterxml/jackson/annotation/",
+              "fasterxml/jackson/databind/annotation/",
+              "google/gson/annotations/")
+          .map("Lcom/"::concat)
+          .toList();
 
   /**
    * The uses of a binder that have been reviewed. None changes what other mappers share, lets the
@@ -71,7 +77,7 @@ final class Libraries {
   /** Calls that change a mapper, a cache or a collection of Guava's. */
   private static final Pattern CHANGES_ITS_OBJECT =
       Pattern.compile(
-          "com/fasterxml/jackson/.*Mapper\\.(configure|enable|disable|set|register)\\w*"
+          "(?:com)/fasterxml/jackson/.*Mapper\\.(configure|enable|disable|set|register)\\w*"
               + "|com/(google/common/(cache|collect)|github/benmanes/caffeine/cache)/\\w+"
               + "\\.(put|add|set|remove|clear|replace|invalidate)\\w*");
 
@@ -93,7 +99,7 @@ final class Libraries {
   /** Guava's ways to a fast compare-and-set or array access. They reflect only on themselves. */
   private static final Pattern REFLECTS_ON_ITSELF =
       Pattern.compile(
-          "com/google/common/((cache|hash)/(Striped64|LongAdder)|hash/LittleEndianByteArray"
+          "(?:com)/google/common/((cache|hash)/(Striped64|LongAdder)|hash/LittleEndianByteArray"
               + "|primitives/UnsignedBytes|util/concurrent/(AbstractFuture(State)?|AggregateFutureState))"
               + "(\\$.*)?");
 

@@ -545,7 +545,7 @@ class OrdinaryJavaIT {
         Case.holding(
             "a value in a LinkedHashMap that writes a proxy in its place",
             JACKSON,
-            "Map<String, JsonNode> map = new LinkedHashMap<>(); map.put(\"a\", new com.fasterxml.jackson.databind.node.«Int|Long»Node(1));",
+            "Map<String, JsonNode> map = new LinkedHashMap<>(); map.put(\"a\", com.fasterxml.jackson.databind.node.«Int|Long»Node.valueOf(1));",
             "map.get(\"a\").isInt() ? 1 : 2"),
         Case.calling(
                 "a class that a library's final field names",
