@@ -105,6 +105,8 @@ public final class Main {
         .setErr(err)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        // Otherwise any argument that starts with -h would ask for help, and exit with 0.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(FailureHandler::ofUsage)
         .setExecutionExceptionHandler(FailureHandler::ofCommand);

@@ -24,6 +24,12 @@ class MistakesTest {
   void anUnsetVariableIsNotTheCurrentFolder() {
     run("status", "").failed(2, "empty");
     run("backup", book.store, "").failed(2, "empty");
+    run("submit", book.store, "").failed(2, "empty");
+  }
+
+  @Test
+  void aNameThatStartsLikeTheOptionForHelpIsNoSuccess() throws IOException {
+    run("submit", book.store, book.batch("a", "x"), "-hQ3x.jsonl").failed(2, "-hQ3x.jsonl");
   }
 
   @Test

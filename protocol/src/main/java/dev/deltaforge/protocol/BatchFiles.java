@@ -29,8 +29,18 @@ public final class BatchFiles {
   public static List<Path> of(List<Path> paths) {
     Set<Path> files =
         new TreeSet<>(Comparator.comparing((Path file) -> fullName(file), BYTE_ORDER));
+    paths.forEach(path -> checkNamed(path.toString()));
     paths.forEach(path -> collect(path, files));
     return List.copyOf(files);
+  }
+
+  /** Refuses the name that an unset variable gives, which Java takes for the current folder. */
+  public static void checkNamed(String location) {
+    if (location.isEmpty()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The name of a file is empty. Nothing was accepted. For the current folder, write a dot.");
+    }
   }
 
   /** Returns whether a location is a URL such as {@code hdfs://…}, and not a local path. */

@@ -93,6 +93,24 @@ class BatchesTest extends ServerCase {
   }
 
   @Test
+  void aTakeoverFollowsNoLink() throws IOException {
+    Client client = Rig.client(rig.start());
+    Path secret =
+        Files.write(
+            Files.createDirectory(folder.resolve("private")).resolve("a.jsonl"),
+            document("1", "secret"));
+    Path inbox = folder.resolve("store/inbox");
+    Files.createSymbolicLink(inbox.resolve("file"), secret);
+    Files.createSymbolicLink(inbox.resolve("folder"), secret.getParent());
+    Files.createSymbolicLink(Files.createDirectory(inbox.resolve("day")).resolve("a"), secret);
+
+    for (String path : List.of("file", "folder", "folder/a.jsonl", "day")) {
+      assertRefused(ErrorCode.BAD_USAGE, () -> client.takeOver(BATCH, List.of(inbox + "/" + path)));
+    }
+    assertThat(client.status().accepted()).isZero();
+  }
+
+  @Test
   void badLineAtTheStartOfALargeBodyIsNamed() {
     Client client = Rig.client(rig.start());
     String good = new String(document("1", "a".repeat(1000)), UTF_8);

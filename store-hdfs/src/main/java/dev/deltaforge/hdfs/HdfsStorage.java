@@ -1,5 +1,6 @@
 package dev.deltaforge.hdfs;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.hdfs.SpeculativeWrite.Then;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.FileStatus;
@@ -28,18 +29,35 @@ import org.apache.hadoop.fs.PathIsNotEmptyDirectoryException;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.Daemon;
 
 /** A directory on HDFS. A file or a rename is in the journal when its call returns. */
 final class HdfsStorage implements Storage {
   private final Hdfs hdfs;
+  private final Configuration settings;
+
+  /** The same connection, with the folder that its barriers write to. */
+  private final Hdfs barriers;
+
+  private final boolean mayBeReadOnly;
   private final ExecutorService threads = Executors.newCachedThreadPool(Daemon::new);
   private final ParallelCalls calls = new ParallelCalls(threads);
   private final HedgedReads reads;
   private final HedgedWrites hedged;
 
   HdfsStorage(String location, Configuration settings) {
+    this(location, settings, null);
+  }
+
+  /** {@code store} is the one that this lies {@link #beside}, or null. */
+  private HdfsStorage(String location, Configuration settings, Hdfs store) {
+    this.settings = settings;
     hdfs = Hdfs.connect(location, settings);
+    boolean sharesCluster = store != null && store.client().getUri().equals(hdfs.client().getUri());
+    barriers =
+        sharesCluster ? new Hdfs(hdfs.client(), store.root(), hdfs.failoversAtBarrier()) : hdfs;
+    mayBeReadOnly = store != null && !sharesCluster;
     reads = new HedgedReads(hdfs, threads);
     hedged = new HedgedWrites(hdfs, threads, reads);
   }
@@ -203,7 +221,20 @@ final class HdfsStorage implements Storage {
 
   @Override
   public <T> T confirm(Supplier<T> look) {
-    return hdfs.confirm(look);
+    try {
+      return barriers.confirm(look);
+    } catch (DeltaForgeException e) {
+      // Only a write shows that a NameNode is the active one, and this cluster allows us none.
+      if (mayBeReadOnly && e.getCause() instanceof AccessControlException) {
+        return look.get();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public Storage beside(String url) {
+    return url.startsWith("hdfs://") ? new HdfsStorage(url, settings, hdfs) : Storage.at(url);
   }
 
   /** The journalled write that ends each look has done this for all folders. */

@@ -30,7 +30,7 @@ final class SyncedFile {
     this.path = path;
     // The builder makes no missing folder, unless it is told to.
     var builder = hdfs.client().createFile(hdfs.resolve(path));
-    builder.overwrite(false).syncBlock().bufferSize(BUFFER_BYTES);
+    builder.replicate().overwrite(false).syncBlock().bufferSize(BUFFER_BYTES);
     out = path.startsWith(RETENTION_LOG) ? withSmallBlocks(hdfs, builder) : builder.build();
   }
 
@@ -88,9 +88,13 @@ final class SyncedFile {
     }
   }
 
-  /** Returns whether a file is closed, and has as many replicas as a source-of-truth file needs. */
+  /**
+   * Returns whether a file is closed, and has as many replicas as a source-of-truth file needs. The
+   * locations of an erasure-coded block are its pieces, and no replicas.
+   */
   static boolean isSafe(Hdfs hdfs, String path) throws IOException {
     return hdfs.client().isFileClosed(hdfs.resolve(path))
+        && !hdfs.status(path).isErasureCoded()
         && fewestReplicas(hdfs, path, wantedReplicas(hdfs)) == wantedReplicas(hdfs);
   }
 

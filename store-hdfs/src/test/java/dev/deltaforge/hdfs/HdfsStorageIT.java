@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSTestUtil;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
@@ -45,6 +46,46 @@ class HdfsStorageIT extends StorageContract {
   @AfterAll
   static void stop() {
     hdfs.close();
+  }
+
+  @Test
+  void anErasureCodedFileIsNotTakenForAReplicatedOne() throws IOException {
+    var files = hdfs.cluster.getFileSystem(0);
+    var coded = new org.apache.hadoop.fs.Path("/" + directory + "/coded");
+    files.mkdirs(coded);
+    files.enableErasureCodingPolicy("XOR-2-1-1024k");
+    files.setErasureCodingPolicy(coded, "XOR-2-1-1024k");
+    try (var out = files.create(new org.apache.hadoop.fs.Path(coded, "theirs"))) {
+      out.write(new byte[3 << 20]);
+    }
+    Configuration syncing = new Configuration(hdfs.client);
+    syncing.setBoolean("dfs.datanode.synconclose", true);
+
+    try (Storage storage = new HdfsStorage("hdfs://mini/" + directory, syncing)) {
+      storage.putIfAbsent("coded/ours", new byte[3 << 20]);
+
+      assertThat(storage.secure("coded/theirs")).isFalse();
+      assertThat(storage.secure("coded/ours")).isTrue();
+    }
+    assertThat(files.getErasureCodingPolicy(new org.apache.hadoop.fs.Path(coded, "ours"))).isNull();
+  }
+
+  @Test
+  void aBarrierBesideTheStoreWritesToTheStore() throws IOException {
+    try (Storage storage = connect();
+        Storage producers = storage.beside(storage.location() + "-crawl")) {
+      storage.makeRoot();
+      producers.makeRoot();
+      var files = hdfs.cluster.getFileSystem(0);
+      var own = new org.apache.hadoop.fs.Path("/" + directory);
+      files.setTimes(own, 1, -1);
+      files.setTimes(own.suffix("-crawl"), 1, -1);
+
+      producers.confirm(() -> null);
+
+      assertThat(files.getFileStatus(own).getModificationTime()).isNotEqualTo(1);
+      assertThat(files.getFileStatus(own.suffix("-crawl")).getModificationTime()).isEqualTo(1);
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.deltaforge.store;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.clean.TakenFiles;
+import dev.deltaforge.store.clean.TakenFiles.Taken;
 import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
@@ -13,8 +14,8 @@ import dev.deltaforge.store.metadata.Precondition;
 import dev.deltaforge.store.model.Batch;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A folder for the files of one batch, until it is accepted. Thread-safe. */
 public final class Upload implements AutoCloseable {
@@ -63,30 +64,33 @@ public final class Upload implements AutoCloseable {
     return storage.move(path, placeOf(name));
   }
 
-  /** Returns where another try put what it took under this name, unless that was accepted. */
-  public Optional<String> findTaken(String name) {
-    return new TakenFiles(storage, batches).findUnaccepted(name, folder);
+  /** Returns what other tries took under such names and was not accepted, the newest first. */
+  public List<Taken> findTaken(Predicate<String> names) {
+    return new TakenFiles(storage, batches).findUnaccepted(names, folder);
   }
 
-  /** Returns what the try that took a file or folder had {@linkplain #listTaken listed} of it. */
-  public List<String> listedUnder(String taken) {
-    return TakenFiles.isTaken(taken) ? TakenList.listedUnder(storage, taken) : List.of();
+  /** Returns whether a taken file or folder lies in an upload that no batch can adopt any more. */
+  public boolean isGivenUp(String taken) {
+    return TakenFiles.isTaken(taken)
+        && Folders.numberIn(Folders.parentOf(taken)) < batches.knownUploadFence();
   }
 
   /**
    * Records which taken files the batch consists of, by the paths that they have once taken. If
    * this upload is accepted, clean-up deletes these, and returns any others to the inbox.
    *
+   * @param content identifies the batch's input and lines
    * @param checksums {@linkplain TakenList#checksumOf those} of the files that a producer could
    *     replace
    */
   public void listTaken(
-      String batchId, Map<String, FileStatus> files, Map<String, Long> checksums) {
+      String batchId, String content, Map<String, FileStatus> files, Map<String, Long> checksums) {
     Map<String, Map<String, Long>> sums = byHolder(checksums);
     byHolder(files)
         .forEach(
             (holder, held) ->
-                new TakenList(batchId, folder, held, sums.get(holder)).saveIn(storage, holder));
+                new TakenList(batchId, folder, held, sums.get(holder), content)
+                    .saveIn(storage, holder));
   }
 
   private static <T> Map<String, Map<String, T>> byHolder(Map<String, T> files) {

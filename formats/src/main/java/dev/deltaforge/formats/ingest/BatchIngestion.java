@@ -91,6 +91,11 @@ record BatchIngestion(
     return earlier.filter(first -> first.input().equals(input.name())).isPresent();
   }
 
+  /** Returns whether all but its lines is as in this accepted batch. */
+  boolean mayRepeat(Receipt first) {
+    return first.input().equals(input.name()) && new Repeat(first).isOfKind(isSnapshot());
+  }
+
   /** Says how to parse the batch, of which these files are known beforehand. */
   ParseConfig config(List<FileSource> files) {
     // Compression costs more than all the rest of ingest. It pays if the bodies cross a network,

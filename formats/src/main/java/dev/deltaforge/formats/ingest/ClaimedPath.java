@@ -38,7 +38,7 @@ record ClaimedPath(
     return entries;
   }
 
-  boolean isInInbox() {
+  boolean isToBeMoved() {
     return !found.equals(place);
   }
 

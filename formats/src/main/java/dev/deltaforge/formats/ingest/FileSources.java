@@ -6,10 +6,10 @@ import dev.deltaforge.formats.source.FileSource;
 import dev.deltaforge.formats.source.LocalFile;
 import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.BatchFiles;
-import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Storage;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -25,12 +25,14 @@ final class FileSources {
   /** What Java puts for the bytes of a name that it cannot decode. */
   private static final int UNDECODABLE = 0xFFFD;
 
+  private final Storage store;
   private final InboxClaim inbox;
 
   /** The files at URLs outside the inbox as they were before they were read, by their storage. */
-  private final Map<String, Map<String, Optional<FileStatus>>> stored = new HashMap<>();
+  private final Map<String, List<StoredFile>> stored = new HashMap<>();
 
-  FileSources(InboxClaim inbox) {
+  FileSources(Storage store, InboxClaim inbox) {
+    this.store = store;
     this.inbox = inbox;
   }
 
@@ -53,13 +55,13 @@ final class FileSources {
     inbox.checkUnchanged();
     stored.forEach(
         (location, files) -> {
-          try (Storage storage = Storage.at(location)) {
-            files.forEach(
-                (path, before) -> {
-                  if (!storage.status(path).equals(before)) {
-                    throw changed(location + "/" + path);
-                  }
-                });
+          try (Storage storage = store.beside(location)) {
+            Optional<StoredFile> changed =
+                storage.confirm(
+                    () -> files.stream().filter(it -> !it.isUnchangedIn(storage)).findFirst());
+            if (changed.isPresent()) {
+              throw changed(changed.get().name());
+            }
           }
         });
   }
@@ -90,12 +92,13 @@ final class FileSources {
 
   /** Returns the file at a path, or the files under it. */
   static List<StoredFile> under(Storage storage, String path) {
-    if (storage.stamp(path).isEmpty()) {
+    OptionalLong stamp = storage.stamp(path);
+    if (stamp.isEmpty()) {
       throw BatchFiles.unreadable(storage.location() + "/" + path, "it is not there", null);
     }
     OptionalLong size = storage.size(path);
     if (size.isPresent()) {
-      return List.of(new StoredFile(storage.location(), path, size.getAsLong(), null));
+      return List.of(new StoredFile(storage.location(), path, size.getAsLong(), stamp.getAsLong()));
     }
     List<String> names = storage.list(path).stream().filter(BatchFiles::isData).sorted().toList();
     for (String name : names) {
@@ -133,17 +136,12 @@ final class FileSources {
     }
     String url = location.replaceFirst("/+$", "");
     int name = url.lastIndexOf('/') + 1;
-    try (Storage parent = Storage.at(url.substring(0, name))) {
+    try (Storage parent = store.beside(url.substring(0, name))) {
+      // A deposed NameNode lacks the newest files, so this connection must first leave it.
+      parent.confirm(() -> null);
       List<StoredFile> files = under(parent, url.substring(name));
       checkClosed(parent, files);
-      for (StoredFile file : files) {
-        Optional<FileStatus> status = parent.status(file.path());
-        // It may have been closed since its size was asked for.
-        if (status.isEmpty() || status.get().bytes() != file.size()) {
-          throw changed(file.name());
-        }
-        stored.computeIfAbsent(parent.location(), any -> new HashMap<>()).put(file.path(), status);
-      }
+      stored.computeIfAbsent(parent.location(), any -> new ArrayList<>()).addAll(files);
       return List.copyOf(files);
     }
   }

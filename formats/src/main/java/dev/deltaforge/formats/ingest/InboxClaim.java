@@ -10,21 +10,21 @@ import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.Upload.Accepted;
+import dev.deltaforge.store.clean.TakenFiles.Taken;
+import dev.deltaforge.store.clean.TakenList;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,22 +44,39 @@ final class InboxClaim {
   private final Storage storage;
   private final Upload upload;
   private final String id;
+  private final Asker asker;
   private final InboxPaths inbox;
+  private final TakenNames names;
   private final Map<String, String> pathsByLocation = new HashMap<>();
   private final List<String> paths;
   private final List<ClaimedPath> claims = new ArrayList<>();
   private final Map<String, Long> checksums = new HashMap<>();
 
-  InboxClaim(Store store, Upload upload, String id, List<String> locations) {
+  /** Who names the paths. */
+  enum Asker {
+    /** The user of this process, who may read all that it can. */
+    USER,
+    /** A server's client, who is to reach nothing outside the inbox. */
+    CLIENT
+  }
+
+  InboxClaim(Store store, Upload upload, String id, List<String> locations, Asker asker) {
+    this.asker = asker;
     this.store = store;
     this.storage = store.storage();
     this.upload = upload;
     this.id = id;
     this.inbox = new InboxPaths(storage);
-    locations.forEach(
-        location -> inbox.pathOf(location).ifPresent(path -> pathsByLocation.put(location, path)));
+    for (String location : locations) {
+      pathsByLocation.put(
+          location,
+          asker == Asker.CLIENT
+              ? inbox.plainPathOf(location)
+              : inbox.pathOf(location).orElse(null));
+    }
     this.paths =
         locations.stream().map(pathsByLocation::get).filter(Objects::nonNull).sorted().toList();
+    this.names = new TakenNames(id, paths);
     for (String path : paths) {
       if (paths.stream().filter(other -> (other + "/").startsWith(path + "/")).count() > 1) {
         throw new DeltaForgeException(
@@ -68,14 +85,14 @@ final class InboxClaim {
     }
   }
 
-  /** Returns the answer to a try whose files are gone, if that is because they were accepted. */
-  Optional<Accepted> settled() {
+  /** Returns the receipt of this id, if the files are gone that a try with it would have taken. */
+  Optional<Receipt> settled() {
     List<String> left = paths.stream().map(this::find).flatMap(Optional::stream).toList();
     return left.size() < paths.size()
             && left.stream()
                 .allMatch(
                     path -> isInInbox(path) && mustStay(path, ClaimedPath.entriesOf(storage, path)))
-        ? store.acceptedAs(id).map(inputVersion -> new Accepted(inputVersion, true))
+        ? store.receiptOf(id)
         : Optional.empty();
   }
 
@@ -83,14 +100,12 @@ final class InboxClaim {
    * Returns where other tries at this batch hold its paths, apart from where this one read them.
    */
   Set<String> takenByOthers() {
-    Set<String> places = new HashSet<>();
-    for (String path : paths) {
-      upload
-          .findTaken(nameOf(path))
-          .filter(place -> claims.stream().noneMatch(claim -> claim.found().equals(place)))
-          .ifPresent(places::add);
-    }
-    return places;
+    return paths.isEmpty()
+        ? Set.of()
+        : upload.findTaken(names::isOfBatch).stream()
+            .map(Taken::path)
+            .filter(path -> !isClaimed(path))
+            .collect(toSet());
   }
 
   /**
@@ -120,12 +135,16 @@ final class InboxClaim {
   private Map<String, FileSource> claim(String path, String fullName) {
     String found = find(path).orElseThrow(() -> missing(path));
     Map<String, FileStatus> entries = ClaimedPath.entriesOf(storage, found);
+    if (asker == Asker.CLIENT) {
+      refuseLinks(found, entries);
+    }
     List<StoredFile> files = FileSources.under(storage, found);
-    refuseIfPartlyTaken(path, found, entries);
     refuseIfPartlyLost(found, entries);
     boolean stays = mustStay(found, entries);
-    String place = isInInbox(found) && !stays ? upload.placeOf(nameOf(path)) : found;
-    claims.add(new ClaimedPath(found, nameOf(path), place, entries, files));
+    // A try that was given up can no longer commit, so its files may be moved.
+    boolean moves = isInInbox(found) ? !stays : upload.isGivenUp(found);
+    String place = moves ? upload.placeOf(names.of(path)) : found;
+    claims.add(new ClaimedPath(found, names.of(path), place, entries, files));
     Map<String, FileSource> claimed = new HashMap<>();
     Set<StoredFile> secured =
         stays
@@ -134,7 +153,8 @@ final class InboxClaim {
                 () -> files.stream().filter(file -> storage.secure(file.path())).collect(toSet()));
     for (StoredFile file : files) {
       String rest = file.path().substring(found.length());
-      claimed.put(fullName + rest, secured.contains(file) ? file.keptAs(place + rest) : file);
+      StoredFile source = asker == Asker.CLIENT ? file.withoutLinks() : file;
+      claimed.put(fullName + rest, secured.contains(file) ? source.keptAs(place + rest) : source);
     }
     return claimed;
   }
@@ -149,7 +169,9 @@ final class InboxClaim {
             .filter(rest -> entries.get(rest).kind() == FileStatus.Kind.FILE)
             .map(rest -> found + rest)
             .toList();
-    return inbox.isRelativeLink(found) || !storage.mayHaveUnseenWriters(files).isEmpty();
+    return inbox.isRelativeLink(found)
+        || !storage.canMove(found, Folders.UPLOADS)
+        || !storage.mayHaveUnseenWriters(files).isEmpty();
   }
 
   private static boolean isInInbox(String path) {
@@ -172,19 +194,24 @@ final class InboxClaim {
     List<ClaimedPath> taken = claims.stream().filter(claim -> !isInInbox(claim.place())).toList();
     if (taken.size() < paths.size()) {
       LOG.warn(
-          "Batch '{}' copies files of the inbox and leaves them there, since they may have a writer that this process cannot see, or are relative links. Delete them once it is accepted.",
+          "Batch '{}' copies files of the inbox and leaves them there, since they may have a writer that this process cannot see, or cannot be moved. Delete them once it is accepted.",
           id);
     }
-    if (taken.isEmpty() || store.acceptedAs(id).isPresent()) {
+    if (paths.isEmpty() || store.acceptedAs(id).isPresent()) {
+      return upload.accept(batch);
+    }
+    String content = batch.input() + " " + batch.content();
+    refuseIfEarlierTryHoldsMore(content);
+    if (taken.isEmpty()) {
       return upload.accept(batch);
     }
     Map<String, FileStatus> read = new HashMap<>();
     for (ClaimedPath claim : taken) {
       claim.entries().forEach((rest, status) -> read.put(claim.place() + rest, status));
     }
-    upload.listTaken(id, read, checksums);
+    upload.listTaken(id, content, read, checksums);
     try {
-      taken.stream().filter(ClaimedPath::isInInbox).forEach(this::take);
+      taken.stream().filter(ClaimedPath::isToBeMoved).forEach(this::take);
       return upload.accept(batch);
     } catch (DeltaForgeException e) {
       throw new DeltaForgeException(
@@ -206,29 +233,50 @@ final class InboxClaim {
   }
 
   /**
-   * After an earlier try took a folder, a producer's late file can create that folder again. To
-   * accept the late file as the whole batch would silently leave out all the others.
+   * Throws if an earlier try at this id holds files that are not in this batch, unless it had read
+   * the same lines. The producer may have used their names again, or a wildcard no longer finds
+   * them. To accept the id would tell the producer that they are in.
    */
-  private void refuseIfPartlyTaken(String path, String found, Map<String, FileStatus> entries) {
-    if (!found.equals(path) || storage.size(path).isPresent()) {
-      return;
+  private void refuseIfEarlierTryHoldsMore(String content) {
+    for (Taken earlier : upload.findTaken(names::isOfBatch)) {
+      if (!isClaimed(earlier.path())
+          && TakenList.ofTaker(storage, earlier.path())
+              .filter(it -> content.equals(it.content()))
+              .isEmpty()) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            An earlier try at batch '%s' took files that this one leaves out, such as %s/%s. None \
+            of the batch was accepted. To finish that try, name all its paths, without a wildcard, \
+            and rename any of them that exists again. To give it up, use another id."""
+                .formatted(id, storage.location(), earlier.path()));
+      }
     }
-    Optional<String> earlier = upload.findTaken(nameOf(path));
-    if (earlier.isPresent()
-        && !entries.keySet().containsAll(ClaimedPath.entriesOf(storage, earlier.get()).keySet())) {
+  }
+
+  private boolean isClaimed(String path) {
+    return claims.stream().anyMatch(claim -> claim.found().equals(path));
+  }
+
+  /** A link is followed with this process's rights, which its maker may lack. */
+  private void refuseLinks(String found, Map<String, FileStatus> entries) {
+    boolean hasLink = entries.values().stream().anyMatch(it -> it.kind() == FileStatus.Kind.LINK);
+    for (String path = Folders.parentOf(found); path.contains("/"); path = Folders.parentOf(path)) {
+      hasLink |= storage.status(path).filter(it -> it.kind() == FileStatus.Kind.LINK).isPresent();
+    }
+    if (hasLink) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
-          An earlier try at batch '%s' took %s, which now exists again without all those files. \
-          None of the batch was accepted. Rename the new folder and repeat the command, which then \
-          finds the earlier files in %s."""
-              .formatted(id, path, earlier.get()));
+          A server takes only plain files and folders, but %s has a link in it or on the way to it. \
+          None of the batch was accepted. Move the files there, or submit them to the store itself."""
+              .formatted(found));
     }
   }
 
   /** A backup leaves out the links of a taken folder, and the rest is not the batch. */
   private void refuseIfPartlyLost(String found, Map<String, FileStatus> entries) {
-    for (String listed : upload.listedUnder(found)) {
+    for (String listed : TakenList.listedUnder(storage, found)) {
       if (!entries.containsKey(listed.substring(found.length()))) {
         throw new DeltaForgeException(
             ErrorCode.BAD_USAGE,
@@ -248,17 +296,9 @@ final class InboxClaim {
 
   /** Returns where a path's files are: in the inbox, or where an earlier try took them. */
   private Optional<String> find(String path) {
-    return storage.stamp(path).isPresent() ? Optional.of(path) : upload.findTaken(nameOf(path));
-  }
-
-  /** Ends as the path does, because a file's name tells its format. */
-  private String nameOf(String path) {
-    String batch = id + "\0" + String.join("\0", paths);
-    return "%s-%s-%s"
-        .formatted(
-            UUID.nameUUIDFromBytes(batch.getBytes(StandardCharsets.UTF_8)),
-            paths.indexOf(path),
-            Folders.nameOf(path));
+    return storage.stamp(path).isPresent()
+        ? Optional.of(path)
+        : upload.findTaken(name -> names.isOf(path, name)).stream().map(Taken::path).findFirst();
   }
 
   private static DeltaForgeException missing(String path) {

@@ -32,6 +32,7 @@ final class InboxPaths {
    * its end stands for itself. An inbox that is a link may be on another disk, so nothing is taken.
    */
   Optional<String> pathOf(String location) {
+    BatchFiles.checkNamed(location);
     if (BatchFiles.isUrl(location) == isLocal) {
       return Optional.empty();
     } else if (!isLocal) {
@@ -47,10 +48,27 @@ final class InboxPaths {
     return below(named.toString()).map(InboxPaths::pathOfEntry);
   }
 
-  /** Returns the path within the store of a local file that is in the inbox, behind any links. */
+  /** As {@link #pathOf}, for a client, which must spell the inbox as the store does. */
+  String plainPathOf(String location) {
+    String inbox = storage.location() + "/" + Folders.INBOX + "/";
+    if (!location.startsWith(inbox)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE, "%s is not in %s.".formatted(location, inbox));
+    }
+    return pathOfEntry(location.substring(inbox.length()).replaceFirst("/+$", ""));
+  }
+
+  /**
+   * Returns the path within the store of a local file that is in the inbox, or named through it.
+   */
   Optional<String> pathBehind(Path file) {
     return isLocal && Files.isRegularFile(file)
-        ? below(real(file.toAbsolutePath()).toString()).map(InboxPaths::pathOfEntry)
+        ? below(real(file.toAbsolutePath()).toString())
+            .or(
+                () ->
+                    below(BatchFiles.fullName(file))
+                        .filter(rest -> Files.isRegularFile(local(pathOfEntry(rest)))))
+            .map(InboxPaths::pathOfEntry)
         : Optional.empty();
   }
 

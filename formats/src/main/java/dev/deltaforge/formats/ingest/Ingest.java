@@ -7,6 +7,7 @@ import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.InboxClaim.Asker;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
@@ -100,10 +101,21 @@ public final class Ingest implements AutoCloseable {
    * @param runner parses the files in place of this process, and so must be able to reach them
    */
   public Submitted submit(Submission submission, List<String> locations, Optional<Runner> runner) {
+    return submit(submission, locations, runner, Asker.USER);
+  }
+
+  /** As the previous {@code submit}, for a client: only from the inbox, and through no link. */
+  public Submitted takeOver(
+      Submission submission, List<String> locations, Optional<Runner> runner) {
+    return submit(submission, locations, runner, Asker.CLIENT);
+  }
+
+  private Submitted submit(
+      Submission submission, List<String> locations, Optional<Runner> runner, Asker asker) {
     Set<String> places = new HashSet<>();
     for (int tries = 1; ; tries++) {
       try {
-        return ingest(submission, ingestion -> submit(ingestion, locations, runner, places));
+        return ingest(submission, ingestion -> submit(ingestion, locations, runner, asker, places));
       } catch (Overtaken e) {
         // A pipe cannot be read twice.
         if (tries == MOST_TRIES || locations.stream().anyMatch(FileSources::isPipe)) {
@@ -118,12 +130,13 @@ public final class Ingest implements AutoCloseable {
       BatchIngestion ingestion,
       List<String> locations,
       Optional<Runner> runner,
+      Asker asker,
       Set<String> places) {
     String id = ingestion.submission().id();
-    InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, locations);
+    InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, locations, asker);
     boolean isRead = false;
     try {
-      FileSources sources = new FileSources(inbox);
+      FileSources sources = new FileSources(store.storage(), inbox);
       List<FileSource> files = sources.at(locations);
       List<ParsedFile> parsed = parse(ingestion, files, runner);
       Batch batch = ingestion.batch(parsed.stream().map(ingestion::staged).toList());
@@ -139,7 +152,8 @@ public final class Ingest implements AutoCloseable {
       } else if (isRead) {
         throw e;
       }
-      return submitted(inbox.settled().orElseThrow(() -> e), List.of());
+      Receipt first = inbox.settled().filter(ingestion::mayRepeat).orElseThrow(() -> e);
+      return submitted(new Accepted(first.number(), true), List.of());
     }
   }
 

@@ -29,6 +29,11 @@ record Repeat(Receipt first) {
     return BatchContent.versionOf(first.content());
   }
 
+  /** Returns whether the accepted batch has lines, and is of this kind. */
+  boolean isOfKind(boolean snapshot) {
+    return first.content().matches((snapshot ? SNAPSHOT : "") + "[0-9].*");
+  }
+
   /** Returns whether these are the lines that were accepted. */
   boolean hasSame(ParsedFile lines, boolean snapshot) {
     String kind = snapshot ? SNAPSHOT : "";

@@ -1,18 +1,29 @@
 package dev.deltaforge.formats.source;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.stream.FileStream;
+import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.io.Storage;
 import java.io.InputStream;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * A file that every machine of a cluster can reach.
  *
  * @param location of the storage that has it
+ * @param stamp {@linkplain Storage#stamp that} of the file that was listed
  * @param destination as {@link #keptAs}, or null
+ * @param followsLinks false if whoever named it may not read all that this process can
  */
-public record StoredFile(String location, String path, long size, String destination)
+public record StoredFile(
+    String location, String path, long size, long stamp, String destination, boolean followsLinks)
     implements FileSource {
+  public StoredFile(String location, String path, long size, long stamp) {
+    this(location, path, size, stamp, null, true);
+  }
+
   @Override
   public String name() {
     return location.replaceFirst("/?$", "/") + path;
@@ -26,7 +37,21 @@ public record StoredFile(String location, String path, long size, String destina
   @Override
   public InputStream open() {
     Storage storage = Storage.at(location);
-    return new FileStream(storage, path, size) {
+    boolean isLocal = !BatchFiles.isUrl(location);
+    try {
+      // A new connection may reach a deposed NameNode, which has an earlier file of this name.
+      if (!isLocal && !isUnchangedIn(storage)) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "%s is not the file that was listed. None of the batch was accepted. Try again."
+                .formatted(name()));
+      }
+    } catch (RuntimeException e) {
+      storage.close();
+      throw e;
+    }
+    return new FileStream(
+        isLocal && !followsLinks ? new UnlinkedFiles(location) : storage, path, size) {
       @Override
       public void close() {
         try (storage) {
@@ -36,7 +61,17 @@ public record StoredFile(String location, String path, long size, String destina
     };
   }
 
+  /** Returns whether the storage still has the file that was listed, at its size. */
+  public boolean isUnchangedIn(Storage storage) {
+    return storage.stamp(path).equals(OptionalLong.of(stamp))
+        && storage.size(path).equals(OptionalLong.of(size));
+  }
+
   public StoredFile keptAs(String newPath) {
-    return new StoredFile(location, path, size, newPath);
+    return new StoredFile(location, path, size, stamp, newPath, followsLinks);
+  }
+
+  public StoredFile withoutLinks() {
+    return new StoredFile(location, path, size, stamp, destination, false);
   }
 }

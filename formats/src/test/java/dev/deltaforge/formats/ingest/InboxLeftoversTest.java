@@ -5,6 +5,7 @@ import static dev.deltaforge.formats.ingest.Site.page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.run.Phases;
@@ -21,7 +22,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -255,12 +258,77 @@ class InboxLeftoversTest extends SiteTest {
   }
 
   @Test
-  void aFolderThatCannotGoBackDoesNotStopCleanUp() throws IOException {
-    // With what clean-up puts before it, this name is too long for the file system.
-    String folder = "store/inbox/" + "x".repeat(200);
+  void theLongestNamesAreTakenAndReturned() throws IOException {
+    String folder = "store/inbox/" + "x".repeat(255);
+    String file = "store/inbox/" + "y".repeat(246) + ".jsonl.gz";
     site.file(folder + "/b.jsonl", page("b", "taken"));
     site.file(folder + "/_notes", "mine");
-    site.submit(folder);
+    site.file(file, page("c", "taken"));
+
+    site.submit(folder, file);
+
+    assertThat(site.publish()).containsOnlyKeys("b", "c");
+    assertThat(site.returned()).containsOnlyKeys("_notes");
+  }
+
+  @Test
+  void filesWhoseListCannotBeReadDoNotComeBackAsUnaccepted() throws IOException {
+    site.submit(MONDAY, DAY);
+    try (var lists = Files.newDirectoryStream(taken().getParent().getParent(), "*.taken")) {
+      Files.writeString(lists.iterator().next(), "damaged");
+    }
+
+    site.publish();
+
+    assertThat(site.store.storage().list("inbox"))
+        .singleElement()
+        .asString()
+        .startsWith("maybe-published-");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store/inbox", DAY})
+  @EnabledOnOs(OS.LINUX)
+  void aWriterIsSeenBehindALinkedFolder(String link) throws IOException {
+    Path folder = site.folder.resolve(link);
+    Files.createSymbolicLink(folder, Files.move(folder, site.folder.resolve("disk")));
+
+    try (var unused = Files.newOutputStream(data, StandardOpenOption.APPEND)) {
+      assertRefused(() -> site.submit(DAY), BAD_USAGE, "still open for writing");
+      assertRefused(() -> site.submit(DAY + "/a.jsonl"), BAD_USAGE, "still open for writing");
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void filesThatCannotBeMovedToTheUploadsAreCopied() throws IOException {
+    Path memory = Path.of("/dev/shm");
+    assumeTrue(
+        Files.isWritable(memory)
+            && !Files.getAttribute(memory, "unix:dev")
+                .equals(Files.getAttribute(data, "unix:dev")));
+    Path other = Files.createTempDirectory(memory, "uploads");
+    Path uploads = site.folder.resolve("store/uploads");
+    Files.delete(uploads);
+    Files.createSymbolicLink(uploads, other);
+
+    try {
+      site.submit(DAY);
+      assertThat(site.lastBatch().parts().get(0).original()).isNull();
+      assertThat(data).exists();
+    } finally {
+      try (Stream<Path> all = Files.walk(other)) {
+        all.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
+      }
+    }
+  }
+
+  @Test
+  void aFolderThatCannotGoBackDoesNotStopCleanUp() throws IOException {
+    site.file("store/inbox/x/b.jsonl", page("b", "taken"));
+    site.submit("store/inbox/x");
+    // With what clean-up puts before it, this name is too long for the file system.
+    Files.createDirectory(taken().getParent().resolveSibling("taken-" + "x".repeat(240)));
     site.submit(DAY);
 
     assertThat(site.publish()).containsOnlyKeys("a", "b");

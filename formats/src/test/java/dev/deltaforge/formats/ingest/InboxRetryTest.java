@@ -11,19 +11,23 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -159,14 +163,91 @@ class InboxRetryTest extends SiteTest {
     assertThat(site.publish()).isEqualTo(PUBLISHED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"a/deep/0.jsonl,0", "b.jsonl.gz,0", "b.jsonl.gz,2"})
+  void aRetryDoesNotTakeTheNextFileOfTheSameNameForItsOwn(String name, int days)
+      throws IOException {
+    dieAfter(3);
+    cleanAfter(days);
+    site.file("store/inbox/" + name, page(2, "tuesday"));
+
+    assertThatThrownBy(() -> site.submit(MONDAY, PATHS)).hasMessageContaining("exists again");
+    assertThat(site.store.accepted()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aRetryThatNamesOnlyWhatIsLeftIsRefused(int days) throws IOException {
+    dieAfter(2);
+    cleanAfter(days);
+
+    assertRefused(() -> site.submit(MONDAY, PATHS[1]), ErrorCode.BAD_USAGE, "without a wildcard");
+
+    site.submit(MONDAY, PATHS);
+    assertThat(site.publish()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void aRetryTakesTheFilesOfATryThatWasFenced() throws IOException {
+    dieAfter(3);
+    site.store.fenceUploads(Folders.numberIn(site.uploads().get(0)) + 1);
+
+    assertThat(site.submit(MONDAY, PATHS)).isEqualTo(new Submitted(1, false, 0));
+
+    assertThat(site.publish()).isEqualTo(PUBLISHED);
+    assertThat(site.uploads()).isEmpty();
+    assertThat(inbox()).isEmpty();
+  }
+
+  @Test
+  void aRetryFindsWhatAnEarlierReleaseTook() throws IOException {
+    String batch =
+        UUID.nameUUIDFromBytes("monday\0inbox/a".getBytes(StandardCharsets.UTF_8)).toString();
+    site.file("store/" + site.store.upload().placeOf(batch + "-0-a"), page(1, "taken"));
+
+    site.submit(MONDAY, "store/inbox/a");
+
+    assertThat(site.publish()).containsOnlyKeys("1");
+  }
+
+  @Test
+  void aMissingPathIsNoDuplicateOfAnotherKindOfBatch() throws IOException {
+    submitPausingAfter(0, () -> {});
+    Submission snapshot = MONDAY.withKind(Submission.Kind.SNAPSHOT);
+
+    assertRefused(
+        () -> site.submit(snapshot, "store/inbox/typo"), ErrorCode.NOT_FOUND, "accepted before");
+  }
+
+  @Test
+  void aLinkThatIsSwappedInAfterATakeoversCheckIsNotFollowed() throws IOException {
+    Path day = site.file("store/inbox/day/a", page(1, "public")).getParent();
+    Path hidden = site.file("private/a", page("x y", "secr")).getParent();
+    Runnable swap =
+        () -> {
+          try {
+            Files.move(day, day.resolveSibling("away"));
+            Files.createSymbolicLink(day, hidden);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        };
+
+    try (Store store = pausing(Set.of("openForWriting"), 1, swap);
+        Ingest ingest = new Ingest(store, site.job, 1)) {
+      assertThatThrownBy(() -> ingest.takeOver(MONDAY, List.of(day.toString()), Optional.empty()))
+          .hasMessageContaining("Cannot read inbox/day/a");
+    }
+  }
+
   @Test
   void whatOnlyAFailedTryHasReadIsNotDeletedWithItsUpload() throws IOException {
     dieAfter(3);
-    site.file("store/inbox/b.jsonl.gz", page(2, "corrected"));
+    site.file("store/inbox/b.jsonl.gz", page(2, "from b"));
 
     site.submit(MONDAY, PATHS);
 
-    assertThat(site.publish()).containsEntry("2", "corrected");
+    assertThat(site.publish()).isEqualTo(PUBLISHED);
     assertThat(inbox()).singleElement().asString().matches("unaccepted-.*b.jsonl.gz");
   }
 

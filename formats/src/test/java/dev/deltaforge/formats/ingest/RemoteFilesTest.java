@@ -5,6 +5,8 @@ import static dev.deltaforge.formats.ingest.Site.page;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.source.StoredFile;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -18,8 +20,10 @@ import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,8 +44,12 @@ public class RemoteFilesTest extends SiteTest {
     @Override
     public Storage connect(String location) {
       Storage local = new LocalStorage(Path.of(URI.create(location).getPath()));
+      AtomicBoolean isStale = new AtomicBoolean(location.contains("://deposed/"));
       InvocationHandler remote =
           (proxy, method, arguments) -> {
+            if (method.getName().equals("confirm")) {
+              isStale.set(false);
+            }
             try {
               return switch (method.getName()) {
                 case "location" ->
@@ -50,6 +58,10 @@ public class RemoteFilesTest extends SiteTest {
                 case "openForWriting" ->
                     ((List<?>) arguments[0])
                         .stream().filter(it -> it.toString().endsWith("open.jsonl")).toList();
+                case "list" ->
+                    local.list((String) arguments[0]).stream()
+                        .filter(name -> !isStale.get() || !name.equals("newest"))
+                        .toList();
                 default -> method.invoke(local, arguments);
               };
             } catch (InvocationTargetException e) {
@@ -111,6 +123,31 @@ public class RemoteFilesTest extends SiteTest {
         };
 
     assertRefused(() -> submit("", "a.jsonl"), BAD_USAGE, "changed while it was read");
+  }
+
+  /** Its reader has a connection of its own, which may reach a deposed NameNode. */
+  @Test
+  void aFileIsNotReadIfItIsNotTheOneThatWasListed() throws IOException {
+    site.file("store/inbox/a.jsonl", page("a", "listed"));
+    StoredFile listed = FileSources.under(site.store.storage(), "inbox/a.jsonl").get(0);
+    Files.move(
+        site.file("b", page("a", "stale!")),
+        site.folder.resolve("store/inbox/a.jsonl"),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    assertRefused(
+        () -> listed.open().close(), ErrorCode.UNAVAILABLE, "not the file that was listed");
+  }
+
+  /** Until its first barrier, a connection to the host "deposed" sees no file called "newest". */
+  @Test
+  void aFolderIsListedAfterABarrier() throws IOException {
+    site.file("day/first", page("a", ""));
+    site.file("day/newest", page("b", ""));
+
+    submit("deposed", "day");
+
+    assertThat(site.publish()).containsOnlyKeys("a", "b");
   }
 
   private void submit(String host, String name) {

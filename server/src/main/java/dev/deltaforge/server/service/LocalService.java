@@ -106,6 +106,13 @@ public class LocalService implements Service {
     return submit(submission, locations, 1, Optional.of(runner()));
   }
 
+  /** As {@link #submit}, for a client, who may name only what really lies in the inbox. */
+  public Submitted takeOver(Submission submission, List<String> locations) {
+    try (Ingest ingest = Jobs.ingest(store, job, 1)) {
+      return ingest.takeOver(submission, locations, Optional.of(runner()));
+    }
+  }
+
   /** Parses the files on {@code runner} if there is one, and otherwise on so many threads. */
   protected final Submitted submit(
       Submission submission, List<String> locations, int threads, Optional<Runner> runner) {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -28,6 +30,8 @@ public record TakenFiles(Storage storage, BatchLog batches) {
   private static final String TAKEN = "taken-";
   private static final String PUBLISHED = "published";
   private static final String CRC = ".crc";
+  private static final Pattern RETURNED =
+      Pattern.compile("(?s)unaccepted-[0-9]+-[0-9a-z]+-" + TAKEN + "(.*)");
 
   /** Returns where an upload puts what it takes under this name. */
   public static String pathIn(String upload, String name) {
@@ -41,26 +45,42 @@ public record TakenFiles(Storage storage, BatchLog batches) {
   }
 
   /**
-   * Returns where the last thing taken under this name lies now, unless it has been accepted. It
-   * does not look in the caller's own upload.
+   * Returns where the things lie now that were taken under such names, and not accepted. The last
+   * to be taken comes first. It does not look in the caller's own upload.
    */
-  public Optional<String> findUnaccepted(String name, String own) {
-    return Sweeps.numberedIn(storage, Folders.UPLOADS).stream()
-        .filter(upload -> !upload.equals(own))
-        .sorted(Comparator.comparingLong(Folders::numberIn).reversed())
-        .filter(upload -> storage.stamp(pathIn(upload, name)).isPresent())
-        .filter(
-            upload ->
-                !TakenList.acceptedIn(storage, batches, upload).files().containsKey(TAKEN + name))
-        .map(upload -> pathIn(upload, name))
-        .findFirst()
-        .or(
-            () ->
-                storage.list(Folders.INBOX).stream()
-                    .filter(entry -> entry.endsWith(TAKEN + name))
-                    .max(Comparator.naturalOrder())
-                    .map(entry -> Folders.INBOX + "/" + entry));
+  public List<Taken> findUnaccepted(Predicate<String> names, String own) {
+    List<String> uploads =
+        Sweeps.numberedIn(storage, Folders.UPLOADS).stream()
+            .filter(upload -> !upload.equals(own))
+            .sorted(Comparator.comparingLong(Folders::numberIn).reversed())
+            .toList();
+    List<List<String>> listings = storage.listEach(uploads);
+    List<Taken> found = new ArrayList<>();
+    for (int i = 0; i < uploads.size(); i++) {
+      String upload = uploads.get(i);
+      List<String> held =
+          listings.get(i).stream()
+              .filter(it -> it.startsWith(TAKEN) && names.test(it.substring(TAKEN.length())))
+              .toList();
+      Set<String> accepted =
+          held.isEmpty()
+              ? Set.of()
+              : TakenList.acceptedIn(storage, batches, upload).files().keySet();
+      held.stream()
+          .filter(it -> !accepted.contains(it))
+          .forEach(it -> found.add(new Taken(it.substring(TAKEN.length()), upload + "/" + it)));
+    }
+    storage.list(Folders.INBOX).stream()
+        .sorted(Comparator.reverseOrder())
+        .map(RETURNED::matcher)
+        .filter(entry -> entry.matches() && names.test(entry.group(1)))
+        .forEach(
+            entry -> found.add(new Taken(entry.group(1), Folders.INBOX + "/" + entry.group())));
+    return found;
   }
+
+  /** A file or folder that was taken under this name, and where it lies now. */
+  public record Taken(String name, String path) {}
 
   /** Returns those of the uploads that hold nothing from the inbox. */
   Set<String> holdingNothing(List<String> uploads) {
@@ -76,7 +96,7 @@ public record TakenFiles(Storage storage, BatchLog batches) {
    * back, but not as "unaccepted": to submit them again would undo the batches that came later.
    */
   void notePublished(String upload) {
-    if (TakenList.acceptedIn(storage, batches, upload).files().isEmpty()) {
+    if (TakenList.acceptedIn(storage, batches, upload).equals(TakenList.NONE)) {
       storage.putIfAbsent(upload + "/" + PUBLISHED, new byte[1]);
     }
   }
@@ -126,6 +146,8 @@ public record TakenFiles(Storage storage, BatchLog batches) {
       }
       // Under its old name, a retry would take the rest for the whole batch.
       pattern = "unaccepted-%s-rest-%s";
+    } else if (accepted.equals(TakenList.UNREADABLE)) {
+      pattern = "maybe-published-%s-%s";
     } else if (storage.confirm(() -> storage.status(upload + "/" + PUBLISHED)).isPresent()) {
       pattern = "published-%s-%s";
     }

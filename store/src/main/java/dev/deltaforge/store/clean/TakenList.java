@@ -22,14 +22,20 @@ import java.util.zip.CRC32C;
  * @param upload the try's own upload. A retry reads files that lie in an earlier try's upload
  * @param files the files, links and folders, by their paths within the upload that holds them
  * @param checksums those of the files' contents. An earlier release saved none
+ * @param content identifies the batch's input and lines. Null if an earlier release saved the list
  */
 public record TakenList(
     String batchId,
     String upload,
     Map<String, FileStatus> files,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> checksums) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> checksums,
+    String content) {
   private static final String SUFFIX = ".taken";
-  private static final TakenList NONE = new TakenList("", "", Map.of(), Map.of());
+
+  static final TakenList NONE = new TakenList("", "", Map.of(), Map.of(), null);
+
+  /** Stands for a list that could not be read, and that may be the accepted one. */
+  static final TakenList UNREADABLE = new TakenList("?", "", Map.of(), Map.of(), null);
 
   public TakenList {
     checksums = Objects.requireNonNullElse(checksums, Map.of());
@@ -69,14 +75,21 @@ public record TakenList(
   /** Returns the paths that the try which took a file or folder has listed of it, if any. */
   public static List<String> listedUnder(Storage storage, String taken) {
     String holder = Folders.parentOf(taken);
-    return read(storage, holder + "/" + Folders.nameOf(holder) + SUFFIX).stream()
+    return ofTaker(storage, taken).stream()
         .flatMap(list -> list.files.keySet().stream())
         .map(file -> holder + "/" + file)
         .filter(path -> (path + "/").startsWith(taken + "/"))
         .toList();
   }
 
-  /** Without its list a file is returned to the inbox, which loses nothing. */
+  /** Returns the list of the try that took a file or folder, if that still lies in its upload. */
+  public static Optional<TakenList> ofTaker(Storage storage, String taken) {
+    String holder = Folders.parentOf(taken);
+    return TakenFiles.isTaken(taken)
+        ? read(storage, holder + "/" + Folders.nameOf(holder) + SUFFIX)
+        : Optional.empty();
+  }
+
   private static Optional<TakenList> read(Storage storage, String path) {
     try (EntryFile file = new EntryFile(storage, path, 0)) {
       return Optional.of(SavedJson.read(file.body(), TakenList.class));
@@ -91,19 +104,21 @@ public record TakenList(
 
   /** Returns the files in {@code holder} that are known to be part of an accepted batch. */
   static TakenList acceptedIn(Storage storage, BatchLog batches, String holder) {
+    TakenList otherwise = NONE;
     for (String name : storage.list(holder)) {
       if (!isList(holder + "/" + name)) {
         continue;
       }
       TakenList list = read(storage, holder + "/" + name).orElse(null);
-      if (list != null
-          && batches
-              .receipt(list.batchId)
-              .filter(it -> it.upload().equals(list.upload))
-              .isPresent()) {
+      if (list == null) {
+        otherwise = UNREADABLE;
+      } else if (batches
+          .receipt(list.batchId)
+          .filter(it -> it.upload().equals(list.upload))
+          .isPresent()) {
         return list;
       }
     }
-    return NONE;
+    return otherwise;
   }
 }

@@ -9,6 +9,7 @@ import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -139,6 +140,23 @@ public final class LocalStorage implements Storage {
       return true;
     } catch (IOException e) {
       throw failure("rename", source, e);
+    }
+  }
+
+  /** Linux compares the mounts before it looks for the name, so it is asked to move nothing. */
+  @Override
+  public boolean canMove(String path, String folder) {
+    Path source = resolve(path);
+    String nothing = "." + UUID.randomUUID();
+    try {
+      Files.move(
+          (Files.isDirectory(source, NOFOLLOW_LINKS) ? source : source.getParent())
+              .resolve(nothing),
+          resolve(folder).resolve(nothing),
+          StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (IOException e) {
+      return !(e instanceof AtomicMoveNotSupportedException);
     }
   }
 

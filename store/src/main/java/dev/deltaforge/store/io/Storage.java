@@ -79,6 +79,19 @@ public interface Storage extends FileIO, AutoCloseable {
    */
   boolean move(String from, String to);
 
+  /** Returns false if a {@link #move} is bound to fail, since the folder is on another mount. */
+  default boolean canMove(String path, String folder) {
+    return true;
+  }
+
+  /**
+   * Returns the storage at a URL, whose {@link #confirm} needs no right to write there. The caller
+   * closes it.
+   */
+  default Storage beside(String url) {
+    return at(url);
+  }
+
   /** Returns a number that tells this file from any other of its name, or none if it is missing. */
   OptionalLong stamp(String path);
 
