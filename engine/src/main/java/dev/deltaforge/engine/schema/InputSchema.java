@@ -174,6 +174,21 @@ public record InputSchema(
     return isSpare ? retiringCurrent(live).retiringUnwritten(live) : this;
   }
 
+  /**
+   * Undoes {@link #afterCutover} if no batch was written since, and that lets a job read the input.
+   * A batch saves that version before it is parsed, and may then be refused.
+   */
+  InputSchema retiringCutoverFor(Input<?> input, Shape.Struct live) {
+    int previous = lastBefore(number());
+    boolean isSpare =
+        number() > usage.written()
+            && previous >= 0
+            && SchemaEvolution.keepsAllOf(versions.get(previous), live);
+    return isSpare && !suits(input) && retiringCurrent(live).suits(input)
+        ? retiringCurrent(live)
+        : this;
+  }
+
   /** As {@link #retiringUnwritten}, if no live job reads the input. It may leave no version. */
   InputSchema retiringAllUnwritten() {
     if (number() <= usage.written()) {

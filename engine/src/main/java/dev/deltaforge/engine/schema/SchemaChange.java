@@ -70,16 +70,18 @@ public record SchemaChange(Graph job, Past past, SchemaRetirement retirement) {
       return retirement.retire(input.name(), schema, InputSchema::retiringAllUnwritten);
     }
     return past.live()
-        .map(live -> retirement.retire(input.name(), schema, retiringBeside(live, input.name())))
+        .map(live -> retirement.retire(input.name(), schema, retiringBeside(live, input)))
         .orElse(schema);
   }
 
-  private static UnaryOperator<InputSchema> retiringBeside(Graph live, String input) {
+  private static UnaryOperator<InputSchema> retiringBeside(Graph live, Input<?> input) {
     Optional<Input<?>> read =
-        live.inputs().stream().filter(it -> it.name().equals(input)).findAny();
+        live.inputs().stream().filter(it -> it.name().equals(input.name())).findAny();
     return schema ->
         read.isPresent()
-            ? schema.retiringUnwritten(read.get().shape())
+            ? schema
+                .retiringUnwritten(read.get().shape())
+                .retiringCutoverFor(input, read.get().shape())
             : schema.retiringAllUnwritten();
   }
 

@@ -27,8 +27,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The ingestion of one batch. Closing it deletes its files, unless they were accepted or kept.
@@ -113,15 +115,27 @@ record BatchIngestion(
 
   StagedBatch staged(ParsedFile lines) {
     return new StagedBatch(
-        input.name(), schema.format(), schema.number(), input.deleteMarker(), lines, isRepeat());
+        input.name(),
+        schema.format(),
+        schema.number(),
+        input.deleteMarker(),
+        lines,
+        isRepeat(),
+        Stream.concat(Stream.of(job.identity()), outgoing.stream().map(JobName::identity))
+            .map(LateChecks::nameOf)
+            .toList());
   }
 
   /** Returns the batch of these files, if it is fit for the job that the store has by now. */
   Batch batch(List<StagedBatch> files) {
+    return batch(files, any -> {});
+  }
+
+  /** As the other {@code batch}, with a further check of each file that is in a usable schema. */
+  Batch batch(List<StagedBatch> files, Consumer<StagedBatch> check) {
     if (isRepeat()) {
       return repeated(files);
     }
-    int version = checkSchemas(files);
     ParsedFile lines = ParsedFile.join(files.stream().map(StagedBatch::lines).toList());
     // A repeat deletes nothing, and must not be told that it was refused.
     if (isSnapshot() && store.acceptedAs(submission.id()).isEmpty()) {
@@ -136,6 +150,8 @@ record BatchIngestion(
         && store.acceptedAs(submission.id()).isEmpty()) {
       lines.gaps().checkNoOtherUrlRevisits();
     }
+    // Every other refusal comes before this, which may seal the schemas for good.
+    int version = checkSchemas(files, check);
     if (!SchemaRetirement.claim(store, input.name(), version, upload.number())) {
       throw retired(version);
     }
@@ -185,12 +201,15 @@ record BatchIngestion(
    * Refuses files that a deployment has made obsolete since they were parsed, and returns the
    * batch's schema version.
    */
-  private int checkSchemas(List<StagedBatch> files) {
-    if (later.isEmpty()) {
-      return checkSchemas(files, input);
-    }
+  private int checkSchemas(List<StagedBatch> files, Consumer<StagedBatch> check) {
     // The first check spares the store a seal for a batch that is refused anyway.
-    checkSchemas(files, later.get().get().input(Optional.of(input.name())));
+    int version =
+        checkSchemas(
+            files, later.isEmpty() ? input : later.get().get().input(Optional.of(input.name())));
+    files.forEach(check);
+    if (later.isEmpty()) {
+      return version;
+    }
     Schemas.seal(store);
     return checkSchemas(files, later.get().get().input(Optional.of(input.name())));
   }

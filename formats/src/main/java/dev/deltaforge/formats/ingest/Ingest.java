@@ -29,12 +29,15 @@ import java.io.InputStream;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Takes batches into one store. Thread-safe, and meant to be shared: however many callers it has,
@@ -115,7 +118,10 @@ public final class Ingest implements AutoCloseable {
     Set<String> places = new HashSet<>();
     for (int tries = 1; ; tries++) {
       try {
-        return ingest(submission, ingestion -> submit(ingestion, locations, runner, asker, places));
+        Optional<byte[]> deployment = store.knownDeployment();
+        return ingest(
+            submission,
+            ingestion -> submit(ingestion, locations, runner, asker, places, deployment));
       } catch (Overtaken e) {
         // A pipe cannot be read twice.
         if (tries == MOST_TRIES || locations.stream().anyMatch(FileSources::isPipe)) {
@@ -131,7 +137,8 @@ public final class Ingest implements AutoCloseable {
       List<String> locations,
       Optional<Runner> runner,
       Asker asker,
-      Set<String> places) {
+      Set<String> places,
+      Optional<byte[]> deployment) {
     String id = ingestion.submission().id();
     InboxClaim inbox = new InboxClaim(store, ingestion.upload(), id, locations, asker);
     boolean isRead = false;
@@ -139,8 +146,14 @@ public final class Ingest implements AutoCloseable {
       FileSources sources = new FileSources(store.storage(), inbox);
       List<FileSource> files = sources.at(locations);
       List<ParsedFile> parsed = parse(ingestion, files, runner);
-      Batch batch = ingestion.batch(parsed.stream().map(ingestion::staged).toList());
+      List<StagedBatch> staged = parsed.stream().map(ingestion::staged).toList();
       sources.checkUnchanged();
+      LateChecks checks = checksSince(deployment);
+      if (!ingestion.isRepeat() && staged.stream().anyMatch(it -> !checks.missedBy(it).isEmpty())) {
+        // The parts may name files by paths that those do not have yet, so all is read again.
+        throw new Overtaken("A deployment", id, null);
+      }
+      Batch batch = ingestion.batch(staged);
       isRead = true;
       return submitted(ingestion.accept(batch, inbox::takeOver), parsed);
     } catch (DeltaForgeException e) {
@@ -148,7 +161,7 @@ public final class Ingest implements AutoCloseable {
       boolean mayBeMoot = blamesTheBatch(e) || (!isRead && e.code() == ErrorCode.UNAVAILABLE);
       // In this order, since files that are taken and then accepted leave the first for the second.
       if (mayBeMoot && places.addAll(inbox.takenByOthers())) {
-        throw new Overtaken(id, e);
+        throw new Overtaken("Another try", id, e);
       } else if (isRead) {
         throw e;
       }
@@ -170,10 +183,14 @@ public final class Ingest implements AutoCloseable {
       StreamCompression compression,
       InputStream sent,
       UploadWait uploadWait) {
+    Optional<byte[]> deployment = store.knownDeployment();
     return ingest(
         submission,
-        ingestion ->
-            accept(ingestion, List.of(receive(ingestion, name, compression, sent, uploadWait))));
+        ingestion -> {
+          StagedBatch file = receive(ingestion, name, compression, sent, uploadWait);
+          // Another try names the line, or skips it if it is a web archive's.
+          return accept(ingestion, List.of(file), checksSince(deployment), ErrorCode.UNAVAILABLE);
+        });
   }
 
   /** Checks and keeps one file of a batch that any process may {@link #accept} within a day. */
@@ -202,7 +219,9 @@ public final class Ingest implements AutoCloseable {
 
   /** Accepts staged files, in this order, as one batch. */
   public Submitted accept(Submission submission, List<StagedBatch> files) {
-    return ingest(submission, ingestion -> accept(ingestion, files));
+    return ingest(
+        submission,
+        ingestion -> accept(ingestion, files, checksOf(ingestion.job()), ErrorCode.BAD_INPUT));
   }
 
   @Override
@@ -219,7 +238,7 @@ public final class Ingest implements AutoCloseable {
       Optional<Receipt> first =
           blamesTheBatch(e) ? store.receiptOf(submission.id()) : Optional.empty();
       if (first.isPresent() && earlier.isEmpty()) {
-        throw new Overtaken(submission.id(), e);
+        throw new Overtaken("Another try", submission.id(), e);
       } else if (first.isEmpty() || e.code() == ErrorCode.ID_REUSED) {
         throw e;
       }
@@ -259,7 +278,7 @@ public final class Ingest implements AutoCloseable {
                     store,
                     now,
                     now.identity().equals(newest.identity())
-                        ? outgoingBeside(now)
+                        ? outgoingBeside(now).map(JobName::of)
                         : Optional.empty(),
                     later,
                     submission,
@@ -291,18 +310,23 @@ public final class Ingest implements AutoCloseable {
                     first));
   }
 
-  private Optional<JobName> outgoingBeside(JobCode now) {
+  private Optional<JobCode> outgoingBeside(JobCode now) {
     // The same code may be deployed again after other code, so equal is not enough.
     boolean isSole = soleJob.refersTo(now);
     Optional<JobCode> outgoing =
         isSole
             ? Optional.empty()
-            : outgoingJob.get().filter(it -> !it.identity().equals(now.identity()));
+            : outgoingJob
+                .get()
+                .filter(
+                    it ->
+                        !it.identity().equals(now.identity())
+                            && !store.head().job().equals(now.identity()));
     if (outgoing.isEmpty() && !isSole) {
       soleJob = new WeakReference<>(now);
     }
     outgoing.ifPresent(old -> checkDeleteMarkers(old, now));
-    return outgoing.map(JobName::of);
+    return outgoing;
   }
 
   /** {@code deploy} refuses such a job, but an older release may have left one to be built. */
@@ -350,8 +374,24 @@ public final class Ingest implements AutoCloseable {
         });
   }
 
-  private Submitted accept(BatchIngestion ingestion, List<StagedBatch> files) {
-    Accepted accepted = ingestion.accept(ingestion.batch(files), ingestion.upload()::accept);
+  /**
+   * Returns the checks that batches must pass now, or none if that deployment is still the last.
+   */
+  private LateChecks checksSince(Optional<byte[]> deployment) {
+    return Arrays.equals(deployment.orElse(null), store.peekDeployment().orElse(null))
+        ? new LateChecks(store, List.of())
+        : checksOf(job.get());
+  }
+
+  private LateChecks checksOf(JobCode now) {
+    return new LateChecks(
+        store, Stream.concat(Stream.of(now), outgoingBeside(now).stream()).toList());
+  }
+
+  private Submitted accept(
+      BatchIngestion ingestion, List<StagedBatch> files, LateChecks checks, ErrorCode ifRefused) {
+    Batch batch = ingestion.batch(files, file -> checks.run(file, ifRefused));
+    Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept);
     hasBatches = true;
     return submitted(accepted, files.stream().map(StagedBatch::lines).toList());
   }
@@ -375,6 +415,7 @@ public final class Ingest implements AutoCloseable {
    * @param schemaVersion the number of that format among the input's
    * @param deleteMarker the field that made a line a delete
    * @param repeat whether it was read only to be compared with an accepted batch
+   * @param checkedBy names the jobs whose checks its lines have passed
    */
   public record StagedBatch(
       String input,
@@ -382,7 +423,13 @@ public final class Ingest implements AutoCloseable {
       int schemaVersion,
       String deleteMarker,
       ParsedFile lines,
-      boolean repeat) {}
+      boolean repeat,
+      List<String> checkedBy) {
+    public StagedBatch {
+      // An earlier release's receipts do not say.
+      checkedBy = Objects.requireNonNullElse(checkedBy, List.of());
+    }
+  }
 
   /**
    * An input as it was last deployed, which is enough to know its batches when they come again.
@@ -398,15 +445,15 @@ public final class Ingest implements AutoCloseable {
     }
   }
 
-  /** Says that a try failed while another at the same batch went ahead, so the failure is moot. */
+  /** Says that a try failed because something else went ahead of it, and is worth repeating. */
   private static final class Overtaken extends DeltaForgeException {
     private static final long serialVersionUID = 1;
 
-    Overtaken(String id, DeltaForgeException failure) {
+    Overtaken(String by, String id, DeltaForgeException failure) {
       super(
           ErrorCode.UNAVAILABLE,
-          "Another try at batch '%s' went ahead of this one. Send it again, under the same id."
-              .formatted(id),
+          "%s went ahead of this try at batch '%s'. Send it again, under the same id."
+              .formatted(by, id),
           failure);
     }
   }

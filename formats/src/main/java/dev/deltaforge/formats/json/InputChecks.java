@@ -3,12 +3,20 @@ package dev.deltaforge.formats.json;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.api.graph.InputLayout;
 import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.batch.BodyReader;
+import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.engine.schema.BodyFormat.BodyDecoder;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.KeyScales;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.SegmentCursor;
+import dev.deltaforge.zset.SegmentReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +61,37 @@ public final class InputChecks<T extends Record> {
       line.writeRest(body.truncate(0));
       bodies.decode(body.bytes(), 0, body.length(), row);
     }
+    return problemWithRow(whole);
+  }
+
+  /** Returns the first fault that a check finds with the lines of a part. */
+  public Optional<String> problemWith(Part part, SegmentReader reader, Schemas schemas) {
+    SegmentCursor index = reader.cursor(part.index());
+    Shape key = input.keyShape();
+    Optional<String> problem = Optional.empty();
+    try (BodyReader stored = new BodyReader(reader, part, InputLayout.of(input), schemas)) {
+      for (int line = 0; problem.isEmpty() && index.next(); line++) {
+        key.skip(in.reset(index.row(), PartLayout.HEADER));
+        int keyEnd = in.position();
+        row.truncate(0).writeBytes(index.row(), PartLayout.HEADER, keyEnd);
+        boolean whole = input.recordCheck().isPresent() && keyEnd < index.length();
+        if (whole) {
+          stored.read(line, body.truncate(0));
+          bodies.decode(body.bytes(), row.length() + PartLayout.FINGERPRINT, body.length(), row);
+        }
+        problem = problemWithRow(whole);
+      }
+    }
+    return problem;
+  }
+
+  /** Returns whether an input has any check. */
+  public static boolean existFor(Input<?> input) {
+    return input.keyCheck().isPresent() || input.recordCheck().isPresent();
+  }
+
+  /** Checks the key that {@link #row} holds, and the record if it holds the {@code whole} one. */
+  private Optional<String> problemWithRow(boolean whole) {
     Optional<String> problem;
     try (var unused = ContextLoader.set(loader)) {
       problem = input.keyCheck().flatMap(check -> check.apply(key()));

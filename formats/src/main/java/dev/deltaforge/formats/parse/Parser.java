@@ -75,7 +75,7 @@ public final class Parser {
   /** Returns the checks of each job that will read the batch, for one thread. */
   private List<InputChecks<?>> newChecks() {
     List<InputChecks<?>> checks = new ArrayList<>();
-    if (input.keyCheck().isPresent() || input.recordCheck().isPresent()) {
+    if (InputChecks.existFor(input)) {
       checks.add(new InputChecks<>(input, config.schema(), jobLoader));
     }
     outgoing.ifPresent(

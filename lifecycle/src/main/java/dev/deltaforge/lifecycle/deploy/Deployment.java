@@ -24,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -172,7 +173,15 @@ record Deployment(
       return Optional.empty();
     }
     String maker = store.head().job();
-    return rollout.earlier().stream().filter(it -> it.hasCodeOf(maker)).findFirst();
+    if (maker.equals(rollout.job()) && rollout.phase() != Phase.FAILED) {
+      return Optional.empty();
+    }
+    // Several deployments may have the same jars, and yet have read other values in define().
+    return rollout.earlier().stream()
+        .filter(it -> it.hasCodeOf(maker))
+        .min(
+            Comparator.comparing((Deployment it) -> !maker.equals(it.rollout().job()))
+                .thenComparing(it -> it.rollout().phase() != Phase.LIVE));
   }
 
   /** Returns whether its jars and parameters are those in a job's identity. It loads no job. */

@@ -1,0 +1,71 @@
+package dev.deltaforge.formats.ingest;
+
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
+import dev.deltaforge.formats.json.InputChecks;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.SegmentReader;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The checks of jobs that were deployed after a file was parsed. They run on its parts, so a sound
+ * file need not be sent again, however many deployments have come since.
+ *
+ * @param jobs those that will read a batch which is accepted now
+ */
+record LateChecks(Store store, List<JobCode> jobs) {
+  /** Returns what a staged file calls the job with this identity. */
+  static String nameOf(String identity) {
+    return UUID.nameUUIDFromBytes(identity.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
+  /** Returns the jobs whose checks a file has yet to pass. */
+  List<JobCode> missedBy(StagedBatch file) {
+    return jobs.stream()
+        .filter(
+            job -> job.hasInput(file.input()) && !file.checkedBy().contains(nameOf(job.identity())))
+        .filter(job -> InputChecks.existFor(job.input(Optional.of(file.input()))))
+        .toList();
+  }
+
+  /** Throws with this code if a line fails. The file must be in a schema that is not retired. */
+  void run(StagedBatch file, ErrorCode code) {
+    for (JobCode job : missedBy(file)) {
+      Input<?> input = job.input(Optional.of(file.input()));
+      Schemas schemas = Schemas.peek(store);
+      InputSchema schema = schemas.of(input);
+      if (!schema.suits(input)) {
+        continue;
+      }
+      InputChecks<?> checks = new InputChecks<>(input, schema, job.graph().loader());
+      try (SegmentReader reader = new SegmentReader(store.storage())) {
+        for (Part part : file.lines().parts()) {
+          Optional<String> problem = checks.problemWith(part, reader, schemas);
+          if (problem.isPresent()) {
+            throw new DeltaForgeException(
+                code,
+                """
+                A job was deployed after a file of the batch was read, and a line of it %s.
+                None of the batch was accepted. Send its files again, to have that line named."""
+                    .formatted(problem.get()));
+          }
+        }
+      } catch (DamagedFileException e) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "A staged file is gone or not whole. None of the batch was accepted. Upload it again.",
+            e);
+      }
+    }
+  }
+}
