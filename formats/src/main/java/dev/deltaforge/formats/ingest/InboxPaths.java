@@ -48,14 +48,14 @@ final class InboxPaths {
     return below(named.toString()).map(InboxPaths::pathOfEntry);
   }
 
-  /** As {@link #pathOf}, for a client, which must spell the inbox as the store does. */
+  /** As {@link #pathOf}, but it follows no link below the inbox, and refuses all else. */
   String plainPathOf(String location) {
-    String inbox = storage.location() + "/" + Folders.INBOX + "/";
-    if (!location.startsWith(inbox)) {
-      throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "%s is not in %s.".formatted(location, inbox));
-    }
-    return pathOfEntry(location.substring(inbox.length()).replaceFirst("/+$", ""));
+    return below(location.replaceFirst("/+$", ""))
+        .map(InboxPaths::pathOfEntry)
+        .orElseThrow(
+            () ->
+                new DeltaForgeException(
+                    ErrorCode.BAD_USAGE, location + " is not in the store's inbox."));
   }
 
   /**
