@@ -74,6 +74,7 @@ class RepeatedBatchesTest {
         }""";
     Jobs.deploy(
         site.store, "Mine", List.of(JobJars.build(folder, folder.resolve("other.jar"), source)));
+    site.run();
 
     assertThat(site.submit(MONDAY, LINE)).isEqualTo(DUPLICATE);
     assertThat(site.quarantines().quarantine(quarantine).duplicate()).isTrue();
