@@ -6,8 +6,8 @@
 
 **Cause.** The draft was closed only by the next run.
 
-**Fix.** A compaction that fails, other than on damage, closes its draft at once. The files of one whose server is killed still stay until the next version.
+**Fix.** A compaction that fails, other than on damage, closes its draft at once. That was not enough, since a smaller one then fitted and left no room either. So on a local disk it may use only half of the free room. The files of one whose server is killed still stay until the next version.
 
-**Test.** `BackgroundCompactionTest.aCompactionThatMeetsAFullDiskDeletesWhatItWrote`.
+**Test.** `BackgroundCompactionTest.aCompactionThatMeetsAFullDiskDeletesWhatItWrote` and `compactionLeavesHalfOfTheFreeRoomForBatches`.
 
 **Cost.** Its finished rounds are lost too.

@@ -50,6 +50,9 @@ public final class Engine {
   /** The next version, which background compaction began after the last run; or null. */
   private NextVersion prepared;
 
+  /** Only the next run frees what compaction replaces, so its batches must still fit. */
+  private volatile long roomForBatches;
+
   private boolean hasPublished;
 
   /** The head after which a run of this engine last lost its draft or its race. */
@@ -107,8 +110,12 @@ public final class Engine {
     NextVersion next;
     long budget;
     synchronized (this) {
+      NextVersion earlier = prepared;
       next = nextAfter(store.head());
-      budget = compactionBudget.getAndSet(0);
+      if (next != earlier) {
+        roomForBatches = freeBytes() / 2;
+      }
+      budget = Math.min(compactionBudget.getAndSet(0), roomForBatches);
     }
     runner.expect(store.state(store.head().number()));
     try {
@@ -121,9 +128,18 @@ public final class Engine {
       }
       throw e;
     }
+    // A compaction may exceed its budget.
+    if (freeBytes() < roomForBatches) {
+      compactionBudget.set(0);
+      discard(next);
+    }
   }
 
-  /** What a failed compaction wrote may fill the disk, and then no batch comes to start a run. */
+  private long freeBytes() {
+    return store.storage().freeBytes().orElse(Long.MAX_VALUE);
+  }
+
+  /** What a compaction wrote may fill the disk, and then no batch comes to start a run. */
   private synchronized void discard(NextVersion next) {
     if (prepared == next) {
       prepared = null;

@@ -238,6 +238,16 @@ class InboxLeftoversTest extends SiteTest {
     assertThat(site.returned()).containsOnlyKeys("_notes");
   }
 
+  /** A restore onto the same disk can give a file its old inode, with a new time. */
+  @Test
+  void aPublishedFileWithANewTimeAndItsOldContentDoesNotComeBack() throws IOException {
+    site.submit(DAY);
+    Files.setLastModifiedTime(taken(), FileTime.fromMillis(0));
+
+    assertThat(site.publish()).containsOnlyKeys("a");
+    assertThat(site.returned()).isEmpty();
+  }
+
   /** To submit these files again, as one does with unaccepted ones, would undo later batches. */
   @Test
   void whatVersion01AcceptedWithoutAListDoesNotComeBackAsUnaccepted() throws IOException {

@@ -60,9 +60,12 @@ public record TakenList(
     FileStatus read = files.get(name);
     Long checksum = checksums.get(name);
     return now.equals(read)
-        || (now.mayBeUnchangedSince(read)
-            && (checksum == null
-                || checksum == checksumOf(storage, holder + "/" + name, now.bytes())));
+        || (checksum == null
+            ? now.mayBeUnchangedSince(read)
+            // A restored file has a new time, and may get its old id again.
+            : now.kind() == read.kind()
+                && now.bytes() == read.bytes()
+                && checksum == checksumOf(storage, holder + "/" + name, now.bytes()));
   }
 
   /** Saves the list, unless {@code holder} was given up, in which case its files go back. */

@@ -7,6 +7,7 @@ import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
+import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.AtomicMoveNotSupportedException;
@@ -26,6 +27,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A directory on a local POSIX file system, where create-if-absent is a hard link. */
 public final class LocalStorage implements Storage {
@@ -258,6 +260,15 @@ public final class LocalStorage implements Storage {
     } catch (IOException e) {
       throw failure("delete files in", root, e);
     }
+  }
+
+  @Override
+  public OptionalLong freeBytes() {
+    return Stream.of(Folders.INPUT, Folders.STATE)
+        .map(top -> resolve(top).toFile())
+        .filter(top -> top.getTotalSpace() > 0)
+        .mapToLong(File::getUsableSpace)
+        .min();
   }
 
   @Override

@@ -181,6 +181,11 @@ public interface Storage extends FileIO, AutoCloseable {
    */
   void delete(Collection<String> paths);
 
+  /** Returns how many more bytes fit, if that is known. This is a hint, and never fails. */
+  default OptionalLong freeBytes() {
+    return OptionalLong.empty();
+  }
+
   /** Frees the room of folders whose {@link #delete} was cut short. It needs none itself. */
   default void finishDeletes() {}
 

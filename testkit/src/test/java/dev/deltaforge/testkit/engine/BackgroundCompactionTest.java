@@ -15,16 +15,20 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
 import java.io.Serializable;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -137,6 +141,30 @@ class BackgroundCompactionTest {
 
     assertThat(dataBytes()).isEqualTo(before);
     publish(notes(0, 50));
+  }
+
+  @Test
+  void compactionLeavesHalfOfTheFreeRoomForBatches() throws IOException {
+    long room = 4000;
+    AtomicLong capacity = new AtomicLong();
+    Storage real = new LocalStorage(folder);
+    Object cramped =
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(),
+            new Class<?>[] {Storage.class},
+            (proxy, method, arguments) ->
+                method.getName().equals("freeBytes")
+                    ? OptionalLong.of(capacity.get() - dataBytes())
+                    : method.invoke(real, arguments));
+    store = Store.create((Storage) cramped, 4);
+    driver = new JobDriver(new Copies(), store, new ThreadRunner(real, 2));
+    IntStream.range(0, 10).forEach(version -> publish(notes(version * 50, 50)));
+    long before = dataBytes();
+    capacity.set(before + room);
+
+    driver.engine().prepare(driver.job());
+
+    assertThat(dataBytes() - before).isLessThanOrEqualTo(room / 2);
   }
 
   @Test
