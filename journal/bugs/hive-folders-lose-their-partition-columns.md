@@ -10,4 +10,4 @@
 
 **Test.** `ParquetTest.aColumnThatOnlyAFolderGivesIsRefused` and `TargetContract.aDeleteMarkerThatOnlyAFolderGivesIsRefused`.
 
-**Cost.** Such files must be written again with the column. In JSON Lines only the first line is looked at, and only if it has under 1 MiB. A client of your own, or of an earlier release, that sends no folders is not protected.
+**Cost.** Such files must be written again with the column. In JSON Lines only the first line is looked at. A client of your own, or of an earlier release, that sends no folders is not protected.

@@ -6,7 +6,7 @@
 
 **Cause.** The footer says that early dates are Julian, and was not asked.
 
-**Fix.** Such a file is refused if a date that is read lies before 1582-10-15, or a time before 1900, as Spark 3 does by default. A file of a Spark before 2.4.1 does not name its version, and is still read as Gregorian.
+**Fix.** Such a file is refused if a date that is read lies before 1582-10-15, or a time before 1900, as Spark 3 does by default. A trial of this fix added files of a Spark that names no version.
 
 **Test.** `ParquetTest.anEarlyTimeInSparksLegacyCalendarIsRefused`.
 

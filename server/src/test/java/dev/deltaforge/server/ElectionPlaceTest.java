@@ -70,6 +70,17 @@ class ElectionPlaceTest {
   }
 
   @Test
+  void aBackupInItsOriginalsPlaceHasItsOwnLeader() throws IOException {
+    store.copyTo(new LocalStorage(folder.resolve("copy")));
+    assertThat(leaderOf(join("original", "", store, null))).isEqualTo("original");
+    Files.move(folder.resolve("store"), folder.resolve("elsewhere"));
+    Path place = Files.move(folder.resolve("copy"), folder.resolve("store"));
+
+    assertThat(leaderOf(join("copy", "", open(Store.open(new LocalStorage(place))), null)))
+        .isEqualTo("copy");
+  }
+
+  @Test
   void aMissingPathIsMadeAndCanBeShared() {
     Store other = open(Store.create(new LocalStorage(folder.resolve("other")), 2));
 

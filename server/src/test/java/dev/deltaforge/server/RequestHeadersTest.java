@@ -28,6 +28,14 @@ class RequestHeadersTest extends ServerCase {
   }
 
   @Test
+  void aLongFieldIsRefusedBeforeItEnds() throws IOException {
+    Server server = rig.start();
+    String unfinished = "GET /healthz HTTP/1.1\r\nTransfer-Encoding: " + "1,".repeat(100_000);
+
+    assertThat(answerTo(server, unfinished)).matches("(?s)HTTP/1.1 431.*|reset");
+  }
+
+  @Test
   void aLongTrailerEndsItsRequest() throws IOException {
     Server server = rig.start();
 

@@ -83,6 +83,13 @@ public final class Store implements AutoCloseable {
     return UUID.nameUUIDFromBytes(secret()).toString();
   }
 
+  /**
+   * Tells this store from its backups, which have its id. A plain copy of its files has the same.
+   */
+  public String lineage() {
+    return logs.versions().lineage();
+  }
+
   /** Returns the confirmed description of the current job, which the store does not read. */
   public Optional<byte[]> deployment() {
     return logs.deployment().get().jobBytes();

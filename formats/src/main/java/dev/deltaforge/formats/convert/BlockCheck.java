@@ -4,10 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.netpreserve.jwarc.WarcDigest;
 import org.netpreserve.jwarc.WarcRecord;
 
@@ -39,6 +44,9 @@ final class BlockCheck {
     // Wget gives a revisit record the digest of the response that it leaves out.
     if (stated.isPresent() && !record.headers().contains("WARC-Type", "revisit")) {
       check(stated.get(), record.body().stream());
+    } else if (record.headers().contains("WARC-Type", "response")
+        && start.length == record.body().size()) {
+      checkPayload();
     }
     record.body().consume();
   }
@@ -48,13 +56,8 @@ final class BlockCheck {
     if (piece.length == 0 && !hasFirstLine(start)) {
       return;
     }
-    MessageDigest digest;
-    byte[] expected;
-    try {
-      WarcDigest parsed = new WarcDigest(stated);
-      digest = parsed.getDigester();
-      expected = parsed.bytes();
-    } catch (NoSuchAlgorithmException | RuntimeException unknown) {
+    MessageDigest digest = algorithmOf(stated);
+    if (digest == null) {
       return;
     }
     digest.update(start);
@@ -64,9 +67,61 @@ final class BlockCheck {
       isSuspect = isSuspect || hasFirstLine(piece) || hasFirstLine(seam(before, piece));
       before = piece;
     }
-    if (isSuspect && !Arrays.equals(digest.digest(), expected)) {
-      throw new IOException("it is cut short: it holds other records, and fails its digest");
+    if (isSuspect && !isSpelledIn(stated, digest.digest())) {
+      throw swallowed();
     }
+  }
+
+  /** Writers differ on whether a payload has its chunks' framing, so either digest will do. */
+  private void checkPayload() throws IOException {
+    String stated = record.headers().first("WARC-Payload-Digest").orElse("");
+    // The digest of a truncated page may be that of the whole.
+    if (stated.isEmpty()
+        || record.headers().first("WARC-Truncated").isPresent()
+        || !hasFirstLine(start)) {
+      return;
+    }
+    MessageDigest digest = algorithmOf(stated);
+    List<byte[]> payloads = WarcCapture.payloadsOf(start);
+    if (digest != null
+        && !payloads.isEmpty()
+        && payloads.stream().noneMatch(payload -> isSpelledIn(stated, digest.digest(payload)))) {
+      throw swallowed();
+    }
+  }
+
+  /** Returns null for one that Java lacks. */
+  private static MessageDigest algorithmOf(String stated) {
+    try {
+      return WarcDigest.getDigester(stated.split(":", 2)[0]);
+    } catch (NoSuchAlgorithmException | RuntimeException unknown) {
+      return null;
+    }
+  }
+
+  private static boolean isSpelledIn(String stated, byte[] digest) {
+    String value =
+        stated.substring(stated.indexOf(':') + 1).strip().replace('-', '+').replace('_', '/');
+    return Stream.of(
+            HexFormat.of().formatHex(digest),
+            base32(digest),
+            Base64.getEncoder().encodeToString(digest))
+        .anyMatch(spelling -> spelling.replace("=", "").equalsIgnoreCase(value.replace("=", "")));
+  }
+
+  private static String base32(byte[] bytes) {
+    int letters = (bytes.length * Byte.SIZE + 4) / 5;
+    BigInteger bits = new BigInteger(1, bytes).shiftLeft(letters * 5 - bytes.length * Byte.SIZE);
+    StringBuilder text = new StringBuilder();
+    for (int i = letters - 1; i >= 0; i--) {
+      text.append(
+          "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567".charAt(bits.shiftRight(5 * i).intValue() & 31));
+    }
+    return text.toString();
+  }
+
+  private static IOException swallowed() {
+    return new IOException("it is cut short: it holds other records, and fails its digest");
   }
 
   private static byte[] seam(byte[] before, byte[] after) {

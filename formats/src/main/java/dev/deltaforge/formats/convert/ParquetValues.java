@@ -52,8 +52,14 @@ final class ParquetValues {
 
   /** Takes the keys and values of the file's footer, where Spark notes its calendar. */
   ParquetValues(Map<String, String> footer) {
-    boolean isSpark2 = footer.getOrDefault("org.apache.spark.version", "").matches("[12]\\..*");
-    hasJulianDates = isSpark2 || footer.containsKey("org.apache.spark.legacyDateTime");
+    // Most releases of Spark 2 do not say which they are.
+    boolean isSpark2 =
+        footer.containsKey("org.apache.spark.sql.parquet.row.metadata")
+            && footer.getOrDefault("org.apache.spark.version", "2.").startsWith("2.");
+    hasJulianDates =
+        isSpark2
+            || footer.containsKey("org.apache.spark.legacyDateTime")
+            || "false".equals(footer.get("writer.date.proleptic"));
     hasJulianInt96 =
         isSpark2
             || footer.getOrDefault("org.apache.spark.version", "").startsWith("3.0.")

@@ -2,16 +2,16 @@ package dev.deltaforge.formats.convert;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import dev.deltaforge.api.codec.Shape;
-import java.io.ByteArrayInputStream;
+import dev.deltaforge.formats.stream.BulkStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -21,7 +21,7 @@ import java.util.Set;
  */
 public final class PartitionFolders {
   private static final JsonFactory JSON = new JsonFactory();
-  private static final int PEEKED_BYTES = 1 << 20;
+  private static final int LONGEST_NAME = 4096;
   private static final Set<String> NO_VALUE = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL");
 
   private final Map<String, String> byField = new LinkedHashMap<>();
@@ -35,26 +35,16 @@ public final class PartitionFolders {
       if (pair.length == 2
           && !NO_VALUE.contains(pair[1])
           && (pair[0].equals(deleteMarker)
-              ? !pair[1].equals("false")
+              ? !pair[1].equalsIgnoreCase("false")
               : record.names().contains(pair[0]))) {
         byField.put(pair[0], names[i]);
       }
     }
   }
 
-  /** Returns the same lines, unless the first lacks a field that a folder stands for. */
-  public InputStream checkFirstLine(InputStream lines) throws IOException {
-    if (byField.isEmpty()) {
-      return lines;
-    }
-    try {
-      byte[] start = lines.readNBytes(PEEKED_BYTES);
-      checkColumns(fieldsOfFirstLine(start));
-      return new SequenceInputStream(new ByteArrayInputStream(start), lines);
-    } catch (IOException | RuntimeException e) {
-      lines.close();
-      throw e;
-    }
+  /** Returns the same lines, which fail at the end of the first if it lacks a folder's field. */
+  public InputStream checkFirstLine(InputStream lines) {
+    return byField.isEmpty() ? lines : new FirstLine(lines);
   }
 
   /** Throws if a folder stands for a field that is not among the file's. */
@@ -70,22 +60,74 @@ public final class PartitionFolders {
     }
   }
 
-  /** A line that is a delete needs no more fields, and one that cannot be read shows no lack. */
-  private Set<String> fieldsOfFirstLine(byte[] start) {
-    Set<String> fields = new HashSet<>();
-    try (JsonParser line = JSON.createParser(start)) {
-      if (line.nextToken() != JsonToken.START_OBJECT) {
-        return byField.keySet();
-      }
-      for (String name; (name = line.nextFieldName()) != null; line.skipChildren()) {
-        if (line.nextToken() == JsonToken.VALUE_TRUE && name.equals(deleteMarker)) {
-          return byField.keySet();
+  /** Follows the first object as it passes, however long it is. Its parser judges all else. */
+  private final class FirstLine extends BulkStream {
+    private final InputStream in;
+    private final Set<String> fields = new HashSet<>();
+    private final ByteArrayOutputStream text = new ByteArrayOutputStream();
+    private String name;
+    private int depth;
+    private boolean inText;
+    private boolean isEscaped;
+    private boolean isDone;
+
+    FirstLine(InputStream in) {
+      this.in = in;
+    }
+
+    @Override
+    protected int readSome(byte[] into, int offset, int length) throws IOException {
+      int count = in.read(into, offset, length);
+      for (int i = 0; i < count && !isDone; i++) {
+        if (inText) {
+          takeInText(into[offset + i]);
+        } else {
+          take(into[offset + i]);
         }
-        fields.add(name);
       }
-      return fields;
-    } catch (IOException longOrBad) {
-      return byField.keySet();
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      in.close();
+    }
+
+    private void takeInText(byte next) {
+      inText = isEscaped || next != '"';
+      isEscaped = !isEscaped && next == '\\';
+      if (text.size() < LONGEST_NAME) {
+        text.write(next);
+      }
+    }
+
+    private void take(byte next) throws IOException {
+      if (next == '"') {
+        inText = true;
+        text.reset();
+        text.write(next);
+      } else if (next == '{' || next == '[') {
+        depth++;
+      } else if ((next == '}' || next == ']') && --depth == 0) {
+        isDone = true;
+        checkColumns(fields);
+      } else if (depth == 1 && next == ':') {
+        name = nameInText();
+        if (byField.containsKey(name)) {
+          fields.add(name);
+        }
+      } else if (depth == 1 && next == 't' && deleteMarker.equals(name)) {
+        // A delete needs no more fields.
+        isDone = true;
+      }
+    }
+
+    private String nameInText() {
+      try (JsonParser quoted = JSON.createParser(text.toByteArray())) {
+        return Objects.requireNonNullElse(quoted.nextTextValue(), "");
+      } catch (IOException longOrBad) {
+        return "";
+      }
     }
   }
 }

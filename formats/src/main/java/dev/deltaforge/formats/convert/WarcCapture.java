@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -157,6 +158,19 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
       }
     }
     return block.array();
+  }
+
+  /** Returns a response's body as it is stored, and without its framing, as far as it has them. */
+  static List<byte[]> payloadsOf(byte[] block) {
+    List<byte[]> payloads = new ArrayList<>();
+    try {
+      Head head = Head.of(block);
+      payloads.add(Arrays.copyOfRange(block, head.end(), block.length));
+      payloads.add(new HttpBody(block, head.end(), head.headers(), false).read());
+    } catch (IOException | RuntimeException garbled) {
+      return payloads;
+    }
+    return payloads;
   }
 
   /** Unless this holds, the header alone decides what becomes of a response. */

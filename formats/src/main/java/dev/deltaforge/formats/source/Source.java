@@ -15,6 +15,7 @@ import dev.deltaforge.zset.SegmentFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -113,7 +114,11 @@ public interface Source {
     }
 
     private static PartitionFolders foldersOf(Source source, InputSchema schema, String marker) {
-      return new PartitionFolders(source.name(), schema.current(), marker);
+      String name =
+          source instanceof LocalFile
+              ? Path.of(source.name()).toAbsolutePath().normalize().toString()
+              : source.name();
+      return new PartitionFolders(name, schema.current(), marker);
     }
 
     /**

@@ -147,7 +147,8 @@ class ParquetTest extends SiteTest {
     copy(rows, "moved", "format parquet, partition_by (deleted)");
     copy(rows, "kept", "format parquet, partition_by (deleted), write_partition_columns true");
     copy(rows, "undeclared", "format parquet, partition_by (day)");
-    site.file("lines/deleted=true/part-0.json", Site.page("a", "x"));
+    site.file("lines/deleted=true/part-0.json", Site.page("a", "x".repeat(2 << 20)));
+    site.file("whole/deleted=False/part-0.json", Site.page("c", "x"));
     site.file("whole/html=x/part-0.json", Site.page("c", "x"));
     site.file("whole/html=x/part-1.json", Site.delete("d"));
 
@@ -188,6 +189,11 @@ class ParquetTest extends SiteTest {
     copy(row.formatted(early), "corrected.parquet", "format parquet");
 
     assertRefused(() -> site.submit("early.parquet"), BAD_INPUT, "legacy calendar");
+    copy(
+        row.formatted(early),
+        "spark2.parquet",
+        legacy.replace("legacyDateTime", "sql.parquet.row.metadata"));
+    assertRefused(() -> site.submit("spark2.parquet"), BAD_INPUT, "legacy calendar");
     site.submit("later.parquet", "corrected.parquet");
   }
 

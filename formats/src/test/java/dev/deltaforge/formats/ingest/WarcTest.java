@@ -54,6 +54,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.netpreserve.jwarc.WarcDigest;
 
 class WarcTest extends SiteTest {
   private static final String HTML =
@@ -304,11 +305,13 @@ class WarcTest extends SiteTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"response", "metadata"})
-  void aCutRecordThatSwallowsTheNextIsRefused(String type) throws Exception {
+  @CsvSource({"response, Block, sha1", "metadata, Block, md5", "response, Payload, sha1"})
+  void aCutRecordThatSwallowsTheNextIsRefused(String type, String of, String algorithm)
+      throws Exception {
     String block = HTML + "\r\nWARC/1.0 is a format. " + "x".repeat(100_000);
-    byte[] digest = MessageDigest.getInstance("SHA-1").digest(block.getBytes(ISO_8859_1));
-    String stated = "\r\nWARC-Block-Digest: sha1:" + HexFormat.of().formatHex(digest);
+    String digested = block.substring(of.equals("Block") ? 0 : HTML.length() + 2);
+    byte[] digest = MessageDigest.getInstance(algorithm).digest(digested.getBytes(ISO_8859_1));
+    String stated = "\r\nWARC-%s-Digest: %s".formatted(of, new WarcDigest(algorithm, digest).raw());
     String first = record(type, url("a") + stated, block);
     String second = response(url("b"), "", "text");
     site.file("cut.warc", first.substring(0, first.length() - second.length()) + second);

@@ -57,8 +57,8 @@ public final class ZooKeeperElection implements Election {
 
   /**
    * Returns the election of the store in this place. A backup has the id and the secret of its
-   * original, so the place is part of the election's name. So is the secret, since the nodes of an
-   * earlier one would keep their access lists.
+   * original, so its lineage and place are part of the election's name. So is the secret, since the
+   * nodes of an earlier one would keep their access lists.
    *
    * @param secret shuts out even those who can read the store
    */
@@ -68,7 +68,9 @@ public final class ZooKeeperElection implements Election {
     String password =
         hex.formatHex(signer.sign("election password", secret.orElse("").getBytes(UTF_8)));
     String place =
-        hex.formatHex(signer.sign("election of " + placeOf(store), password.getBytes(UTF_8)));
+        hex.formatHex(
+            signer.sign(
+                "election of " + store.lineage() + placeOf(store), password.getBytes(UTF_8)));
     return new ZooKeeperElection(
         connect, store.id() + "-" + place.substring(0, 16), Optional.of(password));
   }

@@ -112,7 +112,7 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
 
   private final class Parser extends HttpParser {
     private final EndPoint peer;
-    private int trailerBytes;
+    private int fieldBytes;
 
     Parser(RequestHandler handler, HttpCompliance compliance, EndPoint peer) {
       super(handler, LONGEST_HEADER_BYTES, compliance);
@@ -127,13 +127,14 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
             new HttpException.RuntimeException(
                 HttpStatus.TOO_MANY_REQUESTS_429, "too many long requests are arriving at once"));
       }
-      if (!isState(State.TRAILER)) {
-        trailerBytes = 0;
+      // The parser splits some values into lists before anyone else sees their field.
+      if (!isState(State.HEADER) && !isState(State.TRAILER)) {
+        fieldBytes = 0;
         return super.parseNext(bytes);
-      } else if (trailerBytes > USUAL_HEADER_BYTES) {
-        return refuse(bytes, tooLarge("its trailer has over 32 KiB"));
+      } else if (fieldBytes > USUAL_HEADER_BYTES + READ_BYTES) {
+        return refuse(bytes, tooLarge("its header or trailer has over 32 KiB of fields"));
       }
-      trailerBytes += bytes.remaining();
+      fieldBytes += bytes.remaining();
       return super.parseNext(bytes);
     }
 

@@ -8,6 +8,7 @@ import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,7 @@ public final class VersionLog {
   private final Cache<Long, Version> versions;
   private final Cache<Long, State> states;
   private final Cache<Long, Optional<TableDelta>> deltas;
+  private final String lineage;
 
   private volatile VersionNumbers numbers;
 
@@ -35,6 +37,7 @@ public final class VersionLog {
     this.beforeAppend = beforeAppend;
     this.log = log;
     this.numbers = numbers;
+    lineage = new String(SavedJson.write(numbers), StandardCharsets.UTF_8);
     isSettled = numbers.jumps().isEmpty();
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
     states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
@@ -45,6 +48,11 @@ public final class VersionLog {
     Version empty =
         new Version(0, 0, now, List.of(), "", List.of(), JsonNodeFactory.instance.objectNode());
     log.create(SavedJson.write(empty), StateCodec.encode(State.EMPTY));
+  }
+
+  /** Returns text that never changes, and that differs between a store and each backup of it. */
+  public String lineage() {
+    return lineage;
   }
 
   /** Returns the confirmed last version. */
