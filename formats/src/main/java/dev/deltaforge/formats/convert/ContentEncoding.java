@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
@@ -23,14 +24,14 @@ final class ContentEncoding {
 
   private final int most;
   private final boolean mayBeCut;
-  private final Runnable outgrow;
+  private final LongConsumer outgrow;
 
   /**
    * @param most how many bytes any layer may have
    * @param mayBeCut whether a body that breaks off gives what came before that
-   * @param outgrow is run before a layer takes more memory than a usual record may
+   * @param outgrow is told the size before a layer takes more memory than a usual record may
    */
-  ContentEncoding(int most, boolean mayBeCut, Runnable outgrow) {
+  ContentEncoding(int most, boolean mayBeCut, LongConsumer outgrow) {
     this.most = most;
     this.mayBeCut = mayBeCut;
     this.outgrow = outgrow;
@@ -94,7 +95,7 @@ final class ContentEncoding {
     try (in) {
       while ((count = in.read(buffer)) >= 0 && count <= most - out.size()) {
         if (out.size() + count > FieldChunker.LARGE_RECORD) {
-          outgrow.run();
+          outgrow.accept(out.size() + (long) count);
         }
         out.write(buffer, 0, count);
       }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import dev.deltaforge.formats.stream.BulkStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -13,12 +14,17 @@ abstract class Conversion extends BulkStream {
   private static final JsonFactory JSON =
       new JsonFactoryBuilder().rootValueSeparator((String) null).build();
 
+  private static final ByteBuffer NO_LINE = ByteBuffer.allocate(0);
+
   private final ByteArrayBuilder made = new ByteArrayBuilder();
   private JsonGenerator json;
-  private ByteBuffer line = ByteBuffer.allocate(0);
+  private ByteBuffer line = NO_LINE;
 
   /** Writes the next record as an object. Returns false at the end. */
   abstract boolean convertNext(JsonGenerator out) throws IOException;
+
+  /** Is told of memory that the current record is about to take, and throws if that is too much. */
+  abstract void charge(long bytes);
 
   @Override
   protected final int readSome(byte[] into, int offset, int length) throws IOException {
@@ -27,12 +33,24 @@ abstract class Conversion extends BulkStream {
     }
     int count = Math.min(length, line.remaining());
     line.get(into, offset, count);
+    if (!line.hasRemaining()) {
+      line = NO_LINE;
+    }
     return count;
   }
 
   private boolean makeLine() throws IOException {
     if (json == null) {
-      json = JSON.createGenerator(made);
+      json =
+          JSON.createGenerator(
+              new FilterOutputStream(made) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) {
+                  // They are copied once more, when the line is whole.
+                  charge(2L * length);
+                  made.write(bytes, offset, length);
+                }
+              });
     }
     try {
       if (!convertNext(json)) {

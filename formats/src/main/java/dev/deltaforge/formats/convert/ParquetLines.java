@@ -2,14 +2,19 @@ package dev.deltaforge.formats.convert;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Shape;
-import java.io.BufferedInputStream;
+import dev.deltaforge.formats.stream.FieldChunker;
+import dev.deltaforge.formats.stream.HeapLimits;
+import dev.deltaforge.formats.stream.LineChunker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.page.PageReadStore;
@@ -17,7 +22,7 @@ import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
 import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.Util;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
@@ -25,6 +30,8 @@ import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
+import org.apache.parquet.io.api.GroupConverter;
+import org.apache.parquet.io.api.RecordMaterializer;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 
@@ -32,37 +39,91 @@ import org.apache.parquet.schema.Type;
  * Reads some columns of a Parquet file, holding one page of each. The library decodes the pages,
  * but we find them: its own file reader cannot be loaded without Hadoop.
  */
-public final class ParquetLines extends Conversion {
+public final class ParquetLines extends Conversion implements LineChunker.Converted {
   private static final int MAGIC = 0x31524150;
   private static final int TAIL_BYTES = 8;
+  private static final int DEEPEST = 100;
+
+  /** What a byte of the footer may take as objects. */
+  private static final long FOOTER_EXPANSION = 24;
+
+  /** What the reader of a column takes besides its pages. */
+  private static final int COLUMN_BYTES = 4 << 10;
 
   private final SeekableByteChannel file;
   private final Shape.Struct record;
   private final List<String> wanted;
   private final PartitionFolders folders;
+  private final HeapLimits limits;
   private MessageType columns;
   private ParquetValues values;
   private Iterator<BlockMetaData> groups;
   private RecordReader<Group> rows;
+  private GroupRecordConverter builder;
   private long rowsLeft;
+  private long rowBytes;
+  private Runnable reserved;
+  private Runnable outgrow = () -> {};
 
-  /** Takes over {@code file}. */
-  public ParquetLines(
+  private ParquetLines(
       SeekableByteChannel file,
       Shape.Struct record,
       String deleteMarker,
-      PartitionFolders folders) {
+      PartitionFolders folders,
+      HeapLimits limits) {
     this.folders = folders;
     this.file = file;
     this.record = record;
+    this.limits = limits;
     wanted = Stream.concat(record.names().stream(), Stream.of(deleteMarker)).toList();
+  }
+
+  /**
+   * Takes over {@code file}, and waits for all the memory that its pages will take.
+   *
+   * @param reserve waits for so many bytes, and returns what gives them back
+   */
+  public static ParquetLines open(
+      SeekableByteChannel file,
+      Shape.Struct record,
+      String deleteMarker,
+      PartitionFolders folders,
+      LongFunction<Runnable> reserve,
+      HeapLimits limits)
+      throws IOException {
+    ParquetLines lines = new ParquetLines(file, record, deleteMarker, folders, limits);
+    boolean isOpen = false;
+    try {
+      lines.prepare(reserve);
+      isOpen = true;
+      return lines;
+    } catch (RuntimeException e) {
+      throw Corruption.of(e);
+    } catch (StackOverflowError e) {
+      throw new IOException("its metadata is nested too deeply", e);
+    } finally {
+      if (!isOpen) {
+        lines.close();
+      }
+    }
+  }
+
+  @Override
+  public void onLargeLine(Runnable action) {
+    outgrow = action;
+  }
+
+  @Override
+  void charge(long bytes) {
+    rowBytes += bytes;
+    if (rowBytes > FieldChunker.LARGE_RECORD) {
+      limits.checkParquetRow(rowBytes);
+      outgrow.run();
+    }
   }
 
   @Override
   boolean convertNext(JsonGenerator out) throws IOException {
-    if (groups == null) {
-      readFooter();
-    }
     while (rowsLeft == 0) {
       if (!groups.hasNext()) {
         return false;
@@ -70,27 +131,76 @@ public final class ParquetLines extends Conversion {
       start(groups.next());
     }
     rowsLeft--;
+    rowBytes = 0;
     values.writeRow(rows.read(), record, out);
+    // This lets go of the row.
+    builder.getRootConverter().start();
     return true;
   }
 
   @Override
   public void close() throws IOException {
+    release();
     file.close();
   }
 
-  private void readFooter() throws IOException {
+  /** Nothing is held during a wait, so the footer is read a second time. */
+  private void prepare(LongFunction<Runnable> reserve) throws IOException {
+    long footerBytes = FOOTER_EXPANSION * seekFooter();
+    reserved = reserve.apply(footerBytes);
+    readFooter();
+    long readerBytes = 0;
+    for (ColumnDescriptor column : columns.getColumns()) {
+      long depth = column.getPath().length;
+      readerBytes += COLUMN_BYTES + 32 * depth * depth * (1 + column.getMaxRepetitionLevel());
+    }
+    limits.checkParquetPages(readerBytes);
+    long pageBytes = 0;
+    while (groups.hasNext()) {
+      pageBytes = Math.max(pageBytes, memoryFor(groups.next()));
+    }
+    release();
+    reserved = reserve.apply(footerBytes + readerBytes + pageBytes);
+    readFooter();
+  }
+
+  private long memoryFor(BlockMetaData group) throws IOException {
+    long bytes = 0;
+    if (group.getRowCount() > 0) {
+      for (ParquetPages pages : pagesOf(group).values()) {
+        bytes += pages.memoryNeeded();
+      }
+    }
+    return bytes;
+  }
+
+  private void release() {
+    groups = null;
+    columns = null;
+    rows = null;
+    if (reserved != null) {
+      reserved.run();
+      reserved = null;
+    }
+  }
+
+  /** Moves to the footer, and returns its length. */
+  private int seekFooter() throws IOException {
     long end = file.size() - TAIL_BYTES;
     ByteBuffer tail =
         ByteBuffer.wrap(
                 Channels.newInputStream(file.position(Math.max(0, end))).readNBytes(TAIL_BYTES))
             .order(ByteOrder.LITTLE_ENDIAN);
-    if (end < 0 || tail.getInt(Integer.BYTES) != MAGIC) {
+    if (end < 0 || tail.getInt(Integer.BYTES) != MAGIC || tail.getInt(0) < 0) {
       throw new IOException("it is cut short, encrypted, or not Parquet");
     }
     file.position(end - tail.getInt(0));
-    FileMetaData stored =
-        Util.readFileMetaData(new BufferedInputStream(Channels.newInputStream(file)));
+    return tail.getInt(0);
+  }
+
+  private void readFooter() throws IOException {
+    FileMetaData stored = ParquetHeaders.footer(file, seekFooter());
+    checkDepth(stored.getSchema());
     ParquetMetadata footer = new ParquetMetadataConverter().fromParquetMetadata(stored);
     MessageType all = footer.getFileMetaData().getSchema();
     columns =
@@ -123,18 +233,44 @@ public final class ParquetLines extends Conversion {
     }
   }
 
+  /** The library keeps a path for each column, and tables that grow with the cube of its depth. */
+  private static void checkDepth(List<SchemaElement> schema) throws IOException {
+    int[] childrenLeft = new int[DEEPEST];
+    int depth = 0;
+    for (SchemaElement element : schema) {
+      while (depth > 0 && childrenLeft[depth - 1]-- <= 0) {
+        depth--;
+      }
+      if (depth == DEEPEST) {
+        throw new IOException("its columns are nested over " + DEEPEST + " deep");
+      }
+      childrenLeft[depth++] = element.getNum_children();
+    }
+  }
+
+  private Map<ColumnPath, ParquetPages> pagesOf(BlockMetaData group) {
+    Map<ColumnPath, ColumnChunkMetaData> chunks = new HashMap<>();
+    group.getColumns().forEach(chunk -> chunks.putIfAbsent(chunk.getPath(), chunk));
+    Map<ColumnPath, ParquetPages> pages = new HashMap<>();
+    for (ColumnDescriptor column : columns.getColumns()) {
+      ColumnPath path = ColumnPath.get(column.getPath());
+      pages.put(path, new ParquetPages(file, chunks.get(path), column));
+    }
+    return pages;
+  }
+
   private void start(BlockMetaData group) {
     rowsLeft = group.getRowCount();
+    rows = null;
+    if (rowsLeft == 0) {
+      return;
+    }
+    Map<ColumnPath, ParquetPages> byColumn = pagesOf(group);
     PageReadStore pages =
         new PageReadStore() {
           @Override
           public PageReader getPageReader(ColumnDescriptor column) {
-            return new ParquetPages(
-                file,
-                group.getColumns().stream()
-                    .filter(chunk -> chunk.getPath().equals(ColumnPath.get(column.getPath())))
-                    .findFirst()
-                    .orElseThrow());
+            return byColumn.get(ColumnPath.get(column.getPath()));
           }
 
           @Override
@@ -142,11 +278,21 @@ public final class ParquetLines extends Conversion {
             return group.getRowCount();
           }
         };
-    if (rowsLeft > 0) {
-      rows =
-          new ColumnIOFactory()
-              .getColumnIO(columns)
-              .getRecordReader(pages, new GroupRecordConverter(columns));
-    }
+    builder = new GroupRecordConverter(columns);
+    GroupConverter counting =
+        new CountingConverter(columns, builder.getRootConverter(), this::charge);
+    RecordMaterializer<Group> counted =
+        new RecordMaterializer<>() {
+          @Override
+          public Group getCurrentRecord() {
+            return builder.getCurrentRecord();
+          }
+
+          @Override
+          public GroupConverter getRootConverter() {
+            return counting;
+          }
+        };
+    rows = new ColumnIOFactory().getColumnIO(columns).getRecordReader(pages, counted);
   }
 }

@@ -1,5 +1,7 @@
 package dev.deltaforge.formats.convert;
 
+import static org.apache.parquet.bytes.BytesUtils.getWidthFromMaxInt;
+
 import com.github.luben.zstd.Zstd;
 import dev.deltaforge.formats.stream.StreamCompression;
 import io.airlift.compress.snappy.SnappyDecompressor;
@@ -12,7 +14,9 @@ import java.nio.channels.SeekableByteChannel;
 import java.util.Arrays;
 import java.util.zip.CRC32;
 import net.jpountz.lz4.LZ4Factory;
+import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DataPageV1;
@@ -22,7 +26,6 @@ import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 
 /** The pages of one column of one row group, read and decompressed as they are asked for. */
@@ -31,11 +34,13 @@ final class ParquetPages implements PageReader {
 
   private final SeekableByteChannel file;
   private final ColumnChunkMetaData chunk;
+  private final ColumnDescriptor column;
   private long position;
   private PageHeader header;
   private byte[] compressed;
 
-  ParquetPages(SeekableByteChannel file, ColumnChunkMetaData chunk) {
+  ParquetPages(SeekableByteChannel file, ColumnChunkMetaData chunk, ColumnDescriptor column) {
+    this.column = column;
     this.file = file;
     this.chunk = chunk;
     this.position = chunk.getStartingPos();
@@ -60,41 +65,101 @@ final class ParquetPages implements PageReader {
   @Override
   public DataPage readPage() {
     advance();
-    if (header.isSetData_page_header()) {
-      DataPageHeader page = header.getData_page_header();
-      return new DataPageV1(
-          decompress(0),
-          page.getNum_values(),
-          header.getUncompressed_page_size(),
-          null,
-          encoding(page.getRepetition_level_encoding()),
-          encoding(page.getDefinition_level_encoding()),
-          encoding(page.getEncoding()));
+    try {
+      return header.isSetData_page_header() ? firstVersion() : secondVersion();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns the most memory that reading the column takes. It reads only the pages' headers. */
+  long memoryNeeded() throws IOException {
+    int levels =
+        Math.min(1, column.getMaxRepetitionLevel()) + Math.min(1, column.getMaxDefinitionLevel());
+    long dictionary = 0;
+    long largestStored = 0;
+    long last = 0;
+    long largestPair = 0;
+    file.position(chunk.getStartingPos());
+    for (long seen = 0; seen < chunk.getValueCount(); ) {
+      PageHeader next = ParquetHeaders.page(file);
+      file.position(file.position() + next.getCompressed_page_size());
+      if (file.position() > file.size()) {
+        throw new IOException("a page is cut short");
+      }
+      largestStored = Math.max(largestStored, next.getCompressed_page_size());
+      long memory = ParquetDecoding.memoryFor(next, levels);
+      if (next.isSetDictionary_page_header()) {
+        dictionary += memory;
+      } else {
+        // The library holds on to a page until it has the next.
+        largestPair = Math.max(largestPair, last + memory);
+        last = memory;
+      }
+      seen += ParquetDecoding.valuesIn(next);
+    }
+    return dictionary + largestStored + largestPair;
+  }
+
+  private DataPage firstVersion() throws IOException {
+    DataPageHeader page = header.getData_page_header();
+    BytesInput bytes = decompress(0);
+    ParquetDecoding decoding = new ParquetDecoding(header);
+    ByteBufferInputStream in = bytes.toInputStream();
+    decoding.checkLevels(in, page.getRepetition_level_encoding(), column.getMaxRepetitionLevel());
+    decoding.checkLevels(in, page.getDefinition_level_encoding(), column.getMaxDefinitionLevel());
+    decoding.checkValues(in, page.getEncoding());
+    return new DataPageV1(
+        bytes,
+        page.getNum_values(),
+        header.getUncompressed_page_size(),
+        null,
+        levelEncoding(page.getRepetition_level_encoding()),
+        levelEncoding(page.getDefinition_level_encoding()),
+        encoding(page.getEncoding()));
+  }
+
+  private DataPage secondVersion() throws IOException {
     DataPageHeaderV2 page = header.getData_page_header_v2();
-    int repetitions = page.getRepetition_levels_byte_length();
-    int levels = repetitions + page.getDefinition_levels_byte_length();
+    int split = page.getRepetition_levels_byte_length();
+    int levels = split + page.getDefinition_levels_byte_length();
+    BytesInput repetitions = BytesInput.from(compressed, 0, split);
+    BytesInput definitions = BytesInput.from(compressed, split, levels - split);
+    BytesInput values =
+        page.isIs_compressed() && levels < compressed.length
+            ? decompress(levels)
+            : BytesInput.from(compressed, levels, compressed.length - levels);
+    ParquetDecoding decoding = new ParquetDecoding(header);
+    decoding.checkRuns(
+        repetitions.toInputStream(), getWidthFromMaxInt(column.getMaxRepetitionLevel()));
+    decoding.checkRuns(
+        definitions.toInputStream(), getWidthFromMaxInt(column.getMaxDefinitionLevel()));
+    decoding.checkValues(values.toInputStream(), page.getEncoding());
     return DataPageV2.uncompressed(
         page.getNum_rows(),
         page.getNum_nulls(),
         page.getNum_values(),
-        BytesInput.from(compressed, 0, repetitions),
-        BytesInput.from(compressed, repetitions, levels - repetitions),
+        repetitions,
+        definitions,
         encoding(page.getEncoding()),
-        page.isIs_compressed() && levels < compressed.length
-            ? decompress(levels)
-            : BytesInput.from(compressed, levels, compressed.length - levels),
+        values,
         null);
   }
 
   private void advance() {
     try {
-      header = Util.readPageHeader(Channels.newInputStream(file.position(position)));
+      header = ParquetHeaders.page(file.position(position));
       if (Math.max(header.getCompressed_page_size(), header.getUncompressed_page_size())
           > LARGEST_PAGE) {
         throw new IOException("a page has over " + (LARGEST_PAGE >> 20) + " MiB");
       }
-      compressed = Channels.newInputStream(file).readNBytes(header.getCompressed_page_size());
+      // The last page's bytes need not stay while those of this one are allocated.
+      compressed = null;
+      compressed = new byte[header.getCompressed_page_size()];
+      if (Channels.newInputStream(file).readNBytes(compressed, 0, compressed.length)
+          < compressed.length) {
+        throw new IOException("a page is cut short");
+      }
       position = file.position();
       CRC32 crc = new CRC32();
       crc.update(compressed);
@@ -138,9 +203,20 @@ final class ParquetPages implements PageReader {
 
   private static byte[] gunzip(byte[] bytes, int size) throws IOException {
     try (InputStream in = StreamCompression.GZIP.decompress(new ByteArrayInputStream(bytes))) {
+      byte[] page = new byte[size];
       // One more than there is, to reach the checksum.
-      return in.readNBytes(size + 1);
+      if (in.readNBytes(page, 0, size) < size || in.read() >= 0) {
+        throw new IOException("a page is corrupt");
+      }
+      return page;
     }
+  }
+
+  /** Some writers name any encoding for levels that a column does not have. */
+  private static Encoding levelEncoding(org.apache.parquet.format.Encoding stored) {
+    return stored == org.apache.parquet.format.Encoding.BIT_PACKED
+        ? encoding(stored)
+        : Encoding.RLE;
   }
 
   private static Encoding encoding(org.apache.parquet.format.Encoding stored) {

@@ -40,6 +40,9 @@ final class ParquetValues {
   /** Stands for the shape of a value that the input does not declare. */
   private static final Shape UNDECLARED = new Shape.Struct(List.of());
 
+  /** Printing a number takes time that grows faster than its length. */
+  private static final int LONGEST_DECIMAL_BITS = 4000;
+
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
 
   private static final LocalDate FIRST_GREGORIAN_DAY = LocalDate.of(1582, 10, 15);
@@ -275,7 +278,11 @@ final class ParquetValues {
       throws IOException {
     byte[] bytes = value.getBytesUnsafe();
     if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
-      out.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+      BigInteger digits = new BigInteger(bytes);
+      if (digits.bitLength() > LONGEST_DECIMAL_BITS) {
+        throw new IOException("it has a decimal of over 1000 digits");
+      }
+      out.writeNumber(new BigDecimal(digits, decimal.getScale()));
     } else if (meaning instanceof UUIDLogicalTypeAnnotation) {
       ByteBuffer halves = ByteBuffer.wrap(bytes);
       out.writeString(new UUID(halves.getLong(), halves.getLong()).toString());

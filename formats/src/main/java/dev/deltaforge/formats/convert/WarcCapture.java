@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.netpreserve.jwarc.HttpParser;
 import org.netpreserve.jwarc.MessageHeaders;
 import org.netpreserve.jwarc.WarcRecord;
@@ -82,9 +83,10 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
 
   /**
    * Reads a record whose URL is on the web. Only damage to the archive itself throws, or {@code
-   * outgrow}, which is run before a large page is taken into memory.
+   * outgrow}, which is told its size before a large page is taken into memory.
    */
-  static WarcCapture of(WarcRecord record, Runnable outgrow, BlockCheck check) throws IOException {
+  static WarcCapture of(WarcRecord record, LongConsumer outgrow, BlockCheck check)
+      throws IOException {
     return switch (record.headers().first("WARC-Type").orElse("")) {
       case "response" -> ofResponse(record, false, outgrow, check);
       case "revisit" -> ofResponse(record, true, outgrow, check);
@@ -95,7 +97,8 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
   }
 
   private static WarcCapture ofResponse(
-      WarcRecord record, boolean isRevisit, Runnable outgrow, BlockCheck check) throws IOException {
+      WarcRecord record, boolean isRevisit, LongConsumer outgrow, BlockCheck check)
+      throws IOException {
     byte[] block = blockOf(record, outgrow);
     check.begin(block);
     // The response is in memory now, so whatever fails from here on is the web server's fault.
@@ -121,7 +124,12 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
       }
       byte[] body = bodyOf(block, head, isCapped(record.headers()), outgrow);
       byte[] html = Charsets.toUtf8(body, head.headers().all("Content-Type"), type);
-      return fits(html) ? new WarcCapture(Kind.PAGE, "", html) : failed("it is too large");
+      if (!fits(html)) {
+        return failed("it is too large");
+      } else if (html.length > body.length && body.length > FieldChunker.LARGE_RECORD) {
+        outgrow.accept(html.length);
+      }
+      return new WarcCapture(Kind.PAGE, "", html);
     } catch (DeltaForgeException ours) {
       // A timeout in waiting for memory is no fault of the page, which must not be skipped.
       throw ours;
@@ -137,7 +145,7 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
    * Reads one byte more than a response may have, at most. Of a large one that is no page, such as
    * a video, or that says it is too large, it reads only the start.
    */
-  private static byte[] blockOf(WarcRecord record, Runnable outgrow) throws IOException {
+  private static byte[] blockOf(WarcRecord record, LongConsumer outgrow) throws IOException {
     long size = record.body().size();
     if (size < 0 || size > LARGEST_TRUSTED_SIZE) {
       InputStream body = record.body().stream();
@@ -147,7 +155,7 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
           || !startsPage(start)) {
         return start;
       }
-      outgrow.run();
+      outgrow.accept(size);
       byte[] rest = body.readNBytes(LARGEST_RESPONSE + 1 - start.length);
       return ByteBuffer.allocate(start.length + rest.length).put(start).put(rest).array();
     }
@@ -212,7 +220,7 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
         .reduce("", (earlier, later) -> later);
   }
 
-  private static byte[] bodyOf(byte[] block, Head head, boolean isCapped, Runnable outgrow)
+  private static byte[] bodyOf(byte[] block, Head head, boolean isCapped, LongConsumer outgrow)
       throws IOException {
     ContentEncoding reader = new ContentEncoding(LARGEST_PAGE, isCapped, outgrow);
     byte[] body = new HttpBody(block, head.end(), head.headers(), isCapped).read();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.formats.json.NamedValue;
 import dev.deltaforge.formats.stream.FieldChunker;
+import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +29,7 @@ public final class WarcPages implements FieldChunker.Records {
   private final LongConsumer gather;
   private final String deleteMarker;
   private final Consumer<SkippedRecords> onSkipped;
+  private final HeapLimits limits;
   private InputStream in;
   private WarcReader archive;
 
@@ -41,7 +43,9 @@ public final class WarcPages implements FieldChunker.Records {
       InputStream in,
       LongConsumer gather,
       String deleteMarker,
-      Consumer<SkippedRecords> onSkipped) {
+      Consumer<SkippedRecords> onSkipped,
+      HeapLimits limits) {
+    this.limits = limits;
     this.in = in;
     this.gather = gather;
     this.deleteMarker = deleteMarker;
@@ -90,8 +94,9 @@ public final class WarcPages implements FieldChunker.Records {
     String url = urls.get(0);
     NamedValue key = NamedValue.ofText("url", url.getBytes(UTF_8));
     long size = record.body().size();
-    Runnable outgrowOnceArrived =
-        () -> {
+    LongConsumer outgrowOnceArrived =
+        bytes -> {
+          limits.checkPage(bytes);
           // Or else a slow client would hold the turn for as long as it takes to send the page.
           gather.accept(size + READ_AHEAD);
           outgrow.run();

@@ -25,7 +25,10 @@ import dev.deltaforge.store.Upload.Accepted;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.zset.SegmentWriter.Layout;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,6 +51,9 @@ public final class Ingest implements AutoCloseable {
 
   /** This is long, since by then the work has begun, and very long lines are read one at a time. */
   private static final Duration WAIT_FOR_MEMORY = Duration.ofMinutes(10);
+
+  private static final int SHORT_REQUEST_BYTES = 32 << 10;
+  private static final int LONGEST_REQUEST_BYTES = 1 << 30;
 
   private static final long BYTES_FOR_EACH_THREAD = 48 << 20;
   private static final int MOST_TRIES = 5;
@@ -214,6 +220,29 @@ public final class Ingest implements AutoCloseable {
             ingestion.upload().keep();
           }
           return staged;
+        });
+  }
+
+  /**
+   * Reads a request that is no file, such as a list of receipts, once it has arrived whole. A long
+   * one waits as an upload does, and is read in the turn of a very long line.
+   */
+  public <T> T readWhole(InputStream sent, Function<InputStream, T> read) throws IOException {
+    byte[] start = sent.readNBytes(SHORT_REQUEST_BYTES);
+    if (start.length < SHORT_REQUEST_BYTES) {
+      return read.apply(new ByteArrayInputStream(start));
+    }
+    return admission.receive(
+        new SequenceInputStream(new ByteArrayInputStream(start), sent),
+        UploadWait.ALONE,
+        bytes -> {
+          bytes.gather(LONGEST_REQUEST_BYTES);
+          if (!bytes.isComplete()) {
+            throw new DeltaForgeException(
+                ErrorCode.BAD_INPUT,
+                "The request has over 1 GiB. Nothing was accepted. Send the batch in fewer files.");
+          }
+          return buffers.oversized(() -> read.apply(bytes));
         });
   }
 

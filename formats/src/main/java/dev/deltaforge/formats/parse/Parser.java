@@ -208,6 +208,7 @@ public final class Parser {
         while (chunker.hasNext() && precedesAnyFailure(number)) {
           int mib = nextChunkMib();
           source.gather(format.bytesNeededFor((long) mib << 20));
+          chunker.prepare(source::gather);
           chunks.add(threads.inTurn(() -> startNext(chunker, mib)));
         }
         chunker.checkEnd();

@@ -99,16 +99,24 @@ public interface Source {
                 buffers);
         case WARC ->
             new FieldChunker(
-                () -> new WarcPages(source.decompress(), source::gather, deleteMarker, onSkipped),
+                () ->
+                    new WarcPages(
+                        source.decompress(),
+                        source::gather,
+                        deleteMarker,
+                        onSkipped,
+                        buffers.limits()),
                 buffers);
         case PARQUET ->
             new LineChunker(
                 () ->
-                    new ParquetLines(
+                    ParquetLines.open(
                         source.openSeekable(),
                         schema.current(),
                         deleteMarker,
-                        foldersOf(source, schema, deleteMarker)),
+                        foldersOf(source, schema, deleteMarker),
+                        bytes -> buffers.reserveForReader(bytes, source instanceof UploadSource),
+                        buffers.limits()),
                 buffers);
       };
     }

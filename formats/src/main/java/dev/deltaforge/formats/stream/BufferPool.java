@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
 
 /**
  * Lends arrays out of a memory budget, first come first served. Thread-safe.
@@ -21,10 +22,20 @@ public final class BufferPool {
   private final int budgetMib;
   private final Quota freeMib;
   private final Quota oversized;
+  private final HeapLimits limits;
+  private final int readersMib;
+  private final Quota freeReadersMib;
   private final Queue<byte[]> idle = new ConcurrentLinkedQueue<>();
 
   /** A borrower that has waited for {@code timeout} fails as {@code OVERLOADED}. */
   public BufferPool(long budgetBytes, Duration timeout) {
+    this(budgetBytes, timeout, HeapLimits.ofThisProcess());
+  }
+
+  public BufferPool(long budgetBytes, Duration timeout, HeapLimits limits) {
+    this.limits = limits;
+    this.readersMib = (int) Math.max(1, Math.min(Integer.MAX_VALUE, limits.heapBytes() / 4 >> 20));
+    this.freeReadersMib = new Quota(readersMib, timeout);
     this.budgetMib = (int) Math.max(1, budgetBytes >> 20);
     this.freeMib = new Quota(budgetMib, timeout);
     this.oversized = new Quota(1, timeout);
@@ -39,7 +50,41 @@ public final class BufferPool {
     do {
       bytes = idle.poll();
     } while (bytes != null && bytes.length != size);
-    return new Loan(bytes == null ? new byte[size] : bytes, cost);
+    try {
+      return new Loan(bytes == null ? new byte[size] : bytes, cost);
+    } catch (OutOfMemoryError e) {
+      freeMib.release(cost);
+      throw e;
+    }
+  }
+
+  public HeapLimits limits() {
+    return limits;
+  }
+
+  /**
+   * Waits for memory that the reader of a file keeps from chunk to chunk, and returns what gives it
+   * back. It comes from a budget of its own, and the caller must hold nothing of either.
+   *
+   * @param mayGiveUp whether the wait may time out, which suits only a client that can try again
+   */
+  public Runnable reserveForReader(long bytes, boolean mayGiveUp) {
+    limits.checkParquetPages(bytes);
+    int cost = (int) Math.min(readersMib, (bytes >> 20) + 1);
+    if (mayGiveUp) {
+      freeReadersMib.acquire(cost);
+    } else {
+      freeReadersMib.acquire(cost, Duration.ofDays(1));
+    }
+    return () -> freeReadersMib.release(cost);
+  }
+
+  /** Does some work in the turn of the one borrower that may outgrow its array. */
+  public <T> T oversized(Supplier<T> work) {
+    try (Loan loan = reserve(0)) {
+      loan.outgrow();
+      return work.get();
+    }
   }
 
   /** Waits for as much of the budget as {@link #borrow} does, for arrays of the caller's own. */

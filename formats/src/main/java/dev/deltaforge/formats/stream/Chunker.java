@@ -9,6 +9,7 @@ import dev.deltaforge.formats.json.RecordReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** Cuts a source into chunks of whole records, which other threads can then encode. */
 public abstract sealed class Chunker<S extends Closeable> implements Closeable
@@ -33,6 +34,14 @@ public abstract sealed class Chunker<S extends Closeable> implements Closeable
   public boolean hasNext() {
     return !ended;
   }
+
+  /**
+   * Waits for whatever the next chunk needs besides the {@link BufferPool}'s arrays. So nobody
+   * waits for a client, or for a reader's memory, while it holds one of them.
+   *
+   * @param gather waits until so many more of the source's bytes have arrived
+   */
+  public void prepare(LongConsumer gather) throws IOException {}
 
   /** Returns the next records, of which there may be none, in about {@code mib} MiB. */
   public abstract Chunk next(int mib);

@@ -5,13 +5,10 @@ import dev.deltaforge.formats.stream.Chunker.Chunk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
-/** Cuts a stream into chunks of whole lines. Between chunks it holds only a few kilobytes. */
+/** Cuts a stream into chunks of whole lines. Between chunks it holds only the start of a line. */
 public final class LineChunker extends Chunker<InputStream> {
-
-  /** Room for 65 MiB of text in which every byte is escaped as six. */
-  private static final int LONGEST_LINE = 400 << 20;
-
   private static final int BULK_READ = 256 << 10;
   private static final int TAIL_READ = 16 << 10;
 
@@ -19,13 +16,35 @@ public final class LineChunker extends Chunker<InputStream> {
   private long position;
   private int length;
 
+  /** Whether the carried line has filled a whole array. */
+  private boolean isLong;
+
+  private BufferPool.Loan filling;
+
+  /** A stream of lines that it makes itself, from a source that has arrived whole. */
+  public interface Converted {
+    /** Takes what it must run, during a read, before a line takes much memory. */
+    void onLargeLine(Runnable outgrow);
+  }
+
   public LineChunker(Opener<InputStream> opener, BufferPool buffers) {
     super(opener, buffers);
   }
 
   @Override
+  public void prepare(LongConsumer gather) throws IOException {
+    if (source() instanceof Converted converted) {
+      converted.onLargeLine(() -> filling.outgrow());
+    } else if (isLong) {
+      // Or else a slow client would hold the turn for as long as it takes to send the line.
+      gather.accept(buffers.limits().longestLine() + (long) BULK_READ);
+    }
+  }
+
+  @Override
   public Chunk next(int mib) {
     BufferPool.Loan loan = buffers.borrow(mib);
+    filling = loan;
     try {
       System.arraycopy(carried, 0, loan.bytes, 0, carried.length);
       length = carried.length;
@@ -44,7 +63,15 @@ public final class LineChunker extends Chunker<InputStream> {
       for (int bulk = loan.bytes.length / 4 * 3; length < bulk && !ended; ) {
         read(loan, Math.min(BULK_READ, bulk - length));
       }
+      boolean mayGrow = isLong || source() instanceof Converted;
+      isLong = false;
       while (!ended) {
+        if (!mayGrow && !hasRoom(loan, TAIL_READ)) {
+          int end = endOfLastLine(loan.bytes, 0);
+          carried = Arrays.copyOfRange(loan.bytes, end, length);
+          isLong = end == 0;
+          return end;
+        }
         int from = length;
         read(loan, TAIL_READ);
         int end = endOfLastLine(loan.bytes, from);
@@ -64,16 +91,32 @@ public final class LineChunker extends Chunker<InputStream> {
   }
 
   private void read(BufferPool.Loan loan, int most) throws IOException {
-    if (length + most + 1 + LineReader.PADDING > loan.bytes.length) {
-      if (loan.bytes.length == LONGEST_LINE) {
-        throw new IOException("it is longer than " + (LONGEST_LINE >> 20) + " MiB");
+    if (!hasRoom(loan, most)) {
+      int longest = buffers.limits().longestLine();
+      if (loan.bytes.length >= longest) {
+        throw new IOException(
+            "it is longer than %d MiB%s"
+                .formatted(
+                    longest >> 20,
+                    longest < HeapLimits.LONGEST_LINE
+                        ? ", and so needs a larger heap, such as DELTAFORGE_JAVA_OPTS=-Xmx2g"
+                        : ""));
       }
       // Few and uneven steps, as the old array and the new must fit the heap together.
-      loan.grow(length < 1 << 24 ? 20 << 20 : length < 1 << 26 ? 100 << 20 : LONGEST_LINE);
+      loan.grow(
+          Math.min(longest, length < 1 << 24 ? 20 << 20 : length < 1 << 26 ? 100 << 20 : longest));
     }
-    int count = source().read(loan.bytes, length, most);
+    int count = source().read(loan.bytes, length, Math.min(most, room(loan)));
     ended = count < 0;
     length += Math.max(0, count);
+  }
+
+  private boolean hasRoom(BufferPool.Loan loan, int bytes) {
+    return room(loan) >= bytes;
+  }
+
+  private int room(BufferPool.Loan loan) {
+    return loan.bytes.length - length - 1 - LineReader.PADDING;
   }
 
   private int endOfLastLine(byte[] bytes, int from) {

@@ -18,8 +18,12 @@ final class Quota {
 
   /** Waits for so many units, and fails as {@code OVERLOADED} if that takes too long. */
   void acquire(int units) {
+    acquire(units, timeout);
+  }
+
+  void acquire(int units, Duration longest) {
     try {
-      if (free.tryAcquire(units, timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+      if (free.tryAcquire(units, longest.toMillis(), TimeUnit.MILLISECONDS)) {
         return;
       }
     } catch (InterruptedException e) {

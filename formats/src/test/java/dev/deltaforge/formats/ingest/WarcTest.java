@@ -556,7 +556,8 @@ class WarcTest extends SiteTest {
 
   private static Chunk firstChunk(InputStream archive, BufferPool buffers) {
     return new FieldChunker(
-            () -> new WarcPages(archive, bytes -> {}, "deleted", onSkipped -> {}), buffers)
+            () -> new WarcPages(archive, bytes -> {}, "deleted", onSkipped -> {}, buffers.limits()),
+            buffers)
         .next(16);
   }
 

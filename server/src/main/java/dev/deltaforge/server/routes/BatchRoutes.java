@@ -90,7 +90,9 @@ public final class BatchRoutes {
   private void accept(Context request) throws IOException {
     Submission submission = submission(request);
     List<StagedBatch> files =
-        receipts.redeemAll(request.bodyInputStream(), json -> WIRE.read(json, StagedBatch.class));
+        ingest.readWhole(
+            request.bodyInputStream(),
+            body -> receipts.redeemAll(body, json -> WIRE.read(json, StagedBatch.class)));
     answer(request, () -> ingest.accept(submission, files));
   }
 

@@ -9,11 +9,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -42,8 +44,16 @@ final class Receipts {
   private static final int TAG_BITS = 128;
   private static final Pattern NUMBER = Pattern.compile("(?<=:)-?[0-9]+");
   private static final String LONGEST_NUMBER = Long.toString(Long.MIN_VALUE);
+
+  /** Redeeming a receipt takes about eight bytes for each of its characters. */
+  private static final int LONGEST =
+      (int) Math.min(20_000_000, Runtime.getRuntime().maxMemory() / 24);
+
   private static final JsonFactory PARSERS =
-      JsonFactory.builder().disable(StreamReadFeature.AUTO_CLOSE_SOURCE).build();
+      JsonFactory.builder()
+          .streamReadConstraints(StreamReadConstraints.builder().maxStringLength(LONGEST).build())
+          .disable(StreamReadFeature.AUTO_CLOSE_SOURCE)
+          .build();
 
   private final SecureRandom random = new SecureRandom();
   private final SecretKeySpec key;
@@ -72,7 +82,7 @@ final class Receipts {
   }
 
   /** Reads {@code {"receipts": […]}}, and stops at the first that is not this store's. */
-  <T> List<T> redeemAll(InputStream body, Function<byte[], T> decode) throws IOException {
+  <T> List<T> redeemAll(InputStream body, Function<byte[], T> decode) {
     List<T> redeemed = new ArrayList<>();
     Set<ByteBuffer> nonces = new HashSet<>();
     try (JsonParser in = PARSERS.createParser(body)) {
@@ -84,6 +94,8 @@ final class Receipts {
       require(in.currentToken() == END_ARRAY && in.nextToken() == END_OBJECT);
     } catch (JsonProcessingException e) {
       require(false);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return redeemed;
   }

@@ -1,7 +1,9 @@
 package dev.deltaforge.store.text;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.deltaforge.api.codec.Entries;
@@ -16,6 +18,23 @@ import dev.deltaforge.protocol.json.Json;
  * are encoded without their scales.
  */
 public final class FieldText {
+  private static final int MOST_TOKENS = 200_000;
+
+  /** A reader's key must not cost much more than its length, in time or in memory. */
+  private static final ObjectReader KEYS =
+      Json.WIRE
+          .mapper()
+          .reader()
+          .with(
+              Json.anyNames()
+                  .setStreamReadConstraints(
+                      Json.anyNames()
+                          .streamReadConstraints()
+                          .rebuild()
+                          .maxNumberLength(ScalarText.LONGEST_NUMBER)
+                          .maxTokenCount(MOST_TOKENS)
+                          .build()));
+
   private FieldText() {}
 
   /**
@@ -107,9 +126,13 @@ public final class FieldText {
       return TextNode.valueOf(text);
     }
     try {
-      return Json.WIRE.mapper().readTree(text);
+      return KEYS.readTree(text);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("Give it in JSON.", e);
+      throw new IllegalArgumentException(
+          e instanceof StreamConstraintsException
+              ? "It has too many values, or too long a number."
+              : "Give it in JSON.",
+          e);
     }
   }
 

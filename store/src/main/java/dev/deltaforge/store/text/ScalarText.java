@@ -23,6 +23,9 @@ public final class ScalarText {
   private static final Pattern FULL_UUID =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
+  /** Parsing a decimal takes time that grows with the square of its length. */
+  static final int LONGEST_NUMBER = 10_000;
+
   private ScalarText() {}
 
   /** Reads a value, and returns its text. */
@@ -47,6 +50,7 @@ public final class ScalarText {
    */
   public static boolean write(Shape.Scalar scalar, String text, RowWriter out) {
     if ((scalar == Shape.Scalar.BOOLEAN && !text.equals("true") && !text.equals("false"))
+        || (scalar == Shape.Scalar.DECIMAL && text.length() > LONGEST_NUMBER)
         || (scalar == Shape.Scalar.UUID && !FULL_UUID.matcher(text).matches())) {
       return false;
     }

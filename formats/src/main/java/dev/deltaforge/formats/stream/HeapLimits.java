@@ -1,0 +1,52 @@
+package dev.deltaforge.formats.stream;
+
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+
+/**
+ * The largest things that a process takes in. Only one of a kind is in memory at a time, and all
+ * its copies on the way to the store must fit the heap.
+ */
+public record HeapLimits(long heapBytes) {
+  /** Room for 65 MiB of text in which every byte is escaped as six. */
+  public static final int LONGEST_LINE = 400 << 20;
+
+  /** What five copies of the largest record take. */
+  private static final long LARGEST_COPIES = 660 << 20;
+
+  public static HeapLimits ofThisProcess() {
+    return new HeapLimits(Runtime.getRuntime().maxMemory());
+  }
+
+  int longestLine() {
+    return (int)
+        Math.min(LONGEST_LINE, Math.max(heapBytes / 8, heapBytes / 4 * 3 - LARGEST_COPIES));
+  }
+
+  /** Throws unless a page of a web archive may have so many bytes. */
+  public void checkPage(long bytes) {
+    check(bytes, heapBytes / 12, "a page of a web archive");
+  }
+
+  /** Throws unless the footer and the pages that are read together may take so many bytes. */
+  public void checkParquetPages(long bytes) {
+    check(bytes, heapBytes / 5 * 2, "the pages of a Parquet file");
+  }
+
+  /** Throws unless a row, as objects and as JSON, may take so many bytes. */
+  public void checkParquetRow(long bytes) {
+    check(bytes, Math.min(heapBytes / 4, 4L * LONGEST_LINE), "a row of a Parquet file");
+  }
+
+  private void check(long bytes, long most, String what) {
+    if (bytes > most) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_INPUT,
+          """
+          Cannot accept the batch: %s would take over %d MiB of memory, which is too much for a heap \
+          of %d MiB. None of the batch was accepted. Unless the file is corrupt, make that smaller, \
+          or give the process a larger heap, such as DELTAFORGE_JAVA_OPTS=-Xmx8g."""
+              .formatted(what, most >> 20, heapBytes >> 20));
+    }
+  }
+}

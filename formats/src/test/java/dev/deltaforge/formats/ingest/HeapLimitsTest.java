@@ -1,0 +1,251 @@
+package dev.deltaforge.formats.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.deltaforge.api.codec.Codec;
+import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.formats.convert.ParquetLines;
+import dev.deltaforge.formats.convert.PartitionFolders;
+import dev.deltaforge.formats.convert.WarcPages;
+import dev.deltaforge.formats.stream.BufferPool;
+import dev.deltaforge.formats.stream.Chunker;
+import dev.deltaforge.formats.stream.HeapLimits;
+import dev.deltaforge.formats.stream.LineChunker;
+import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.protocol.Submission;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DictionaryPageHeader;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What an upload makes a process hold is charged before it is allocated, or else refused. */
+class HeapLimitsTest extends SiteTest {
+  record Post(String url, List<Long> tags) {}
+
+  private static final Shape.Struct POST = (Shape.Struct) Codec.of(Post.class).shape();
+
+  private final BufferPool buffers =
+      new BufferPool(8 << 20, Duration.ZERO, new HeapLimits(64 << 20));
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a sound page, 1, RLE_DICTIONARY, 010200, true",
+    "a dictionary, 2147483647, RLE_DICTIONARY, 010200, false",
+    "a packed run, 1, RLE_DICTIONARY, 01ffffff3f, false",
+    "deltas, 1, DELTA_LENGTH_BYTE_ARRAY, 800104ffffff3f00, false",
+    "a block of deltas, 1, DELTA_BYTE_ARRAY, 80808040010100, false"
+  })
+  void aCountThatAPageCannotHoldIsCorrupt(
+      String what, int entries, Encoding encoding, String values, boolean isSound)
+      throws IOException {
+    var pages = new ByteArrayOutputStream();
+    var dictionary = new PageHeader(PageType.DICTIONARY_PAGE, 5, 5);
+    Util.writePageHeader(
+        dictionary.setDictionary_page_header(new DictionaryPageHeader(entries, Encoding.PLAIN)),
+        pages);
+    pages.write(new byte[] {1, 0, 0, 0, 'a'});
+    byte[] data = HexFormat.of().parseHex(values);
+    var page = new PageHeader(PageType.DATA_PAGE, data.length, data.length);
+    Util.writePageHeader(
+        page.setData_page_header(new DataPageHeader(1, encoding, Encoding.RLE, Encoding.RLE)),
+        pages);
+    pages.write(data);
+    Path file = fileOfOneUrl(pages.toByteArray(), 0);
+
+    if (isSound) {
+      assertThat(linesOf(file)).isEqualTo("{\"url\":\"a\"}\n");
+    } else {
+      assertThatThrownBy(() -> linesOf(file)).hasMessageMatching("a (page|dictionary) is corrupt");
+    }
+  }
+
+  @Test
+  void aSchemaThatIsNestedTooDeeplyIsRefused() {
+    assertThatThrownBy(() -> linesOf(fileOfOneUrl(new byte[0], 50_000)))
+        .hasMessageContaining("nested");
+  }
+
+  @Test
+  void aRowThatIsTooLargeForTheHeapIsRefused() throws Exception {
+    String row = "select 'a' as url, list_transform(range(%d), i -> 7::bigint) as tags";
+
+    assertThat(linesOf(parquet(row.formatted(1000)))).startsWith("{\"url\":\"a\",\"tags\":[7,7");
+    assertThatThrownBy(() -> linesOf(parquet(row.formatted(300_000))))
+        .hasMessageContainingAll("a row of a Parquet file", "larger heap");
+  }
+
+  @Test
+  void filesWithLargePagesWaitForEachOther() throws Exception {
+    String rows = "select repeat(i::varchar, 1000) as url from range(1000, %d) t(i)";
+    Path file = parquet(rows.formatted(3500));
+
+    try (InputStream unused = reader(file)) {
+      assertThatThrownBy(() -> reader(file)).hasMessageStartingWith("Too many batches");
+    }
+    assertThat(linesOf(file).lines()).hasSize(2500);
+    assertThatThrownBy(() -> reader(parquet(rows.formatted(9000))))
+        .hasMessageContaining("the pages of a Parquet file");
+  }
+
+  @Test
+  void aPageThatIsTooLargeForTheHeapRefusesItsArchive() throws IOException {
+    String response = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n" + "x".repeat(8 << 20);
+    String record =
+        "WARC/1.0\r\nWARC-Type: response\r\nWARC-Target-URI: http://a.com/\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"
+            .formatted(response.length(), response);
+
+    try (var pages =
+        new WarcPages(stream(record), bytes -> {}, "deleted", skipped -> {}, buffers.limits())) {
+      assertThatThrownBy(() -> pages.next(() -> {})).hasMessageContaining("larger heap");
+    }
+  }
+
+  @Test
+  void aLineThatIsTooLongForTheHeapIsRefused() {
+    assertThatThrownBy(() -> read(new LineChunker(() -> stream("x".repeat(9 << 20)), buffers)))
+        .hasMessageContaining("larger heap");
+  }
+
+  @Test
+  void aClientIsNeverAwaitedWhileItsLongLineHasTheTurn() {
+    String line = Site.page("a", "x".repeat(12 << 20));
+    InputStream slow =
+        new ByteArrayInputStream(line.getBytes(UTF_8)) {
+          private boolean waited;
+
+          @Override
+          public synchronized int read(byte[] into, int offset, int length) {
+            if (available() < 1 << 20 && !waited) {
+              waited = true;
+              CompletableFuture.runAsync(() -> upload(stream(line)))
+                  .orTimeout(1, TimeUnit.MINUTES)
+                  .join();
+            }
+            return super.read(into, offset, length);
+          }
+        };
+
+    upload(slow);
+
+    assertThat(site.store.accepted()).isEqualTo(2);
+  }
+
+  @Test
+  void aLongRequestIsReadOnlyOnceItHasArrived() throws IOException {
+    InputStream client = stream("x".repeat(9 << 20));
+
+    int unsent = site.ingest.readWhole(client, body -> ((ByteArrayInputStream) client).available());
+
+    assertThat(unsent).isZero();
+  }
+
+  private void upload(InputStream lines) {
+    site.ingest.submit(Submission.fresh(), "lines", StreamCompression.UNSTATED, lines);
+  }
+
+  private static InputStream stream(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8));
+  }
+
+  private InputStream reader(Path file) throws IOException {
+    return ParquetLines.open(
+        Files.newByteChannel(file),
+        POST,
+        "deleted",
+        new PartitionFolders("a.parquet", POST, "deleted"),
+        bytes -> buffers.reserveForReader(bytes, true),
+        buffers.limits());
+  }
+
+  private String linesOf(Path file) throws IOException {
+    return read(new LineChunker(() -> reader(file), buffers));
+  }
+
+  private static String read(LineChunker chunker) throws IOException {
+    StringBuilder lines = new StringBuilder();
+    try (chunker) {
+      while (chunker.hasNext()) {
+        chunker.prepare(bytes -> {});
+        try (var chunk = (Chunker.Chunk.Lines) chunker.next(2)) {
+          lines.append(new String(chunk.bytes(), 0, chunk.length(), UTF_8));
+        }
+      }
+      chunker.checkEnd();
+    }
+    return lines.toString();
+  }
+
+  private Path parquet(String query) throws Exception {
+    Path file = site.folder.resolve("a.parquet");
+    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:")) {
+      duck.createStatement()
+          .execute("copy (%s) to '%s' (format parquet, compression zstd)".formatted(query, file));
+    }
+    return file;
+  }
+
+  /** Writes a file of one row, whose one column lies in so many groups. */
+  private Path fileOfOneUrl(byte[] pages, int groups) throws IOException {
+    List<SchemaElement> schema = new ArrayList<>();
+    for (int i = 0; i <= groups; i++) {
+      schema.add(
+          new SchemaElement("url")
+              .setNum_children(1)
+              .setRepetition_type(FieldRepetitionType.REQUIRED));
+    }
+    schema.add(
+        new SchemaElement("url")
+            .setType(Type.BYTE_ARRAY)
+            .setRepetition_type(FieldRepetitionType.REQUIRED));
+    var column =
+        new ColumnMetaData(
+            Type.BYTE_ARRAY,
+            List.of(Encoding.PLAIN),
+            List.of("url"),
+            CompressionCodec.UNCOMPRESSED,
+            1,
+            pages.length,
+            pages.length,
+            4);
+    var group = new RowGroup(List.of(new ColumnChunk(4).setMeta_data(column)), pages.length, 1);
+    var file = new ByteArrayOutputStream();
+    file.write("PAR1".getBytes(UTF_8));
+    file.write(pages);
+    Util.writeFileMetaData(new FileMetaData(1, schema, 1, List.of(group)), file);
+    int footer = file.size() - 4 - pages.length;
+    file.write(ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(footer).array());
+    file.write("PAR1".getBytes(UTF_8));
+    return site.file("made.parquet", file.toByteArray());
+  }
+}
