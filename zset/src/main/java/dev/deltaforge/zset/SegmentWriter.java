@@ -11,6 +11,9 @@ import java.util.concurrent.ThreadLocalRandom;
 public final class SegmentWriter {
   static final int CHUNK_BYTES = 256 << 10;
 
+  private static final int LONG_PREFIX = 1 << 10;
+  private static final int LONGEST_CHUNK_BYTES = 8 << 20;
+
   private final SegmentFile file;
   private final Layout layout;
   private final int id = ThreadLocalRandom.current().nextInt();
@@ -25,6 +28,7 @@ public final class SegmentWriter {
   private final List<BlockIndex.Entry> chunks = new ArrayList<>();
   private byte[] separator;
   private boolean blockRetracts;
+  private long longSeparatorBytes;
   private int blockStart;
   private int blockRows;
   private int firstPartition;
@@ -53,9 +57,13 @@ public final class SegmentWriter {
     if (entries++ == 0) {
       firstPartition = Partitions.of(row);
     }
+    endWhatIsFull(shared);
     // A lookup reads a whole block, so small rows share none with a large one, unless that helps
     // to compress them.
-    if (length >= layout.blockBytes && layout.compression == Compression.NONE && blockRows > 0) {
+    if (length >= layout.blockBytes
+        && layout.compression == Compression.NONE
+        && blockRows > 0
+        && shared < LONG_PREFIX) {
       endBlock();
     }
     boolean startsBlock = blockRows == 0;
@@ -69,9 +77,22 @@ public final class SegmentWriter {
     if (layout.hasDigest()) {
       digest.add(row, length, weight);
     }
-    if (chunk.length() - blockStart >= layout.blockBytes) {
+    if (length < LONG_PREFIX) {
+      endWhatIsFull(0);
+    }
+  }
+
+  /**
+   * A new block repeats what its first row shares with the row before, and so does its line in the
+   * index, and a new chunk's in the root. So beside a long shared prefix both are made larger. Else
+   * the root, which is read whole, would hold a long key again for every few of its rows.
+   */
+  private void endWhatIsFull(int sharedByNext) {
+    long prefix = sharedByNext < LONG_PREFIX ? 0 : sharedByNext;
+    if (chunk.length() - blockStart >= Math.max(layout.blockBytes, 4 * prefix)) {
       endBlock();
-      if (chunk.length() >= CHUNK_BYTES) {
+      if (chunk.length() + longSeparatorBytes
+          >= Math.max(CHUNK_BYTES, Math.min(64 * prefix, LONGEST_CHUNK_BYTES))) {
         endChunk();
       }
     }
@@ -79,7 +100,7 @@ public final class SegmentWriter {
 
   /** Returns about how many bytes the segment has so far. */
   public long size() {
-    return bytes + blockStart;
+    return bytes + (chunk.length() - blockStart < layout.blockBytes ? blockStart : chunk.length());
   }
 
   /** Ends the segment, and returns it unless it has no rows. */
@@ -111,6 +132,7 @@ public final class SegmentWriter {
     Compression wanted = blockRetracts ? layout.interim : layout.compression;
     int size = blocks.pack(chunk, blockStart, blockRows, wanted);
     blocksOfChunk.add(new BlockIndex.Entry(separator, blockStart, size));
+    longSeparatorBytes += separator.length > LONG_PREFIX ? separator.length : 0;
     blockRetracts = false;
     blockRows = 0;
     blockStart = chunk.length();
@@ -127,6 +149,7 @@ public final class SegmentWriter {
     chunk.truncate(0);
     blockStart = 0;
     blocksOfChunk.clear();
+    longSeparatorBytes = 0;
   }
 
   /** How a segment trades the cost of a lookup against its size. */

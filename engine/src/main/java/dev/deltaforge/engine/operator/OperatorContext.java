@@ -18,6 +18,7 @@ import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.ZSetCursor;
 import java.io.Serializable;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,6 +45,7 @@ public final class OperatorContext {
   private long source;
   private Serializable reported;
   private IntConsumer afterKey = partition -> {};
+  private Map<Sink.Factory<?>, Sink<?>> opening;
 
   public OperatorContext(
       String operator,
@@ -257,5 +259,27 @@ public final class OperatorContext {
   public static RowWriter begin(RowWriter row) {
     row.truncate(0).writeFixed(0, Partitions.PREFIX);
     return row;
+  }
+
+  /**
+   * Opens a sink, or returns the one that the same factory gave while the outermost sink was being
+   * opened. A later call gets new ones, as a sink that has failed stays so.
+   */
+  @SuppressWarnings("unchecked") // A factory's sink is of the factory's own type.
+  public <T> Sink<T> openOnce(Sink.Factory<T> factory, Supplier<Sink<T>> open) {
+    boolean isOutermost = opening == null;
+    if (isOutermost) {
+      opening = new IdentityHashMap<>();
+    }
+    try {
+      if (!opening.containsKey(factory)) {
+        opening.put(factory, open.get());
+      }
+      return (Sink<T>) opening.get(factory);
+    } finally {
+      if (isOutermost) {
+        opening = null;
+      }
+    }
   }
 }

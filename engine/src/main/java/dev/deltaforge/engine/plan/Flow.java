@@ -10,6 +10,7 @@ import dev.deltaforge.engine.operator.topk.TopKFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -78,13 +79,28 @@ final class Flow<T> implements Sink.Factory<T> {
 
   /** Returns every channel that the rows can reach. */
   List<Integer> channels() {
-    Set<Integer> all = new TreeSet<>(direct);
-    onward.forEach(flow -> all.addAll(flow.channels()));
+    Set<Integer> all = new TreeSet<>();
+    collect(all, new HashSet<>());
     return List.copyOf(all);
   }
 
+  private void collect(Set<Integer> channels, Set<Flow<?>> seen) {
+    if (seen.add(this)) {
+      channels.addAll(direct);
+      onward.forEach(flow -> flow.collect(channels, seen));
+    }
+  }
+
+  /**
+   * Branches that are united again share all that follows, or n of them in a row would need 2^n
+   * sinks. The graph has no cycle, so no sink is entered while it is at work.
+   */
   @Override
   public Sink<T> open(OperatorContext context) {
+    return context.openOnce(this, () -> connect(context));
+  }
+
+  private Sink<T> connect(OperatorContext context) {
     return consumers.stream()
         .filter(branch -> context.scope().needsRowsFor(branch.next::channels))
         .map(branch -> branch.consumer.open(context))

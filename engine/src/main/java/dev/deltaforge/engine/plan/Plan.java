@@ -55,6 +55,11 @@ public record Plan(List<PlanNode> planNodes, List<PlannedStep> steps) {
         : build(graph);
   }
 
+  /** Throws if the graph can have no plan. */
+  public static void check(Graph graph) {
+    build(graph);
+  }
+
   private static Plan build(Graph graph) {
     // The planner asks a job's own reducers for their codecs, limits and zeros.
     try (var unused = ContextLoader.set(graph.loader())) {

@@ -77,7 +77,10 @@ final class PlanNodes {
     List<Integer> used = Arrays.stream(levels).distinct().sorted().boxed().toList();
     if (used.size() > Stage.LIMIT) {
       throw new DeltaForgeException(
-          ErrorCode.BAD_USAGE, "The job chains more than " + Stage.LIMIT + " stages.");
+          ErrorCode.BAD_USAGE,
+          "The job chains more than "
+              + Stage.LIMIT
+              + " stages, and cannot run. Each join or reducer in a row takes up to three. Split it into jobs of which one reads the other's export.");
     }
     int[] stages = Arrays.stream(levels).map(used::indexOf).toArray();
     return IntStream.range(0, stages.length)

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobIdentity;
 import dev.deltaforge.engine.job.StoredJar;
+import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -85,6 +86,7 @@ public final class Deployer {
                 .formatted(map.name()));
       }
     }
+    Plan.check(candidate.graph());
   }
 
   /** Lets these costly maps keep their saved answers, although their functions may have changed. */
