@@ -65,7 +65,7 @@ final class Jars {
     compile("Poison", jar, UnaryOperator.identity());
   }
 
-  /** Compiles the job {@code com.example.Hoard}, whose records fill the heap. */
+  /** Compiles the job {@code com.example.Hoard}, whose records fill the heap or halt the JVM. */
   static void hoard(Path jar) throws IOException {
     compile("Hoard", jar, UnaryOperator.identity());
   }

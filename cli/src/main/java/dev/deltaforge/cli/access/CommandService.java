@@ -163,6 +163,7 @@ public final class CommandService extends LocalService {
             () ->
                 // A command makes one run, so there is no later one to keep lookups warm for.
                 new ThreadRunner(store.storage(), THREADS, BlockCache.NONE)
+                    .withCrashLog(store.storage().location())
                     .withRecordBudget(recordBudget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET)));
   }
 }

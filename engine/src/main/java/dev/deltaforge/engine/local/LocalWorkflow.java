@@ -11,6 +11,7 @@ import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.engine.task.WorkflowStatus;
+import dev.deltaforge.engine.watch.CrashReporter;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -34,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Stages on a thread pool. An attempt's blocks are delivered only once it has succeeded. */
 final class LocalWorkflow implements Workflow {
@@ -46,6 +48,10 @@ final class LocalWorkflow implements Workflow {
   private final ThreadRunner.Resources resources;
   private final JobCode job;
   private final Duration recordBudget;
+
+  /** May be null. */
+  private final CrashLog crashLog;
+
   private final Map<Integer, StageBlocks> blocksByStage = new ConcurrentHashMap<>();
   private final AtomicReference<TaskCounts> counts = new AtomicReference<>(TaskCounts.NONE);
   private final AtomicInteger running = new AtomicInteger();
@@ -57,7 +63,12 @@ final class LocalWorkflow implements Workflow {
   private record SentBlock(int stage, int shard, ShuffleBlock block) {}
 
   LocalWorkflow(
-      TaskThreads pool, ThreadRunner.Resources resources, JobCode job, Duration recordBudget) {
+      TaskThreads pool,
+      ThreadRunner.Resources resources,
+      JobCode job,
+      Duration recordBudget,
+      CrashLog crashLog) {
+    this.crashLog = crashLog;
     this.pool = pool;
     this.resources = resources;
     this.job = job;
@@ -66,6 +77,21 @@ final class LocalWorkflow implements Workflow {
 
   @Override
   public <R extends Serializable> List<R> run(Stage<R> stage) {
+    boolean isLogged = crashLog != null && stage.tasks().stream().anyMatch(Task::mapsRecords);
+    CrashLog.MapStage log = isLogged ? crashLog.begin(job.identity()) : null;
+    boolean succeeded = false;
+    try {
+      List<R> results = run(stage, log);
+      succeeded = true;
+      return results;
+    } finally {
+      if (log != null) {
+        log.end(succeeded);
+      }
+    }
+  }
+
+  private <R extends Serializable> List<R> run(Stage<R> stage, CrashLog.MapStage log) {
     AtomicReference<Throwable> failure = new AtomicReference<>();
     List<CompletableFuture<R>> results = new ArrayList<>();
     for (Task<R> task : stage.tasks()) {
@@ -76,7 +102,9 @@ final class LocalWorkflow implements Workflow {
             pool.replaceThreads();
             result.complete(null);
           };
-      results.add(result.completeAsync(() -> attempt(stage, task, failure, giveUp), pool));
+      CrashReporter reporter = log == null ? null : log.reporter(results.size());
+      results.add(
+          result.completeAsync(() -> attempt(stage, task, failure, reporter, giveUp), pool));
     }
     // Every task is awaited, so that none still writes when the caller tidies up after a failure.
     List<R> done = results.stream().map(CompletableFuture::join).toList();
@@ -118,23 +146,24 @@ final class LocalWorkflow implements Workflow {
       Stage<R> stage,
       Task<R> task,
       AtomicReference<Throwable> failure,
+      CrashReporter reporter,
       Consumer<RuntimeException> giveUp) {
     for (int attempt = 1; !stopsOthers(failure.get()); attempt++) {
       running.incrementAndGet();
       try {
         Context context = new Context(stage.number(), task.shard(), failure);
         R result =
-            new TaskSupervisor(recordBudget, context::checkWanted, null, giveUp)
-                .run(
-                    () -> {
-                      if (context.hasBegun && failure.get() != null) {
-                        // A failure taints the other tasks' classes. To repeat them gains nothing.
-                        throw new CancellationException("Another task has failed.");
-                      }
-                      context.hasBegun = true;
-                      context.sent.clear();
-                      return task.run(context);
-                    });
+            supervise(
+                new TaskSupervisor(recordBudget, context::checkWanted, reporter, giveUp),
+                () -> {
+                  if (context.hasBegun && failure.get() != null) {
+                    // A failure taints the other tasks' classes. To repeat them gains nothing.
+                    throw new CancellationException("Another task has failed.");
+                  }
+                  context.hasBegun = true;
+                  context.sent.clear();
+                  return task.run(context);
+                });
         deliver(context.sent);
         counts.accumulateAndGet(
             new TaskCounts(1, attempt - 1, 0, context.sent.size()), TaskCounts::plus);
@@ -152,6 +181,18 @@ final class LocalWorkflow implements Workflow {
       }
     }
     return null;
+  }
+
+  private static <R> R supervise(TaskSupervisor supervisor, Supplier<R> attempt) {
+    try {
+      return supervisor.run(attempt);
+    } catch (CrashLog.NeedsIsolation e) {
+      return supervisor.runIsolated(attempt);
+    } finally {
+      if (supervisor.crashReporter() != null) {
+        supervisor.crashReporter().outsideRecords();
+      }
+    }
   }
 
   /** After a poison record the other tasks still run, so that one run names all such records. */

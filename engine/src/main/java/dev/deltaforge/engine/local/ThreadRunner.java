@@ -35,6 +35,7 @@ public final class ThreadRunner implements Runner {
   private final TaskThreads backgroundPool;
   private final Resources resources;
   private volatile Duration recordBudget = TaskSupervisor.DEFAULT_RECORD_BUDGET;
+  private volatile CrashLog crashLog;
 
   /** What the tasks of all workflows draw on. */
   record Resources(
@@ -82,6 +83,15 @@ public final class ThreadRunner implements Runner {
     return this;
   }
 
+  /**
+   * Has it find a record that ends the process, with the help of the next processes that work on
+   * the store at this location. Returns this runner.
+   */
+  public ThreadRunner withCrashLog(String store) {
+    crashLog = new CrashLog(resources.scratch(), store);
+    return this;
+  }
+
   @Override
   public int shards(long inputBytes, int partitions) {
     long worthwhile = Math.max(1, inputBytes / LEAST_SHARD_BYTES);
@@ -103,7 +113,8 @@ public final class ThreadRunner implements Runner {
         pool.readyFor(job),
         shares ? resources.withHalfTheTaskMemory() : resources,
         job,
-        recordBudget);
+        recordBudget,
+        crashLog);
   }
 
   /**
@@ -145,7 +156,11 @@ public final class ThreadRunner implements Runner {
     @Override
     public Workflow open(JobCode job, int shards) {
       return new LocalWorkflow(
-          backgroundPool.readyFor(job), resources.withHalfTheTaskMemory(), job, recordBudget);
+          backgroundPool.readyFor(job),
+          resources.withHalfTheTaskMemory(),
+          job,
+          recordBudget,
+          crashLog);
     }
 
     @Override

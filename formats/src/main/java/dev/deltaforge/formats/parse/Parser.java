@@ -86,6 +86,11 @@ public final class Parser {
     return checks;
   }
 
+  private boolean hasChecks() {
+    return Stream.concat(Stream.of(input), outgoing.stream().flatMap(job -> job.inputs().stream()))
+        .anyMatch(it -> it.keyCheck().isPresent() || it.recordCheck().isPresent());
+  }
+
   /** Returns each source's parts, once they are durable. */
   public List<ParsedFile> parse(List<? extends Source> sources) {
     List<CompletableFuture<ParsedFile>> results =
@@ -229,7 +234,12 @@ public final class Parser {
     private CompletableFuture<ChunkResult> startNext(Chunker<?> chunker, int mib) {
       Chunk chunk = chunker.next(mib);
       bytesRead.addAndGet(chunk.length());
-      Supplier<ChunkResult> work = () -> parse(chunk);
+      Supplier<ChunkResult> work =
+          () ->
+              !hasChecks()
+                  ? parse(chunk)
+                  : CheckThreads.call(
+                      jobLoader, outgoing.map(Graph::loader).orElse(null), () -> parse(chunk));
       boolean shared = chunker.hasNext() && onlyPart.isEmpty();
       return shared ? threads.share(work) : HelperThreads.doHere(work);
     }

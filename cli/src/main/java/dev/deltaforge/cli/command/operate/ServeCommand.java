@@ -171,6 +171,7 @@ public final class ServeCommand extends Subcommand {
     return spark.isPresent()
         ? RunnerProvider.find().connect(spark.get(), store, budget)
         : new ThreadRunner(store.storage(), threads, cache)
+            .withCrashLog(store.storage().location())
             .withRecordBudget(budget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET));
   }
 

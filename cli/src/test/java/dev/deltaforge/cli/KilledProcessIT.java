@@ -1,0 +1,50 @@
+package dev.deltaforge.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A record that ends its process, with no Spark to see that. */
+@Tag("long")
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class KilledProcessIT {
+  private static final int KILLED = 137;
+
+  @TempDir Path folder;
+
+  @Test
+  void itIsNamedAfterThreeDeathsAndQuarantinedAfterOneMore() throws Exception {
+    Path store = folder.resolve("store");
+    Path jar = folder.resolve("job.jar");
+    Jars.hoard(jar);
+    Cli.run("init", store, "--pipeline", "com.example.Hoard", "--jar", jar).succeeded();
+    var lines =
+        Stream.of("a", "b", "culprit", "y", "z")
+            .map(
+                id ->
+                    "{\"id\": \"%s\", \"text\": \"%s\"}"
+                        .formatted(id, id.length() > 1 ? "halts" : "fine"));
+    Cli.run("submit", store, Files.write(folder.resolve("a.jsonl"), lines.toList())).succeeded();
+
+    for (int deaths = 0; deaths < 3; deaths++) {
+      assertThat(run(store, "fail").code()).isEqualTo(KILLED);
+    }
+    run(store, "fail").failed(1, "at key culprit: the process died");
+
+    assertThat(run(store, "quarantine").code()).isEqualTo(KILLED);
+    run(store, "quarantine").succeeded();
+    assertThat(Cli.json("quarantined", store).findValuesAsText("id")).containsExactly("culprit");
+  }
+
+  private Cli.Result run(Path store, String onPoison) throws IOException, InterruptedException {
+    String ownFolder = "export JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=" + folder;
+    return Cli.finish(Cli.startAfter(ownFolder, "run", store, "--on-poison", onPoison));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.deltaforge.formats.parse;
+
+import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.engine.watch.TaskThread;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The threads that run a job's input checks, while the caller waits. A check may leave its objects
+ * in a {@link ThreadLocal}, which would keep a retired job loaded for as long as a server's own
+ * threads live. These are replaced when the jobs change.
+ */
+final class CheckThreads {
+  private static final long IDLE_SECONDS = 10;
+
+  // All are guarded by the class.
+  private static ExecutorService pool = newPool();
+  private static WeakReference<ClassLoader> lastJob = new WeakReference<>(null);
+  private static WeakReference<ClassLoader> lastOutgoing = new WeakReference<>(null);
+
+  private CheckThreads() {}
+
+  /** Does work that runs the checks of a job and of an outgoing one, which may be null. */
+  static <T> T call(ClassLoader job, ClassLoader outgoing, Supplier<T> work) {
+    if (Thread.currentThread() instanceof TaskThread) {
+      // Its runner looks after it.
+      return work.get();
+    }
+    ClassLoader callers = Thread.currentThread().getContextClassLoader();
+    Supplier<T> asCaller =
+        () -> {
+          try (var unused = ContextLoader.set(callers)) {
+            return work.get();
+          }
+        };
+    return HelperThreads.join(List.of(start(job, outgoing, asCaller))).get(0);
+  }
+
+  private static synchronized <T> CompletableFuture<T> start(
+      ClassLoader job, ClassLoader outgoing, Supplier<T> work) {
+    if (!lastJob.refersTo(job) || !lastOutgoing.refersTo(outgoing)) {
+      pool.shutdown();
+      pool = newPool();
+      lastJob = new WeakReference<>(job);
+      lastOutgoing = new WeakReference<>(outgoing);
+    }
+    return CompletableFuture.supplyAsync(work, pool);
+  }
+
+  private static ExecutorService newPool() {
+    return new ThreadPoolExecutor(
+        0,
+        Integer.MAX_VALUE,
+        IDLE_SECONDS,
+        TimeUnit.SECONDS,
+        new SynchronousQueue<>(),
+        work -> {
+          Thread thread = new Thread(work, "input-checks");
+          thread.setDaemon(true);
+          return thread;
+        });
+  }
+}
