@@ -6,7 +6,7 @@
 
 **Cause.** A run's quarantines land behind the batches that came meanwhile. So it took those in, found the next poison record there, and so on.
 
-**Fix.** After two such rounds the run publishes the result that it has. Its quarantines are accepted by then, and do nothing in the next version. To hold back all writers for the last round would keep the log's order, but would refuse sound batches.
+**Fix.** After one such round the run publishes the result that it has. Its quarantines are accepted by then, and do nothing in the next version. To hold back all writers for the last round would keep the log's order, but would refuse sound batches.
 
 **Test.** `QuarantineTest.aVersionIsPublishedThoughEachAttemptIsFollowedByAnotherPoisonRecord`.
 

@@ -43,10 +43,10 @@ public final class AutoQuarantine {
   private static final int MAX_REASON_LENGTH = 500;
 
   /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
-  private static final String FOR_VERSION = "for-version-";
+  private static final String FOR_VERSION = Batch.Kind.QUARANTINE + "-for-version-";
 
   /** How often a run takes in later batches, to reach its own quarantines in the log. */
-  private static final int MOST_CATCH_UPS = 2;
+  private static final int MOST_CATCH_UPS = 1;
 
   private final Store store;
   private final Version head;

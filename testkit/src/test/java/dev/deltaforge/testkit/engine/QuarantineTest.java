@@ -87,6 +87,9 @@ class QuarantineTest {
     assertThat(report.records()).isEqualTo(19);
     assertThat(report.inputVersion()).isEqualTo(store.accepted()).isEqualTo(5);
     assertThat(store.batches(3, 5)).extracting(Batch::kind).containsOnly(Batch.Kind.QUARANTINE);
+    assertThat(store.batches(3, 5))
+        .as("what `batches` tells the kind by")
+        .allMatch(batch -> batch.content().startsWith("quarantine-"));
     assertThat(listed()).allSatisfy(entry -> assertThat(entry.reason()).contains("poison"));
     assertThat(sum()).isEqualTo(18 + 5);
     assertThat(driver.engine().verify(driver.job(), 2).ok()).isTrue();
