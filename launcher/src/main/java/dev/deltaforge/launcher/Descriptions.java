@@ -3,13 +3,17 @@ package dev.deltaforge.launcher;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.launcher.description.ClusterFolder;
+import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.DescriptionFile;
+import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Secret;
 import dev.deltaforge.launcher.description.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 
 /** Puts a cluster's description and its secret into a folder. */
 public final class Descriptions {
@@ -25,6 +29,48 @@ public final class Descriptions {
     }
     save(folder, description, Secret.generate());
     return file;
+  }
+
+  /** Names the hosts of the NameNodes, which would otherwise move if a control machine is added. */
+  public static Description withFixedNameNodes(Description description) {
+    List<String> hosts =
+        new Topology(description).of(Role.NAMENODE).stream().map(Daemon::host).toList();
+    return description.with(
+        Description.ofHosts(
+            null,
+            Map.of(
+                Role.NAMENODE.toString(),
+                String.join(",", hosts),
+                Role.MASTER.toString(),
+                String.join(",", hosts))));
+  }
+
+  /**
+   * Refuses a description under which a machine would no longer run a NameNode whose disk it has.
+   */
+  static void requireSameNameNodes(Path folder, String host, Description description)
+      throws IOException {
+    Path saved = ClusterFolder.descriptionIn(folder);
+    if (!Files.exists(saved)) {
+      return;
+    }
+    List<Daemon> before = new Topology(DescriptionFile.read(saved)).of(Role.NAMENODE);
+    for (Daemon nameNode : new Topology(description).of(Role.NAMENODE)) {
+      Path disk = folder.resolve(nameNode.name());
+      if (!nameNode.host().equals(host) && Files.exists(disk)) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            The description moves %s to %s, but its disk is here. Nothing was started. To keep the \
+            NameNodes in place, write namenode = "%s" under [hosts], on every machine. To move \
+            this one while the other runs, take %s away."""
+                .formatted(
+                    nameNode,
+                    nameNode.host(),
+                    String.join(",", before.stream().map(Daemon::host).toList()),
+                    disk));
+      }
+    }
   }
 
   /**

@@ -71,6 +71,7 @@ public final class NodeLauncher {
               .toList();
       description = description.with(Description.ofJars(jars));
     }
+    Descriptions.requireSameNameNodes(folder, host, description);
     Descriptions.save(folder, description, Secret.read(Secret.beside(file)));
     for (Map.Entry<String, Path> place : elsewhere.entrySet()) {
       link(folder.resolve(place.getKey()), Files.createDirectories(place.getValue()).toRealPath());

@@ -87,6 +87,11 @@ public final class DeltaForgeServer extends Program {
   /** A store that was replaced takes no batches, but its server would still answer reads. */
   @Override
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
+    // It reads these again for each term as leader.
+    Optional<String> lost = lostSettings(SparkSettings.FILE, "core-site.xml", "hdfs-site.xml");
+    if (lost.isPresent()) {
+      return lost;
+    }
     Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
     return new CurrentStore(nameNode)
         .otherThan(servedStore())

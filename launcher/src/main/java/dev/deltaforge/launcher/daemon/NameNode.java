@@ -13,8 +13,11 @@ import dev.deltaforge.launcher.process.JavaCommand;
 import dev.deltaforge.launcher.process.Probe;
 import dev.deltaforge.launcher.settings.HadoopSettings;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +39,11 @@ public final class NameNode extends Program {
 
   @Override
   public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
-    HadoopSettings.writeForDaemon(cluster, daemon);
+    List<Daemon> nameless =
+        cluster.topology().of(Role.JOURNAL).stream().filter(NameNode::isNameless).toList();
+    HadoopSettings.writeForDaemon(cluster, daemon, nameless);
+    DiskFiles.write(
+        namelessFile(), String.join("\n", nameless.stream().map(Daemon::name).toList()));
     try {
       catchUp(disks);
     } catch (IOException e) {
@@ -60,6 +67,32 @@ public final class NameNode extends Program {
       throw new IOException("DataNodes to report all its blocks");
     }
     return attribute("NameNodeStatus", "State").asText();
+  }
+
+  @Override
+  public boolean canGetStuck() {
+    return true;
+  }
+
+  /** A JournalNode whose name was gone at the start would otherwise never get an edit. */
+  @Override
+  public Optional<String> reasonToRestart(Disks disks) throws IOException {
+    List<String> nameless = Files.readAllLines(namelessFile());
+    for (Daemon journal : cluster.topology().of(Role.JOURNAL)) {
+      if (nameless.contains(journal.name()) && !isNameless(journal)) {
+        Probe.say(journal, "rpc", "");
+        return Optional.of(journal + " is back");
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isNameless(Daemon daemon) {
+    return new InetSocketAddress(daemon.host(), 0).isUnresolved();
+  }
+
+  private Path namelessFile() {
+    return cluster.conf(daemon).resolve("nameless-journals");
   }
 
   public int liveDataNodes() throws IOException {

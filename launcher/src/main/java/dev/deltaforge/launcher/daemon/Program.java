@@ -7,8 +7,10 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.process.JavaCommand;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +53,15 @@ public abstract class Program {
   /** Returns why the running daemon must be started afresh, though it will not end by itself. */
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
     return Optional.empty();
+  }
+
+  /** Returns a reason to restart if any of these generated settings has been deleted. */
+  final Optional<String> lostSettings(String... files) {
+    return Stream.of(files)
+        .map(cluster.conf(daemon)::resolve)
+        .filter(Files::notExists)
+        .findFirst()
+        .map(file -> file + " is gone");
   }
 
   /** Throws unless some daemon of {@code role} is in a state that is {@code wanted}. */

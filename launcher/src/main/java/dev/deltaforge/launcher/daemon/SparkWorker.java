@@ -15,6 +15,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Starts an executor for the leading server. The executor inherits its environment. */
 final class SparkWorker extends Program {
@@ -55,6 +56,17 @@ final class SparkWorker extends Program {
         // One executor takes all the cores, so memory need not limit their number.
         .arguments("--cores", cluster.description().workerCores(), "--memory", "1t")
         .arguments("--work-dir", scratch.resolve("executors"), cluster.topology().sparkUrl());
+  }
+
+  @Override
+  public boolean canGetStuck() {
+    return true;
+  }
+
+  /** Each executor reads these as it starts. */
+  @Override
+  public Optional<String> reasonToRestart(Disks disks) {
+    return lostSettings("jars", "RELEASE", "core-site.xml", "hdfs-site.xml");
   }
 
   @Override

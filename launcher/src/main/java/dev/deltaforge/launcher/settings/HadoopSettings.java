@@ -27,10 +27,21 @@ public final class HadoopSettings {
   }
 
   public static void writeForDaemon(ClusterFolder cluster, Daemon daemon) throws IOException {
+    writeForDaemon(cluster, daemon, List.of());
+  }
+
+  /**
+   * Hadoop refuses the whole journal if it cannot resolve the name of one JournalNode. So each of
+   * the {@code nameless} gets an address at which nothing listens, and counts as one that is down.
+   */
+  public static void writeForDaemon(ClusterFolder cluster, Daemon daemon, List<Daemon> nameless)
+      throws IOException {
     Path conf = cluster.conf(daemon);
     write(
         cluster,
-        shared(cluster).setAll(SettingsFile.defaults("hdfs-daemon")).setAll(own(cluster, daemon)),
+        shared(cluster)
+            .setAll(SettingsFile.defaults("hdfs-daemon"))
+            .setAll(own(cluster, daemon, nameless)),
         conf);
     SettingsFile.defaults("hdfs-log").writeProperties(conf.resolve("log4j.properties"));
     // A daemon serves its status only if these folders exist, and the Maven jars have none.
@@ -76,7 +87,7 @@ public final class HadoopSettings {
     return settings;
   }
 
-  private static SettingsFile own(ClusterFolder cluster, Daemon daemon) {
+  private static SettingsFile own(ClusterFolder cluster, Daemon daemon, List<Daemon> nameless) {
     Topology topology = cluster.topology();
     SettingsFile own =
         new SettingsFile().set("hadoop.tmp.dir", cluster.scratch(daemon).resolve("tmp"));
@@ -85,12 +96,12 @@ public final class HadoopSettings {
           own.set("dfs.journalnode.edits.dir", cluster.data(daemon))
               .set("dfs.journalnode.rpc-address", daemon.address("rpc"))
               .set("dfs.journalnode.http-address", daemon.address("http"))
-              .set("dfs.namenode.shared.edits.dir", journal(topology));
+              .set("dfs.namenode.shared.edits.dir", journal(topology, nameless));
       case NAMENODE, FAILOVER -> {
         Daemon nameNode = topology.partnerOf(daemon, Role.NAMENODE);
         yield own.set("dfs.ha.namenode.id", nameNode.name())
             .set("dfs.namenode.name.dir", cluster.data(nameNode).toUri())
-            .set("dfs.namenode.shared.edits.dir", journal(topology))
+            .set("dfs.namenode.shared.edits.dir", journal(topology, nameless))
             .set("ha.zookeeper.quorum", topology.zooKeepers());
       }
       case DATANODE ->
@@ -103,7 +114,9 @@ public final class HadoopSettings {
     };
   }
 
-  private static String journal(Topology topology) {
-    return "qjournal://" + topology.addresses(Role.JOURNAL, "rpc", ";") + "/" + NAME_SERVICE;
+  private static String journal(Topology topology, List<Daemon> nameless) {
+    return topology.of(Role.JOURNAL).stream()
+        .map(one -> nameless.contains(one) ? "127.0.0.1:" + one.number() : one.address("rpc"))
+        .collect(joining(";", "qjournal://", "/" + NAME_SERVICE));
   }
 }

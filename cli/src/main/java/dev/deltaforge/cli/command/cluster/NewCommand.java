@@ -38,7 +38,9 @@ final class NewCommand extends FolderCommand {
   public Integer call() throws IOException {
     Description hosts =
         Description.ofHosts(firstPort, Map.of("control", control, "worker", workers));
-    Path file = Descriptions.create(folder, hosts.with(options.description()));
+    Path file =
+        Descriptions.create(
+            folder, Descriptions.withFixedNameNodes(hosts.with(options.description())));
     Path secret = Secret.beside(file);
     return report(
         Map.of("description", file.toString(), "secret", secret.toString()),
