@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.ConstantDynamic;
 import org.objectweb.asm.Handle;
@@ -46,11 +47,18 @@ final class ReachableCode {
   enum Ability {
     LOGS,
     SHOWS_LINES,
+    READS_ANY_SETTING,
     READS_FILES,
     WRITES_FILES,
     WRITES_FILES_IN_OWN_CODE,
     CHANGES_COLLECTIONS
   }
+
+  private static final Pattern WORD = Pattern.compile("[A-Za-z_][\\w.-]{0,80}");
+  private static final int MOST_WORDS = 500;
+
+  /** The literals of the job's own code that could name a setting. */
+  private final Set<String> words = new HashSet<>();
 
   private final Jars jars;
   private final StaticWrites writes;
@@ -155,7 +163,14 @@ final class ReachableCode {
 
   /** Leaves out those that are only logged, and those by which a library finds its way about. */
   Set<ExternalRead> settingsRead() {
-    return settingsRead;
+    Set<ExternalRead> all = new HashSet<>(settingsRead);
+    if (can(Ability.READS_ANY_SETTING)) {
+      // As a rule, a helper was given one of these.
+      words.stream()
+          .filter(word -> !JdkCalls.namesThisProcess(word))
+          .forEach(word -> all.add(new ExternalRead(ExternalRead.Kind.SETTING, "", word)));
+    }
+    return all;
   }
 
   boolean reaches(ClassFile file, String selector) {
@@ -304,6 +319,9 @@ final class ReachableCode {
       mention(type.getInternalName());
     } else if (value instanceof String text && isInOwnCode()) {
       files.add(text);
+      if (words.size() < MOST_WORDS && WORD.matcher(text).matches()) {
+        words.add(text);
+      }
     } else if (value instanceof Type type && type.getSort() == Type.ARRAY) {
       constant(type.getElementType());
     } else if (value instanceof ConstantDynamic computed) {
@@ -391,7 +409,10 @@ final class ReachableCode {
       case READS_SETTING ->
           key.ifPresentOrElse(
               this::readSetting,
-              () -> unknownCall(method, "is given a computed name; " + CAPTURE_IT));
+              () -> {
+                unknownCall(method, "is given a computed name; " + CAPTURE_IT);
+                noteIf(isInOwnCode() && !isCallOnlyLogged(), Ability.READS_ANY_SETTING);
+              });
       case READS_OUTSIDE -> unknownCall(method, READS_OUTSIDE);
       case NONE -> {}
     }

@@ -165,10 +165,13 @@ class RedeployTest {
     assertThat(words.tick().reason()).doesNotContain("changed");
   }
 
-  @Test
-  void eachVersionIsMadeWithOneValueOfASetting() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"System.getProperty", "setting"})
+  void eachVersionIsMadeWithOneValueOfASetting(String call) throws IOException {
     System.setProperty(SETTING, "old");
-    build("System.getProperty(\"" + SETTING + "\")");
+    build(
+        call + "(\"" + SETTING + "\")",
+        "static String setting(String name) { return System.getProperty(name); }");
     for (String value : List.of("new", "old", "new")) {
       System.setProperty(SETTING, value);
 
