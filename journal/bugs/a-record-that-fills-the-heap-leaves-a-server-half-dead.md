@@ -11,7 +11,8 @@ The record's garbage was then taken for a leak. We forced this, and got the very
 **Fix.** `Headroom` holds 8 to 32 MB by a soft reference, which the JVM clears before it throws the error. The job's classes are rewritten to look at that reference after each allocation, and in each turn of a loop that makes calls.
 If it is gone and twice as much cannot be had, the job's thread gets the error, and the others go on in the freed room. `Heap.hasRoom` asks again until a collection has really happened.
 A record that had filled the heap before the watchdog's first sample is now also named when the collector thrashes.
+One call of the JDK can still use up the headroom. For that case `HealingConnector` gives new connections only to a selector that answers, and starts another if none does; and the thread that looks for deployments outlives the error.
 
-**Test.** `FullHeapIT`, for both causes.
+**Test.** `FullHeapIT`, for both causes, and `HealingConnectorTest`.
 
 **Cost.** A job has a thirty-second less of the heap, and at most 32 MB. Every class of a job is parsed as it loads, and each allocation reads one more reference. Neither was measured.

@@ -45,9 +45,6 @@ public final class AutoQuarantine {
   /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
   private static final String FOR_VERSION = Batch.Kind.QUARANTINE + "-for-version-";
 
-  /** How often a run takes in later batches, to reach its own quarantines in the log. */
-  private static final int MOST_CATCH_UPS = 1;
-
   private final Store store;
   private final Version head;
   private final PoisonPolicy policy;
@@ -69,10 +66,11 @@ public final class AutoQuarantine {
    * before them.
    */
   public RunResult run() {
-    return run(start.batches(), start.choice(), 0);
+    return run(
+        start.batches(), start.choice(), start.batches().stream().noneMatch(this::isLeftOver));
   }
 
-  private RunResult run(List<Batch> batches, ModeChoice requested, int catchUps) {
+  private RunResult run(List<Batch> batches, ModeChoice requested, boolean mayCatchUp) {
     List<Batch> pending = batches.stream().map(this::voidedIfOvertaken).toList();
     Attempts attempts = new Attempts(pending, requested);
     RunResult outcome = attempts.withSecondChances();
@@ -95,13 +93,18 @@ public final class AutoQuarantine {
     if (last == head.inputVersion() + attempts.batches().size()) {
       return reflecting(attempts.batches(), outcome);
     }
-    if (catchUps == MOST_CATCH_UPS) {
-      // Under a stream of poison records it never would. So these quarantines hold from this
-      // version on, and their batches do nothing when the next one takes them in.
+    if (!mayCatchUp) {
+      // Under a stream of poison records, a run would never reach its own quarantines in the log.
+      // So they hold from this version on, and their batches do nothing in the next one.
       return reflecting(pending, outcome);
     }
     // Other batches were accepted in between, and may have changed the very same keys.
-    return run(store.batches(head.inputVersion(), last), attempts.choice, catchUps + 1);
+    return run(store.batches(head.inputVersion(), last), attempts.choice, false);
+  }
+
+  /** Returns whether the run before did not reach this quarantine of its own. */
+  private boolean isLeftOver(Batch batch) {
+    return batch.content().startsWith(FOR_VERSION + head.number() + " ");
   }
 
   private Batch voidedIfOvertaken(Batch batch) {

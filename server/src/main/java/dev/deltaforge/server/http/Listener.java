@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.LowResourceMonitor;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -171,9 +172,9 @@ public final class Listener implements AutoCloseable {
       tls.setKeyStorePath(address.tls().get().keystore().toString());
       tls.setKeyStorePassword(address.tls().get().password());
       http.addCustomizer(new SecureRequestCustomizer(false));
-      connector = new ServerConnector(server, tls, plain);
+      connector = new HealingConnector(server, AbstractConnectionFactory.getFactories(tls, plain));
     } else {
-      connector = new ServerConnector(server, plain);
+      connector = new HealingConnector(server, plain);
     }
     connector.setHost(address.host());
     connector.setPort(address.port());

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,18 @@ final class DeploymentPoller implements AutoCloseable {
     changes.raise();
   }
 
+  /** A job that fills the heap may make any allocation fail, even that of a wait. */
   private void keepPolling() {
+    while (closed.getCount() > 0 && !Thread.currentThread().isInterrupted()) {
+      try {
+        pollUntilClosed();
+      } catch (OutOfMemoryError e) {
+        LockSupport.parkNanos(PERIOD.toNanos());
+      }
+    }
+  }
+
+  private void pollUntilClosed() {
     try (Watch watch = work.watchDeployment(changes::raise)) {
       for (long wait = pause.toMillis(); !closed.await(wait, TimeUnit.MILLISECONDS); ) {
         long seen = changes.count();
