@@ -8,6 +8,6 @@
 
 **Fix.** A derived file that cannot be read is left out. If the newest version needs it, the check of the copy fails.
 
-**Test.** `BackupTest.aDerivedFileThatTheDiskCannotReadIsLeftOut` in `store`.
+**Test.** `BackupTest.aDerivedFileIsLeftOutOnlyIfItStaysUnreadable` in `store`.
 
 **Cost.** The copy cannot show the older tables that needed that file, as its original cannot.

@@ -116,6 +116,10 @@ class BackupTest {
     Files.write(old, bytes);
 
     run("backup", book.store, folder.resolve("copy")).failed(1, "no backup was made");
+    // The same damage in a backup must not stand in the way of a restore.
+    Files.write(folder.resolve("sound").resolve(book.store.relativize(old)), bytes);
+    json("verify", folder.resolve("sound"));
+    json("backup", folder.resolve("sound"), folder.resolve("restored"));
     json("clean", book.store, "--keep", 1);
     json("backup", book.store, folder.resolve("later"));
   }

@@ -9,6 +9,8 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.function.Consumer;
@@ -26,6 +28,10 @@ class RetentionTest {
     }
 
     serving(book, "--keep=5", url -> assertThat(oldestAfterClean(url)).isEqualTo(2));
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      Process failing = Cli.start("serve", book.store, "--port", taken.getLocalPort(), "--keep=1");
+      assertThat(Cli.finish(failing).code()).isNotZero();
+    }
     book.publish(book.batch("a", "v7"));
     assertThat(oldest(book)).isEqualTo(3);
 

@@ -4,12 +4,14 @@ import dev.deltaforge.engine.batch.BodyReader;
 import dev.deltaforge.engine.input.BodyCheck;
 import dev.deltaforge.engine.input.InputStores;
 import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.Jobs;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Cursor;
@@ -20,13 +22,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a fresh copy of a store against its checksums, without running the job: the jars and
  * schemas, the pending batches, all of the newest version, and the input of every kept version.
- * Nothing else may be using the copy.
+ * Damage to an older version does not stop a restore, since the original may be gone. Nothing else
+ * may be using the copy.
  */
 public final class BackupCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupCheck.class);
+
   private final Store copy;
 
   private BackupCheck(Store copy) {
@@ -64,13 +71,29 @@ public final class BackupCheck {
 
     // A plain copy may leave out all derived files, and must still be able to go to HDFS.
     boolean hasDerived = !copy.storage().list(Folders.STATE).isEmpty();
-    State later = State.EMPTY;
+    State newest = copy.state(head.number());
+    checkBeyond(State.EMPTY, hasDerived ? newest : StateEdit.inputOf(newest));
+    PendingRollback.of(pending)
+        .toVersion()
+        .ifPresent(version -> checkBeyond(newest, StateEdit.inputOf(copy.state(version))));
+    try {
+      checkOlderInput(head.number());
+    } catch (DamagedFileException e) {
+      // Only a backup that has not been used yet is about to skip numbers.
+      boolean isRestore = copy.numberAfter(head.number()) > head.number() + 1;
+      if (!isRestore) {
+        throw e;
+      }
+      LOG.warn(
+          "The newest version and the batches are sound, but an older version's input is not. {}",
+          e.getMessage());
+    }
+  }
+
+  private void checkOlderInput(long head) {
     long oldest = copy.kept().oldest();
-    for (long number = head.number(); number >= oldest; number = copy.numberBefore(number)) {
-      State state = copy.state(number);
-      State needed = hasDerived && number == head.number() ? state : StateEdit.inputOf(state);
-      checkBeyond(later, needed);
-      later = needed;
+    for (long later = head; later > oldest; later = copy.numberBefore(later)) {
+      checkBeyond(copy.state(later), StateEdit.inputOf(copy.state(copy.numberBefore(later))));
     }
   }
 

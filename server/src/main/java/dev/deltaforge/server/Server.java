@@ -63,7 +63,6 @@ public final class Server implements AutoCloseable {
   public Server(Backend backend, Election election, ServerSettings settings) {
     this.election = election;
     Store store = backend.store();
-    remember(store, settings.retention());
     var metrics = new Metrics();
     var wakeUp = new Signal();
     election.listen(wakeUp::raise);
@@ -90,6 +89,8 @@ public final class Server implements AutoCloseable {
             .flatMap(List::stream)
             .toList();
     listener = new Listener(settings.address(), routes, metrics);
+    // Only now, since a server that fails to start must change nothing.
+    remember(store, settings.retention());
     election.join(
         listener.url(),
         () ->

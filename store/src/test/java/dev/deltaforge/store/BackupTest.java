@@ -25,6 +25,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -337,8 +338,10 @@ class BackupTest {
     assertThatThrownBy(() -> new LocalStorage(folder).size("loop")).hasMessageContaining("loop");
   }
 
-  @Test
-  void aDerivedFileThatTheDiskCannotReadIsLeftOut() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void aDerivedFileIsLeftOutOnlyIfItStaysUnreadable(int failures) {
+    AtomicInteger left = new AtomicInteger(failures);
     Disk disk = new Disk(1);
     Store store = Store.create(disk.connect(), 1);
     List<String> accepted = advance(store, "old", 2);
@@ -349,7 +352,9 @@ class BackupTest {
             Storage.class.getClassLoader(),
             new Class<?>[] {Storage.class},
             (proxy, method, arguments) -> {
-              if (method.getName().equals("open") && arguments[0].equals(bad)) {
+              if (method.getName().equals("open")
+                  && arguments[0].equals(bad)
+                  && left.getAndDecrement() > 0) {
                 throw new DamagedFileException(bad, "the disk cannot read byte 0");
               }
               return method.invoke(real, arguments);
@@ -359,5 +364,6 @@ class BackupTest {
     Store.open((Storage) failing).copyTo(spare.connect());
 
     assertThat(wordsOf(Store.open(spare.connect()), 2)).isEqualTo(accepted);
+    assertThat(spare.files().containsKey(bad)).isEqualTo(failures == 1);
   }
 }

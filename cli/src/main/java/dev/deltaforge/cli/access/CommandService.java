@@ -138,7 +138,7 @@ public final class CommandService extends LocalService {
           ErrorCode.BAD_USAGE,
           "A cluster cannot write to a local folder. Export to hdfs://…, or leave out --spark.");
     }
-    return super.exporter(out);
+    return plainExporter();
   }
 
   /** A build's failure is recorded with its deployment, and must go when that is replaced. */

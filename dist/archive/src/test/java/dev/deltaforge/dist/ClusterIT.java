@@ -12,6 +12,7 @@ import dev.deltaforge.launcher.daemon.Program;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Role;
+import dev.deltaforge.launcher.process.Probe;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -297,7 +298,18 @@ class ClusterIT {
           .hasMessageContainingAll("/restored", "cluster.toml");
     }
 
-    describeStore("restored");
+    // A later restore takes the old name, and a server starts before the switch.
+    Daemon nameNode =
+        restored
+            .topology()
+            .of(Role.NAMENODE)
+            .get(status().process("namenode-1").get("state").asText().equals("active") ? 0 : 1);
+    Probe.answer(Probe.request(nameNode, "DELETE", "/webhdfs/v1/store?op=DELETE&recursive=true"));
+    product.run("backup", "hdfs://deltaforge/restored", store).json();
+    Program.of(restored, restored.topology().of(Role.SERVER).get(1))
+        .prepare(new LocalDisks(restored));
+
+    describeStore("store");
     ClusterStatus after = new ClusterStatus(up().json());
     submit(after);
     assertAllBatchesArePublished(after);

@@ -31,6 +31,7 @@ public final class ExportFolder implements AutoCloseable {
   private final Staging staging;
   private final List<String> tables;
   private final List<String> chosen;
+  private boolean keepsNewer;
 
   /**
    * @param tables all that the version has
@@ -47,6 +48,11 @@ public final class ExportFolder implements AutoCloseable {
     this.staging = new Staging(storage.location(), UUID.randomUUID().toString(), version, format);
     this.tables = tables;
     this.chosen = chosen;
+  }
+
+  /** Makes the export refuse to replace one of a later version. */
+  void keepNewer() {
+    keepsNewer = true;
   }
 
   /** Makes sure that the export may go here, and returns where its files are written. */
@@ -153,6 +159,11 @@ public final class ExportFolder implements AutoCloseable {
         long version = Staging.versionOf(file);
         if (chosen.contains(folder) && version < 0) {
           throw refusal(folder + "/" + file + " is no export's file", "Move it away");
+        }
+        if (keepsNewer && chosen.contains(folder) && version > staging.version()) {
+          throw refusal(
+              "its table '%s' is of the later version %d".formatted(folder, version),
+              "Move that away");
         }
         if (!chosen.contains(folder) && version >= 0 && version != staging.version()) {
           throw refusal(

@@ -30,9 +30,23 @@ public final class Exporter {
   private final Store store;
   private final Runner runner;
   private final JobCode job;
+  private final boolean keepsNewer;
 
   /** No code of {@code job} is run, but a runner serves no workflow without one. */
   public Exporter(Store store, Runner runner, JobCode job) {
+    this(store, runner, job, false);
+  }
+
+  /**
+   * Returns one that never replaces an export of a later version. A server needs that, since it may
+   * wake up to a request that was given up long ago.
+   */
+  public Exporter keepingNewer() {
+    return new Exporter(store, runner, job, true);
+  }
+
+  private Exporter(Store store, Runner runner, JobCode job, boolean keepsNewer) {
+    this.keepsNewer = keepsNewer;
     this.store = store;
     this.runner = runner;
     this.job = job;
@@ -97,6 +111,9 @@ public final class Exporter {
     List<Table> tables = wholeTables.stream().map(Split::table).toList();
     List<String> chosen = tables.stream().map(Table::name).toList();
     try (ExportFolder folder = new ExportFolder(out, number, format, all, chosen)) {
+      if (keepsNewer) {
+        folder.keepNewer();
+      }
       Staging staging = folder.begin();
       List<SplitFile> files =
           store.kept().reading(number, () -> writeFiles(number, wholeTables, staging));

@@ -48,10 +48,10 @@ public final class CurrentStore {
 
   /** Makes the store at {@code path} the current one, or throws if a later one has replaced it. */
   void claim(String path) throws IOException {
-    JsonNode logs =
-        ask("GET", path + "/logs?op=GETFILESTATUS")
+    long number =
+        numberOf(path)
             .orElseThrow(() -> new IOException("the store " + path + " to be copied whole"));
-    Claim mine = new Claim(logs.at("/FileStatus/fileId").asLong(), path);
+    Claim mine = new Claim(number, path);
     // The claim comes before the listing, so of two at once, at least one sees the other.
     ask("PUT", mine.folder() + "?op=MKDIRS");
     List<Claim> claims = claims();
@@ -59,10 +59,17 @@ public final class CurrentStore {
       throw new IOException(replaced(path, claims.isEmpty() ? "another" : claims.get(0).path()));
     }
     for (Claim earlier : claims) {
-      if (!earlier.path().equals(path)) {
+      // A new copy may have taken the name of a store that was deleted.
+      if (!earlier.path().equals(path)
+          && numberOf(earlier.path()).equals(Optional.of(earlier.number()))) {
         ask("PUT", earlier.path() + "/logs?op=SETQUOTA&namespacequota=1");
       }
     }
+  }
+
+  private Optional<Long> numberOf(String store) throws IOException {
+    return ask("GET", store + "/logs?op=GETFILESTATUS")
+        .map(it -> it.at("/FileStatus/fileId").asLong());
   }
 
   private static String replaced(String path, String current) {

@@ -324,6 +324,11 @@ public class LocalService implements Service {
 
   /** Returns what writes an export to the folder {@code out}. */
   protected Exporter exporter(String out) {
+    return plainExporter().keepingNewer();
+  }
+
+  /** Returns an exporter that also replaces an export of a later version. */
+  protected final Exporter plainExporter() {
     return new Exporter(store, runner(), job.get());
   }
 

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies folders whose files only ever grow or go, so that a file of the same size is the same.
@@ -18,13 +20,15 @@ import java.util.function.Predicate;
  * @param leftOut is asked about each file or folder of the source just before it would be copied
  */
 public record FolderCopier(Storage source, Storage target, Predicate<String> leftOut) {
+  private static final Logger LOG = LoggerFactory.getLogger(FolderCopier.class);
+  private static final int TRIES = 4;
   private static final int CHUNK_BYTES = 4 << 20;
 
   /** Makes a path of the target like one of the source. Returns false if a file went meanwhile. */
   public boolean update(String from, String to) {
     OptionalLong size = source.size(from);
     if (size.isPresent()) {
-      return size.equals(target.size(to)) || copy(from, to, size.getAsLong());
+      return size.equals(target.size(to)) || copy(from, to, size.getAsLong(), TRIES);
     }
     if (leftOut.test(from)) {
       return true;
@@ -67,7 +71,7 @@ public record FolderCopier(Storage source, Storage target, Predicate<String> lef
     return names;
   }
 
-  private boolean copy(String from, String to, long size) {
+  private boolean copy(String from, String to, long size, int triesLeft) {
     target.delete(List.of(to));
     if (leftOut.test(from)) {
       return true;
@@ -83,15 +87,20 @@ public record FolderCopier(Storage source, Storage target, Predicate<String> lef
       out.finish();
       return true;
     } catch (DeltaForgeException e) {
-      if (e instanceof DamagedFileException && Folders.isDerived(from)) {
-        // A repair leaves such a file to older versions. If the newest needs it, the check says so.
-        target.delete(List.of(to));
-        return true;
+      if (source.stamp(from).isEmpty()) {
+        return false;
       }
-      if (source.stamp(from).isPresent()) {
+      if (!(e instanceof DamagedFileException && Folders.isDerived(from))) {
         throw e;
       }
-      return false;
+      if (triesLeft > 1) {
+        return copy(from, to, size, triesLeft - 1);
+      }
+      // A repair leaves such a file to older versions. If the newest needs it, the check says so.
+      LOG.warn(
+          "The copy lacks {}, which cannot be read, and so the older tables that need it.", from);
+      target.delete(List.of(to));
+      return true;
     }
   }
 }
