@@ -40,6 +40,7 @@ import org.apache.spark.SparkConf;
 import org.brotli.dec.BrotliInputStream;
 import org.netpreserve.jwarc.WarcReader;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.slf4j.LoggerFactory;
@@ -240,6 +241,7 @@ final class Settings {
             ClassReader.class,
             ClassNode.class,
             Analyzer.class,
+            Remapper.class,
             Caffeine.class,
             WarcReader.class,
             BrotliInputStream.class);
