@@ -256,7 +256,7 @@ public final class LocalStorage implements Storage {
   public void delete(Collection<String> paths) {
     ownership.claim();
     try {
-      trash.delete(paths.stream().map(this::resolve).filter(this::isReachedDirectly).toList());
+      trash.delete(paths.stream().map(this::resolve).toList());
     } catch (IOException e) {
       throw failure("delete files in", root, e);
     }
@@ -292,9 +292,10 @@ public final class LocalStorage implements Storage {
   @Override
   public void deleteIfEmpty(String folder) {
     ownership.claim();
-    Path path = resolve(folder);
-    if (isReachedDirectly(path) && Files.isDirectory(path, NOFOLLOW_LINKS)) {
-      path.toFile().delete();
+    try {
+      trash.deleteIfEmpty(resolve(folder));
+    } catch (IOException e) {
+      throw failure("delete", resolve(folder), e);
     }
   }
 
@@ -315,23 +316,6 @@ public final class LocalStorage implements Storage {
 
   @Override
   public void close() {}
-
-  /**
-   * Returns whether no link lies on the way to a path. One of the store's top folders may be a
-   * link, as may the store itself: that is where its operator has put the store's own files.
-   */
-  private boolean isReachedDirectly(Path path) {
-    for (Path folder = path.getParent();
-        folder != null && folder.startsWith(root);
-        folder = folder.getParent()) {
-      String name = root.relativize(folder).toString();
-      boolean isTop = name.isEmpty() || name.equals(Folders.LOGS) || Folders.DATA.contains(name);
-      if (!isTop && Files.isSymbolicLink(folder)) {
-        return false;
-      }
-    }
-    return true;
-  }
 
   private interface FileTest {
     boolean holdsFor(Path file) throws IOException;

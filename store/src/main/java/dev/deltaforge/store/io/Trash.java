@@ -1,21 +1,16 @@
 package dev.deltaforge.store.io;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-
 import java.io.IOException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -24,8 +19,9 @@ import java.util.regex.Pattern;
  * it cannot be moved here, because it is on another file system or because the disk has no room for
  * this folder, it gets a hidden name where it is.
  *
- * <p>Invariant: a symbolic link is deleted itself and never followed, and what somebody else has
- * put in the trash folder stays. That matters because an export may go to any directory.
+ * <p>Invariant: a symbolic link is deleted itself and never followed, also if it is swapped in
+ * meanwhile, and what somebody else has put in the trash folder stays. That matters because an
+ * export may go to any directory.
  */
 record Trash(Path folder) {
   private static final Pattern OURS = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
@@ -34,59 +30,112 @@ record Trash(Path folder) {
 
   /** Deletes those that exist. The folders among them stay gone after a loss of power. */
   void delete(List<Path> paths) throws IOException {
-    Set<Path> parents = new HashSet<>();
-    List<Path> aside = new ArrayList<>();
-    for (Path path : paths) {
-      if (Files.isDirectory(path, NOFOLLOW_LINKS)) {
-        // An empty folder goes in one step as it is.
-        if (!path.toFile().delete()) {
-          moveAway(path).ifPresent(aside::add);
-        }
-        parents.add(path.getParent());
-      } else {
-        Files.deleteIfExists(path);
+    Map<Path, List<Path>> byParent = new LinkedHashMap<>();
+    paths.forEach(
+        path ->
+            byParent
+                .computeIfAbsent(path.getParent(), any -> new ArrayList<>())
+                .add(path.getFileName()));
+    boolean hadFolders = false;
+    for (Map.Entry<Path, List<Path>> entry : byParent.entrySet()) {
+      try (OpenFolder parent = reach(entry.getKey())) {
+        hadFolders |= parent != null && delete(parent, entry.getValue());
       }
     }
-    for (Path parent : parents) {
-      LocalFiles.syncFolder(parent);
+    if (hadFolders) {
+      empty();
     }
-    if (!parents.isEmpty()) {
-      empty(folder);
-    }
-    for (Path hidden : aside) {
-      empty(hidden);
+  }
+
+  /** Deletes a folder if it holds nothing. */
+  void deleteIfEmpty(Path path) throws IOException {
+    try (OpenFolder parent = reach(path.getParent())) {
+      if (parent != null) {
+        parent.deleteIfEmpty(path.getFileName());
+      }
     }
   }
 
   /** Finishes what killed processes began to delete, here and in these folders. */
   void finish(List<Path> parents) throws IOException {
-    empty(folder);
-    for (Path parent : parents) {
-      for (String name : Objects.requireNonNullElse(parent.toFile().list(), new String[0])) {
+    empty();
+    for (Path path : parents) {
+      for (String name : Objects.requireNonNullElse(path.toFile().list(), new String[0])) {
         if (name.startsWith(ASIDE) && OURS.matcher(name.substring(ASIDE.length())).matches()) {
           // Its move must be durable first, or half of it could come back under its old name.
-          LocalFiles.syncFolder(parent);
-          empty(parent.resolve(name));
+          LocalFiles.syncFolder(path);
+          try (OpenFolder parent = reach(path)) {
+            if (parent != null) {
+              tryToDeleteAll(parent, Path.of(name));
+            }
+          }
         }
       }
     }
   }
 
-  /** Returns where the folder is now, unless that is in the trash folder, or it is gone. */
-  private Optional<Path> moveAway(Path doomed) throws IOException {
+  /** Returns whether a folder was among them. */
+  private boolean delete(OpenFolder parent, List<Path> names) throws IOException {
+    boolean hadFolders = false;
+    List<Path> aside = new ArrayList<>();
+    for (Path name : names) {
+      if (!parent.isFolder(name)) {
+        parent.deleteFile(name);
+        continue;
+      }
+      hadFolders = true;
+      // An empty folder goes in one step as it is.
+      if (!parent.deleteIfEmpty(name)) {
+        moveAway(parent, name).ifPresent(aside::add);
+      }
+    }
+    if (hadFolders) {
+      LocalFiles.syncFolder(parent.path());
+    }
+    aside.forEach(hidden -> tryToDeleteAll(parent, hidden));
+    return hadFolders;
+  }
+
+  /**
+   * Opens a folder, or returns null if it is missing or a link lies on the way. One of the store's
+   * top folders may be a link, as may the store itself: that is where its operator has put the
+   * store's own files.
+   */
+  private OpenFolder reach(Path path) throws IOException {
+    Path root = folder.getParent();
+    String name = root.relativize(path).toString();
+    try {
+      if (!path.startsWith(root)
+          || name.isEmpty()
+          || name.equals(Folders.LOGS)
+          || Folders.DATA.contains(name)) {
+        return OpenFolder.at(path);
+      }
+      try (OpenFolder parent = reach(path.getParent())) {
+        return parent == null ? null : parent.open(path.getFileName());
+      }
+    } catch (NoSuchFileException | NotDirectoryException notThere) {
+      return null;
+    }
+  }
+
+  /** Returns what the folder is called now, unless it is in the trash folder, or it is gone. */
+  private Optional<Path> moveAway(OpenFolder parent, Path doomed) throws IOException {
     if (Files.isSymbolicLink(folder)) {
       throw new IOException(folder + " is a link, which clean-up does not follow; remove it");
     }
     String name = UUID.randomUUID().toString();
-    try {
-      try {
-        Files.move(
-            doomed, Files.createDirectories(folder).resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    try (OpenFolder trash = reach(Files.createDirectories(folder))) {
+      if (trash != null) {
+        parent.move(doomed, trash, Path.of(name));
         return Optional.empty();
-      } catch (IOException e) {
-        Path hidden = doomed.resolveSibling(ASIDE + name);
-        return Optional.of(Files.move(doomed, hidden, StandardCopyOption.ATOMIC_MOVE));
       }
+    } catch (IOException e) {
+      // It is on another file system, or there is no room.
+    }
+    try {
+      parent.move(doomed, parent, Path.of(ASIDE + name));
+      return Optional.of(Path.of(ASIDE + name));
     } catch (NoSuchFileException gone) {
       // Another cleaner was first.
       return Optional.empty();
@@ -94,43 +143,30 @@ record Trash(Path folder) {
   }
 
   /** Others may empty the trash too, and what stays in it now goes the next time. */
-  private void empty(Path top) throws IOException {
-    Files.walkFileTree(
-        top,
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-            return path.equals(folder) || isOurs(path)
-                ? FileVisitResult.CONTINUE
-                : FileVisitResult.SKIP_SUBTREE;
-          }
-
-          @Override
-          public FileVisitResult visitFile(Path path, BasicFileAttributes attributes) {
-            return tryToDelete(path);
-          }
-
-          @Override
-          public FileVisitResult visitFileFailed(Path path, IOException failure) {
-            return tryToDelete(path);
-          }
-
-          @Override
-          public FileVisitResult postVisitDirectory(Path path, IOException failure) {
-            return tryToDelete(path);
-          }
-        });
-  }
-
-  private FileVisitResult tryToDelete(Path path) {
-    if (isOurs(path)) {
-      path.toFile().delete();
+  private void empty() {
+    try (OpenFolder trash = reach(folder)) {
+      for (Path name : trash == null ? List.<Path>of() : trash.names()) {
+        if (OURS.matcher(name.toString()).matches()) {
+          tryToDeleteAll(trash, name);
+        }
+      }
+    } catch (IOException e) {
+      // The next time.
     }
-    return FileVisitResult.CONTINUE;
   }
 
-  private boolean isOurs(Path path) {
-    return !path.startsWith(folder)
-        || OURS.matcher(folder.relativize(path).getName(0).toString()).matches();
+  private static void tryToDeleteAll(OpenFolder parent, Path name) {
+    try {
+      if (!parent.isFolder(name)) {
+        parent.deleteFile(name);
+        return;
+      }
+      try (OpenFolder inner = parent.open(name)) {
+        inner.names().forEach(entry -> tryToDeleteAll(inner, entry));
+      }
+    } catch (IOException e) {
+      // What is left goes the next time.
+    }
+    parent.deleteIfEmpty(name);
   }
 }
