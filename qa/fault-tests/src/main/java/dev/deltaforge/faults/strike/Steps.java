@@ -25,11 +25,13 @@ public final class Steps {
   /** Holds every thread that is about to make the call, while all else goes on, and lets go. */
   public static Cure stallAt(Daemon server, String call) {
     String trace = inject(server, call, "delay_enter=600s");
-    Missed.unless(trace.contains(call + "("), "it made no such call");
+    Missed.unless(trace.contains(call + "(") || trace.contains(call + "at("), "it made no such call");
     return Cure.NONE;
   }
 
   private static String inject(Daemon server, String call, String action) {
+    // Clean-up deletes and renames from a folder's descriptor.
+    String calls = call.matches("unlink|rename") ? call + "," + call + "at" : call;
     return Shell.attempt(
             Map.of(),
             "timeout",
@@ -38,8 +40,8 @@ public final class Steps {
             "-f",
             "-p",
             server.pid(),
-            "--trace=" + call,
-            "--inject=" + call + ":" + action)
+            "--trace=" + calls,
+            "--inject=" + calls + ":" + action)
         .err();
   }
 }
