@@ -8,7 +8,7 @@
 
 **Fix.** `Storage.mayHaveUnseenWriters` names the files that a user with hidden processes may write to, and all on shared file systems or without Linux. Such a path is copied and stays in the inbox.
 
-A hidden process of the submitter's own user, as outside its container, is still missed, and so is root. To count those would end takeovers in every container and on every desktop.
+For hidden processes of the submitter's own user, and of root, see [the later find](inbox-in-a-container-loses-the-hosts-writer.md).
 
 **Test.** `InboxLeftoversTest.aFileWhoseWritersCannotBeSeenIsCopiedAndStays`, and `LocalWritersTest`.
 

@@ -9,9 +9,12 @@ import java.util.UUID;
  * What is asked of a batch, apart from its lines.
  *
  * @param id the same id with the same lines is a duplicate; with other lines it is refused
- * @param input may be left out if the job has only one
+ * @param input may be left out if the job has only one, or if the id has been accepted
  */
 public record Submission(String id, Optional<String> input, Kind kind) {
+  /** Stands in a URL for an input that was left out. */
+  public static final String UNNAMED_INPUT = "-";
+
   private static final int LONGEST_ID = 1024;
 
   /** What becomes of the records that a batch does not mention. */
@@ -35,6 +38,11 @@ public record Submission(String id, Optional<String> input, Kind kind) {
 
   public Submission {
     checkId(id);
+  }
+
+  /** Returns the input that a name in a URL stands for. */
+  public static Optional<String> inputOf(String name) {
+    return Optional.of(name).filter(it -> !it.equals(UNNAMED_INPUT));
   }
 
   /** Refuses an id that no batch may have. */

@@ -93,6 +93,14 @@ class BatchesTest extends ServerCase {
   }
 
   @Test
+  void theServerChoosesAnInputThatWasLeftOut() throws IOException {
+    Server server = rig.start();
+
+    assertThat(Rig.raw(server, "PUT /v1/inputs/-/batches/1").status()).isEqualTo(200);
+    assertThat(Rig.client(server).submit(BATCH.withId("1"), new byte[0]).duplicate()).isTrue();
+  }
+
+  @Test
   void aTakeoverFollowsNoLink() throws IOException {
     Client client = Rig.client(rig.start());
     Path secret =

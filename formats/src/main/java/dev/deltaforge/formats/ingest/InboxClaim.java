@@ -197,7 +197,7 @@ final class InboxClaim {
           "Batch '{}' copies files of the inbox and leaves them there, since they may have a writer that this process cannot see, or cannot be moved. Delete them once it is accepted.",
           id);
     }
-    if (paths.isEmpty() || store.acceptedAs(id).isPresent()) {
+    if (store.acceptedAs(id).isPresent()) {
       return upload.accept(batch);
     }
     String content = batch.input() + " " + batch.content();

@@ -261,7 +261,13 @@ public final class Ingest implements AutoCloseable {
   /** Works on a batch. No refusal leaves here without a word of the batch that has its id. */
   private <T> T ingest(Submission submission, Function<BatchIngestion, T> work) {
     Optional<Receipt> earlier = store.peekReceiptOf(submission.id());
-    try (BatchIngestion ingestion = begin(submission, earlier)) {
+    // Its producer could leave the input out then, whichever inputs the job has now.
+    Submission named =
+        earlier
+            .filter(first -> submission.input().isEmpty() && new Repeat(first).hasLines())
+            .map(first -> submission.withInput(first.input()))
+            .orElse(submission);
+    try (BatchIngestion ingestion = begin(named, earlier)) {
       return work.apply(ingestion);
     } catch (DeltaForgeException e) {
       Optional<Receipt> first =

@@ -29,6 +29,11 @@ record Repeat(Receipt first) {
     return BatchContent.versionOf(first.content());
   }
 
+  /** Returns false for a rollback, a quarantine or a release. */
+  boolean hasLines() {
+    return isOfKind(false) || isOfKind(true);
+  }
+
   /** Returns whether the accepted batch has lines, and is of this kind. */
   boolean isOfKind(boolean snapshot) {
     return first.content().matches((snapshot ? SNAPSHOT : "") + "[0-9].*");

@@ -66,6 +66,9 @@ interface Encoder {
       if (in.strictness == Strictness.NEW && in.hasUnpairedSurrogate(start)) {
         throw new TypeMismatchException(
             "has an unpaired surrogate, which UTF-8 cannot hold, and so would be taken for another");
+      } else if (in.strictness != Strictness.ACCEPTED && in.afterLeapSecond > start) {
+        throw new TypeMismatchException(
+            "has a leap second, which would be taken for the second before it");
       }
     };
   }
@@ -111,7 +114,14 @@ interface Encoder {
 
   private static Encoder quoted(Shape.Scalar scalar) {
     String kind = ScalarText.expected(scalar);
-    return (in, out) -> require(in.peek() == '"' && ScalarText.write(scalar, text(in), out), kind);
+    return (in, out) -> {
+      require(in.peek() == '"', kind);
+      String text = text(in);
+      require(ScalarText.write(scalar, text, out), kind);
+      if (scalar == Shape.Scalar.INSTANT && text.contains(":59:60")) {
+        in.afterLeapSecond = in.position;
+      }
+    };
   }
 
   private static Encoder reversed(Encoder value) {

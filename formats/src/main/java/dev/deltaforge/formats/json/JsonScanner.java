@@ -22,6 +22,10 @@ class JsonScanner {
   private final BitSet isObject = new BitSet();
   private final byte[] bytes;
   int position;
+
+  /** Where the last time ended that named a leap second. */
+  int afterLeapSecond;
+
   Strictness strictness = Strictness.ACCEPTED;
 
   JsonScanner(byte[] bytes) {

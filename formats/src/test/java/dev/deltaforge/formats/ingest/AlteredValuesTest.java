@@ -12,6 +12,7 @@ import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.parse.JsonLinesFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -30,6 +31,8 @@ class AlteredValuesTest extends SiteTest {
       Optional<Set<String>> tags,
       Optional<Map<String, String>> notes,
       Optional<Float> small,
+      Optional<Instant> at,
+      Optional<Set<Instant>> times,
       Optional<Map<Double, Double>> large) {}
 
   private static final Input<Item> ITEMS = Input.of("items", Item.class, "id");
@@ -62,6 +65,15 @@ class AlteredValuesTest extends SiteTest {
     write("'id':'a'," + field);
 
     assertRefused(() -> site.submit("batch"), BAD_INPUT, "too large for a");
+  }
+
+  @Test
+  void aLeapSecondIsRefusedOnlyWhereItWouldMergeTwoValues() throws IOException {
+    write("'id':'a','times':['2016-12-31T23:59:59Z','2016-12-31T23:59:60Z']");
+    assertRefused(() -> site.submit("batch"), BAD_INPUT, "leap second");
+
+    write("'at':'2016-12-31T23:59:60Z','id':'a','times':['2016-12-31T23:59:59Z']");
+    assertThat(site.submit("batch").inputVersion()).isEqualTo(1);
   }
 
   @Test

@@ -182,6 +182,8 @@ class InboxRetryTest extends SiteTest {
     cleanAfter(days);
 
     assertRefused(() -> site.submit(MONDAY, PATHS[1]), ErrorCode.BAD_USAGE, "without a wildcard");
+    site.file("outside", page(3, "outside"));
+    assertRefused(() -> site.submit(MONDAY, "outside"), ErrorCode.BAD_USAGE, "without a wildcard");
 
     site.submit(MONDAY, PATHS);
     assertThat(site.publish()).isEqualTo(PUBLISHED);

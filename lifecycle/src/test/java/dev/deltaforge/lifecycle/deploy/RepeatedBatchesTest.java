@@ -77,6 +77,7 @@ class RepeatedBatchesTest {
     site.run();
 
     assertThat(site.submit(MONDAY, LINE)).isEqualTo(DUPLICATE);
+    assertThat(site.submit(Submission.fresh().withId("monday"), LINE)).isEqualTo(DUPLICATE);
     assertThat(site.quarantines().quarantine(quarantine).duplicate()).isTrue();
     assertFails(ErrorCode.ID_REUSED, () -> site.submit(MONDAY, LINE, LINE));
     assertFails(ErrorCode.NOT_FOUND, () -> site.submit(TUESDAY, LINE));

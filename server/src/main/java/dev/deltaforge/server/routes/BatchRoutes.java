@@ -76,7 +76,8 @@ public final class BatchRoutes {
 
   private void stage(Context request) throws IOException {
     String id = batchId(request).orElseGet(() -> Submission.fresh().id());
-    Submission batch = new Submission(id, Optional.of(request.pathParam("input")), Kind.CHANGES);
+    Submission batch =
+        new Submission(id, Submission.inputOf(request.pathParam("input")), Kind.CHANGES);
     StagedBatch staged =
         ingest.stage(
             batch,
@@ -137,7 +138,7 @@ public final class BatchRoutes {
     Kind changes = given.flag("skip_revisits") ? Kind.CHANGES_SKIPPING_REVISITS : Kind.CHANGES;
     return new Submission(
         request.pathParam("id"),
-        Optional.of(request.pathParam("input")),
+        Submission.inputOf(request.pathParam("input")),
         given.flag("snapshot") ? snapshot : changes);
   }
 

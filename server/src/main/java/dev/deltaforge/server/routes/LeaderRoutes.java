@@ -91,7 +91,7 @@ public final class LeaderRoutes {
     }
     Submission batch = BatchRoutes.submission(request);
     return new LeaderRequest.TakeOver(
-        batch.id(), batch.input().orElseThrow(), batch.kind(), locations);
+        batch.id(), batch.input().orElse(Submission.UNNAMED_INPUT), batch.kind(), locations);
   }
 
   private boolean isInInbox(String location) {

@@ -132,7 +132,7 @@ public final class EngineWork implements LeaderWork {
     } else if (request instanceof LeaderRequest.Repair repair) {
       return recorded(() -> service.repair(repair.file(), progress));
     } else if (request instanceof LeaderRequest.TakeOver batch) {
-      var submission = new Submission(batch.id(), Optional.of(batch.input()), batch.kind());
+      var submission = new Submission(batch.id(), Submission.inputOf(batch.input()), batch.kind());
       return service.takeOver(submission, batch.locations());
     } else if (request instanceof LeaderRequest.ListWorkers) {
       Runner runner = service.runner();

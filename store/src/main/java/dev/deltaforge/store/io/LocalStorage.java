@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -211,7 +212,12 @@ public final class LocalStorage implements Storage {
 
   @Override
   public List<String> openForWriting(List<String> files) {
-    return files.isEmpty() ? files : those(files, LocalWriters.now()::hasWriter);
+    if (files.isEmpty()) {
+      return files;
+    }
+    LocalWriters writers = LocalWriters.now();
+    Set<Path> refused = ReadLeases.refusedAmong(files.stream().map(this::resolve).toList());
+    return those(files, file -> refused.contains(file) || writers.hasWriter(file));
   }
 
   @Override

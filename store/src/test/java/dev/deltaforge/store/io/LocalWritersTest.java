@@ -1,11 +1,16 @@
 package dev.deltaforge.store.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +47,22 @@ class LocalWritersTest {
   void withoutLinuxEveryWriterIsMissed() throws IOException {
     assertThat(new LocalWriters(proc).mayMissWriter(Files.createFile(proc.resolve("file"))))
         .isTrue();
+  }
+
+  /** Like one outside this container, this writer has no descriptor that can be seen. */
+  @Test
+  void aWriterThatProcDoesNotShowIsFound() throws IOException {
+    Path file = Files.write(proc.resolve("file"), new byte[1]);
+    Files.createFile(proc.resolve("closed"));
+    MappedByteBuffer writer;
+    try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      assumeFalse(ReadLeases.refusedAmong(List.of(file)).isEmpty(), "This system has no leases.");
+      writer = channel.map(FileChannel.MapMode.READ_WRITE, 0, 1);
+    }
+
+    assertThat(new LocalStorage(proc).openForWriting(List.of("closed", "file")))
+        .containsExactly("file");
+    assertThat(writer.put(0, (byte) 1).get(0)).isOne();
   }
 
   private void process(String name, int user, int group) throws IOException {

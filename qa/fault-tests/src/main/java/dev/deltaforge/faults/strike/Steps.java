@@ -25,7 +25,8 @@ public final class Steps {
   /** Holds every thread that is about to make the call, while all else goes on, and lets go. */
   public static Cure stallAt(Daemon server, String call) {
     String trace = inject(server, call, "delay_enter=600s");
-    Missed.unless(trace.contains(call + "(") || trace.contains(call + "at("), "it made no such call");
+    Missed.unless(
+        trace.contains(call + "(") || trace.contains(call + "at("), "it made no such call");
     return Cure.NONE;
   }
 
