@@ -5,20 +5,21 @@ import dev.deltaforge.faults.product.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.JarFile;
-import java.util.jar.JarOutputStream;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.ZipEntry;
 
 /**
  * {@code webindex} with a longer list of top terms, so that its rows show which job made them. It
- * is the distribution's own class with one constant changed, in a jar that is searched first.
+ * is the distribution's own class with one constant changed, in a copy of its jar.
  */
 record Variant(int number) {
   private static final String CLASS = "dev/deltaforge/examples/webindex/WebIndex.class";
@@ -42,9 +43,13 @@ record Variant(int number) {
   List<Path> jars(Path home, Path folder) {
     List<Path> jars = new ArrayList<>(Folders.files(home.resolve("lib/jobs")));
     Path own = folder.resolve(jarName());
-    try (var out = new JarOutputStream(Files.newOutputStream(own))) {
-      out.putNextEntry(new ZipEntry(CLASS));
-      out.write(changed(classIn(jars)));
+    try {
+      Path original = jarWithClass(jars);
+      jars.remove(original);
+      Files.copy(original, own, StandardCopyOption.REPLACE_EXISTING);
+      try (FileSystem jar = FileSystems.newFileSystem(own)) {
+        Files.write(jar.getPath(CLASS), changed(Files.readAllBytes(jar.getPath(CLASS))));
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -67,11 +72,11 @@ record Variant(int number) {
     return changed;
   }
 
-  private static byte[] classIn(List<Path> jars) throws IOException {
+  private static Path jarWithClass(List<Path> jars) throws IOException {
     for (Path path : jars) {
       try (JarFile jar = new JarFile(path.toFile())) {
         if (jar.getEntry(CLASS) != null) {
-          return jar.getInputStream(jar.getEntry(CLASS)).readAllBytes();
+          return path;
         }
       }
     }
