@@ -6,9 +6,9 @@
 
 **Cause.** The engine checked no law.
 
-**Fix.** `CheckedSum` stops the run if a retraction cannot be undone and that shows in a result, or if a floating-point addition rounds. It goes by values and not by types, so a histogram whose keys are doubles still runs.
+**Fix.** `CheckedSum` stops the run if a retraction cannot be undone, or if a floating-point addition rounds. It goes by values and not by types, so a histogram whose keys are doubles still runs.
 Associativity in general cannot be checked, and nor is a mergeable reducer's.
 
-**Test.** `JobMistakesTest.aSumOfDoublesStopsTheRunOnceItRounds`, `aSumThatCannotUndoARowStopsTheRunThatDeletesOne` and `aSumMayKeepZerosThatItsResultLeavesOut`.
+**Test.** `JobMistakesTest.aSumOfDoublesStopsTheRunOnceItRounds`, `aSumThatCannotUndoARowStopsTheRunThatDeletesOne` and `aSumThatKeepsZerosIsCaughtWhateverItsResultShows`.
 
 **Cost.** Two more additions and some copies for each retraction, and four for each addition of floating-point values; not measured. A live job with such a reducer stops until it is fixed.

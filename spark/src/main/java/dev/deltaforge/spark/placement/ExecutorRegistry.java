@@ -5,9 +5,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.scheduler.SparkListener;
@@ -20,6 +23,8 @@ import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
  * Thread-safe.
  */
 public final class ExecutorRegistry extends SparkListener implements RunnerState {
+  private final Set<String> everAdded = new HashSet<>();
+  private final CompletableFuture<String> idReused = new CompletableFuture<>();
   private final int partitions;
   private final InstantSource clock;
   private final WorkInProgress workInProgress = new WorkInProgress();
@@ -172,6 +177,9 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
 
   @Override
   public synchronized void onExecutorAdded(SparkListenerExecutorAdded event) {
+    if (!everAdded.add(event.executorId())) {
+      idReused.complete(event.executorId());
+    }
     membership.add(event.executorId(), event.executorInfo());
     exclusions.added(event.executorId(), event.executorInfo().executorHost());
   }
@@ -180,6 +188,14 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   public synchronized void onExecutorRemoved(SparkListenerExecutorRemoved event) {
     forget(event.executorId());
     exclusions.lost(event.executorId(), event.reason());
+  }
+
+  /**
+   * Completes when a new executor has the id of an earlier one. A standalone master that recovers
+   * counts on from the highest id that is still alive.
+   */
+  public CompletionStage<String> idReused() {
+    return idReused;
   }
 
   public Exclusions exclusions() {

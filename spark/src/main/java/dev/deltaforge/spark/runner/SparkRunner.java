@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.spark.SparkConf;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs a store's tasks in one Spark application, and starts another if that one dies. */
 final class SparkRunner implements Runner {
@@ -126,7 +128,37 @@ final class SparkRunner implements Runner {
   }
 
   private Application start() {
-    return Application.start(conf, preferredWorkers);
+    Application started = Application.start(conf, preferredWorkers);
+    // The thread of Spark's events cannot stop its application, nor can one with its thread locals.
+    var unused =
+        started
+            .registry()
+            .idReused()
+            .thenAcceptAsync(
+                id -> replace(started, id),
+                work ->
+                    new Thread(
+                            null, work, "replace-application", 0, /* inheritThreadLocals= */ false)
+                        .start());
+    return started;
+  }
+
+  /**
+   * Leases, relays and the record of deaths all know an executor by its id, and would take the new
+   * one for the dead one. In a new application, no id has been used.
+   */
+  private synchronized void replace(Application confused, String id) {
+    if (closed || application != confused || confused.spark().isStopped()) {
+      return;
+    }
+    Logger log = LoggerFactory.getLogger(SparkRunner.class);
+    log.warn("Spark gave a second executor the id {}, so the application starts anew.", id);
+    confused.close();
+    try {
+      application();
+    } catch (DeltaForgeException e) {
+      log.warn("The next run will try again. {}", e.getMessage());
+    }
   }
 
   /** Shares the application, and leaves it running when it is closed. */

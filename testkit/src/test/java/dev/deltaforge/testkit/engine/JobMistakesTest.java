@@ -16,11 +16,18 @@ import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobCheck;
 import dev.deltaforge.testkit.JobDriver;
 import dev.deltaforge.testkit.ReducerCheck;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +111,91 @@ class JobMistakesTest {
   }
 
   @Test
+  void aMapThatChangesACollectionDoesNotChangeItForOtherSteps() {
+    record Trail(List<String> pages, Set<String> seen, Map<String, List<Long>> times) {}
+    Function<Trail, Note> spoiling =
+        trail -> {
+          Note before = new Note("" + trail);
+          Collections.sort(trail.pages());
+          trail.seen().clear();
+          trail.times().get("a").add(2L);
+          trail.times().put("b", List.of());
+          return before;
+        };
+
+    assertThat(
+            notes(
+                1,
+                sales -> {
+                  Rows<Trail> trails =
+                      sales.map(
+                          Trail.class,
+                          sale ->
+                              new Trail(
+                                  Arrays.asList("z", "a"),
+                                  new TreeSet<>(Set.of("s")),
+                                  new HashMap<>(Map.of("a", new ArrayList<>(List.of(1L))))));
+                  return trails.map(Note.class, spoiling).union(trails.map(Note.class, spoiling));
+                }))
+        .containsOnly("Trail[pages=[z, a], seen=[s], times={a=[1]}]");
+  }
+
+  @Test
+  void aMapThatChangesAnArrayDoesNotChangeItForAPushedDownTop() {
+    record Key(String item, byte[] code) {}
+    record Total(String item, byte[] code, long sales) {}
+    Job job =
+        pipeline -> {
+          Rows<Total> totals =
+              pipeline
+                  .input(SALES)
+                  .groupBy(Key.class, sale -> new Key(sale.item(), sale.code()))
+                  .totals("totals", Total.class);
+          pipeline.output("totals", totals, "item");
+          pipeline.output("raised", totals.map(Note.class, total -> raise(total.code())));
+          pipeline.output(
+              "notes",
+              totals
+                  .groupBy(String.class, Total::item)
+                  .top("top", 2, Note.class, total -> new Note("" + total.code()[0])));
+        };
+    try (JobDriver driver = JobDriver.of(job)) {
+      driver.submit("sales", List.of(Change.upsert(sale(1, "tea", 1))));
+      driver.run();
+
+      assertThat(driver.rows("notes", Note.class)).containsExactly(new Note("1"));
+    }
+  }
+
+  /** To copy and compare the array for each slice would take half an hour. */
+  @Test
+  void manyRowsThatPointIntoOneLargeArrayDoNotEachPayForIt() {
+    record Slice(byte[] whole, int at) {}
+    byte[] whole = new byte[32 << 20];
+
+    assertThat(
+            notes(
+                1,
+                sales -> {
+                  Rows<Slice> slices =
+                      sales.flatMap(
+                          Slice.class,
+                          (sale, out) ->
+                              IntStream.range(0, 200_000)
+                                  .forEach(at -> out.accept(new Slice(whole, at))));
+                  Rows<Note> first =
+                      slices
+                          .filter(slice -> slice.at() == 0)
+                          .map(Note.class, slice -> new Note("first"));
+                  return first.union(
+                      slices
+                          .filter(slice -> slice.whole()[slice.at()] != 0)
+                          .map(Note.class, slice -> new Note("other")));
+                }))
+        .containsExactly("first");
+  }
+
+  @Test
   void aSumOfDoublesStopsTheRunOnceItRounds() {
     try (JobDriver driver = JobDriver.of(totalOf(KILOS))) {
       driver.submit(
@@ -139,7 +231,7 @@ class JobMistakesTest {
   }
 
   @Test
-  void aSumMayKeepZerosThatItsResultLeavesOut() {
+  void aSumThatKeepsZerosIsCaughtWhateverItsResultShows() {
     Reducer.Invertible<Sale, Counts, Counts> keeping = counts(n -> false);
     Reducer<Sale, Long> items =
         new Reducer.Invertible<Sale, Counts, Long>() {
@@ -175,14 +267,13 @@ class JobMistakesTest {
 
           @Override
           public Long result(Counts sum, long rows) {
-            return sum.of().values().stream().filter(n -> n != 0).count();
+            return sum.of().size() / 2L;
           }
         };
     try (JobDriver driver = JobDriver.of(totalOf(items))) {
       deleteOneOfTwo(driver);
-      driver.run();
 
-      driver.checkAgainstRerun();
+      assertThatThrownBy(driver::run).hasMessageContaining("add(a, negate(a)) = zero");
     }
   }
 

@@ -74,10 +74,8 @@ final class CheckedSum<V, R> {
     return encode(reducer.add(decode(zero()), decode(value)));
   }
 
-  /** Sums may differ in what no result shows, such as entries of zero that the result skips. */
   private void require(byte[] actual, byte[] expected, String law) {
-    if (Arrays.equals(actual, expected)
-        || (!hasFloats && Arrays.equals(resultOf(actual), resultOf(expected)))) {
+    if (Arrays.equals(actual, expected)) {
       return;
     }
     throw new IllegalStateException(
@@ -87,16 +85,6 @@ final class CheckedSum<V, R> {
                 hasFloats
                     ? "Floating-point addition rounds: use Reducers.exactSum, or add longs or BigDecimals"
                     : "A sum of maps must remove the entries that reach zero, and no others. ReducerCheck shows an example"));
-  }
-
-  /** Returns null if there is none, as there need not be for a sum that no group has. */
-  private byte[] resultOf(byte[] sum) {
-    try {
-      reducer.results().write(out.truncate(0), reducer.result(decode(sum), 1));
-      return out.toArray();
-    } catch (RuntimeException e) {
-      return null;
-    }
   }
 
   private byte[] zero() {

@@ -152,10 +152,11 @@ public record Totals<T>(
     void add(RowWriter row, int weight) {
       if (row.length() > 0) {
         digest.add(row.bytes(), row.length(), weight);
-        T result = results.read(in.reset(row.bytes(), Partitions.PREFIX));
-        sink.accept(result, weight);
+        // Each gets a row of its own, since a function may change an array in it.
+        sink.accept(results.read(in.reset(row.bytes(), Partitions.PREFIX)), weight);
         for (TopKFilter.Update<T> filter : filters) {
-          filter.accept(result, row.length(), weight);
+          filter.accept(
+              results.read(in.reset(row.bytes(), Partitions.PREFIX)), row.length(), weight);
         }
       }
     }

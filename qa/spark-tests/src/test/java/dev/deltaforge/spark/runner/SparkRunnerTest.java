@@ -45,7 +45,10 @@ import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerExecutorAdded;
+import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerJobStart;
+import org.apache.spark.scheduler.cluster.ExecutorInfo;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +58,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.collection.immutable.Map$;
 
 /** The runner on Spark's local mode. What takes several processes is in {@link StandaloneIT}. */
 @Timeout(120)
@@ -414,6 +418,25 @@ class SparkRunnerTest {
                     work -> new Thread(work).start()))
         .toList()
         .forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void anApplicationInWhichAnExecutorsIdIsUsedAgainIsReplaced() throws InterruptedException {
+    start();
+    SparkContext first = SparkContext.getOrCreate();
+    var info = new ExecutorInfo("elsewhere", 1, Map$.MODULE$.empty());
+    for (int i = 0; i < 2; i++) {
+      first.listenerBus().post(new SparkListenerExecutorAdded(0, "7", info));
+      first.listenerBus().post(new SparkListenerExecutorRemoved(0, "7", "killed"));
+    }
+    while (!first.isStopped()) {
+      Thread.sleep(10);
+    }
+
+    try (SyntheticWorkflow synthetic = new SyntheticWorkflow(runner, 2, TINY)) {
+      synthetic.run(0, 1);
+      assertThat(synthetic.run(1)).hasSize(2);
+    }
   }
 
   @Test
