@@ -112,7 +112,7 @@ public final class NextVersion implements AutoCloseable {
         return attempt(start, phases);
       } catch (LostBlockException e) {
         if (attempt == ATTEMPTS) {
-          throw e;
+          throw e.ifItRecurs();
         }
         LoggerFactory.getLogger(NextVersion.class).warn("The run starts again. {}", e.getMessage());
       }

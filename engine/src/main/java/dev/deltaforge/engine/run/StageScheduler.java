@@ -147,9 +147,12 @@ final class StageScheduler implements AutoCloseable {
     try {
       work.run();
     } catch (DeltaForgeException e) {
-      throw e.code() == ErrorCode.AUDIT_FAILED && workflow.attemptsDiffered()
-          ? LostBlockException.madeDifferently(e)
-          : e;
+      if (e.code() != ErrorCode.AUDIT_FAILED) {
+        throw e;
+      } else if (workflow.attemptsDiffered()) {
+        throw LostBlockException.madeDifferently(e);
+      }
+      throw workflow.mayLoseBlocks() ? LostBlockException.suspected(e) : e;
     }
   }
 

@@ -7,8 +7,26 @@ import dev.deltaforge.errors.ErrorCode;
 public final class LostBlockException extends DeltaForgeException {
   private static final long serialVersionUID = 1;
 
+  private final DeltaForgeException ifItRecurs;
+
   private LostBlockException(String message, Throwable cause) {
     super(ErrorCode.UNAVAILABLE, message, cause);
+    ifItRecurs = this;
+  }
+
+  private LostBlockException(DeltaForgeException refusal) {
+    super(ErrorCode.UNAVAILABLE, refusal.getMessage() + " A block may have been lost.", refusal);
+    ifItRecurs = refusal;
+  }
+
+  /** Says that the audit refused a run whose blocks may have vanished without an error. */
+  public static LostBlockException suspected(DeltaForgeException refusal) {
+    return new LostBlockException(refusal);
+  }
+
+  /** Returns what to report if starting again has not helped. */
+  public DeltaForgeException ifItRecurs() {
+    return ifItRecurs;
   }
 
   /** Says that bytes failed their checksum, after they had passed a disk or a network. */

@@ -36,6 +36,11 @@ public interface Workflow extends AutoCloseable {
     return false;
   }
 
+  /** Returns whether a fault can take whole blocks away so that only the audit notices. */
+  default boolean mayLoseBlocks() {
+    return false;
+  }
+
   /** A task's result that tells what its attempt sent. */
   interface Sender {
     /** Returns a value that is equal for attempts whose blocks can stand in for each other. */

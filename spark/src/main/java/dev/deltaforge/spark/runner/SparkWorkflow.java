@@ -177,6 +177,12 @@ final class SparkWorkflow implements Workflow {
     return stage.tasks().stream().map(task -> firsts.get(task.shard()).result()).toList();
   }
 
+  /** No checksum covers the index of a shuffle file, or shows that it ends between two frames. */
+  @Override
+  public boolean mayLoseBlocks() {
+    return true;
+  }
+
   @Override
   public boolean attemptsDiffered() {
     for (var stage : finished) {

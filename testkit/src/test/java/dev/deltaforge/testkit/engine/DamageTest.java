@@ -10,6 +10,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Task;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
@@ -149,6 +150,40 @@ class DamageTest {
         JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
       driver.submit("pages", Pages.range(0, 100, Change::upsert));
 
+      assertThat(driver.run().version()).isEqualTo(1);
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void whereBlocksMayVanishARefusalOfTheAuditCountsOnlyIfItRecurs() {
+    AtomicInteger workflows = new AtomicInteger();
+    store = Drivers.newStore(folder, 7);
+    ThreadRunner threads = new ThreadRunner(store.storage(), 2);
+    Runner runner =
+        new InterceptingRunner(
+            new BeforeEachWorkflow(threads, workflows::incrementAndGet),
+            new InterceptingRunner.Interceptor() {
+              @Override
+              public <R extends Serializable> R attempt(
+                  int stage, Task<R> task, TaskContext context) {
+                return task.run(
+                    workflows.get() <= 4
+                        ? new InterceptingRunner.Context(context, List.of(), true)
+                        : context);
+              }
+
+              @Override
+              public boolean mayLoseBlocks() {
+                return true;
+              }
+            });
+    try (threads;
+        JobDriver driver = new JobDriver(new Pages(new AtomicLong()), store, runner)) {
+      driver.submit("pages", Pages.range(0, 100, Change::upsert));
+
+      assertThatThrownBy(driver::run).hasFieldOrPropertyWithValue("code", ErrorCode.AUDIT_FAILED);
+      assertThat(workflows).hasValue(3);
       assertThat(driver.run().version()).isEqualTo(1);
       driver.checkAgainstRerun();
     }

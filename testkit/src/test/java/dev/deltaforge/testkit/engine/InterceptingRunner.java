@@ -22,6 +22,10 @@ record InterceptingRunner(Runner runner, Interceptor interceptor) implements Run
   interface Interceptor {
     <R extends Serializable> R attempt(int stage, Task<R> task, TaskContext context);
 
+    default boolean mayLoseBlocks() {
+      return false;
+    }
+
     default boolean attemptsDiffered() {
       return false;
     }
@@ -111,6 +115,11 @@ record InterceptingRunner(Runner runner, Interceptor interceptor) implements Run
       @Override
       public boolean attemptsDiffered() {
         return interceptor.attemptsDiffered();
+      }
+
+      @Override
+      public boolean mayLoseBlocks() {
+        return interceptor.mayLoseBlocks();
       }
 
       @Override
