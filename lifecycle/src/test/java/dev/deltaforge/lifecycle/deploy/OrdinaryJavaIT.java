@@ -871,8 +871,9 @@ class OrdinaryJavaIT {
             "new StringBuilder()",
             "it.tree().append(by)",
             "it.tree().toString().hashCode()"),
+        // The engine would put an ArrayList back as it was.
         Arguments.of(
-            "List<Long>", "new ArrayList<>()", "it.tree().add(by)", "it.tree().hashCode()"));
+            "List<Long>", "new java.util.Vector<>()", "it.tree().add(by)", "it.tree().hashCode()"));
   }
 
   private JobCode deploy(String source) throws IOException {
