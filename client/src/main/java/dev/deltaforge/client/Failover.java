@@ -38,6 +38,9 @@ final class Failover {
   /** A server that does not listen may be restarting, but a wrong certificate will stay wrong. */
   private static final int ROUNDS_WITH_ONLY_FAILED_HANDSHAKES = 6;
 
+  /** How often a long request gets the whole retry timeout anew, after it was worked on. */
+  private static final int MOST_OUTAGES = 5;
+
   private final List<Endpoint> servers;
   private final Duration retryTimeout;
   private volatile int preferred;
@@ -103,8 +106,10 @@ final class Failover {
         servers.size() == 1 ? LONE_SILENCE : request.isRead() ? READ_SILENCE : WRITE_SILENCE;
     int first = preferred + offset;
     long firstFailureNanos = 0;
+    int outages = 0;
     for (int round = 0; ; round++) {
       var problems = new StringBuilder();
+      boolean wasWorkedOn = false;
       long pauseMillis = 50L << Math.min(round, 5);
       for (int i = 0; i < servers.size(); i++) {
         int index = (first + i) % servers.size();
@@ -113,6 +118,7 @@ final class Failover {
           // The offer ends with the first round, so busy servers cannot pass an upload in a circle.
           request.withHeader("DeltaForge-Failover", round == 0 && i < servers.size() - 1);
         }
+        long sentNanos = System.nanoTime();
         try {
           T response = server.send(request, handler, silence);
           isWorthWaitingFor = true;
@@ -134,8 +140,13 @@ final class Failover {
           isWorthWaitingFor = true;
           problems.append("\n  %s: %s".formatted(server, e.getMessage()));
         }
+        // Only a server that showed signs of life can have held the request for so long.
+        wasWorkedOn |= System.nanoTime() - sentNanos > 3 * silence.toNanos();
       }
-      firstFailureNanos = round == 0 ? System.nanoTime() : firstFailureNanos;
+      if (round == 0 || (wasWorkedOn && outages < MOST_OUTAGES)) {
+        firstFailureNanos = System.nanoTime();
+        outages++;
+      }
       if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()
           || (!isWorthWaitingFor && round == ROUNDS_WITH_ONLY_FAILED_HANDSHAKES)) {
         throw new DeltaForgeException(

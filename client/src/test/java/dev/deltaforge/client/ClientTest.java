@@ -166,6 +166,30 @@ class ClientTest {
   }
 
   @Test
+  void timeOfWorkBetweenTwoOutagesIsNotTimeOfRetrying() throws IOException {
+    var waiting = new AtomicReference<HttpExchange>();
+    var probes = new AtomicInteger();
+    URI restarting =
+        serve(
+            call -> {
+              if (call.getRequestURI().getPath().equals("/healthz")) {
+                reply(call, 200, "{}");
+                // Probes are half a second apart, so this outlasts the retry timeout.
+                if (waiting.get() != null && probes.incrementAndGet() == 12) {
+                  reply(waiting.get(), 503, "{\"code\": \"unavailable\"}");
+                }
+              } else if (requests.size() == 1) {
+                reply(call, 503, "{\"code\": \"unavailable\"}");
+              } else if (!waiting.compareAndSet(null, call)) {
+                reply(call, 200, "{\"version\": 4}");
+              }
+            });
+    List<URI> urls = List.of(restarting, URI.create("http://127.0.0.1:1"));
+
+    assertThat(new Client(urls, null, Duration.ofSeconds(4)).status().version()).isEqualTo(4);
+  }
+
+  @Test
   void changesThatBreakOffAreFetchedAgainWhole() throws IOException {
     URI breaking =
         serve(

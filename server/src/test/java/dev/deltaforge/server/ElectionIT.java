@@ -221,8 +221,9 @@ class ElectionIT extends ServerCase {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aCountThatIsDeletedOrOverwrittenIsWrittenAgain(boolean isDeleted) throws Exception {
-    secondElection.countUploads(1);
-    await(() -> firstElection.uploads() == 1);
+    // A count of 1 may still be that of the set-up's upload, with its 0 on the way.
+    secondElection.countUploads(5);
+    await(() -> firstElection.uploads() == 5);
 
     try (var client =
         CuratorFrameworkFactory.newClient(zookeeper.getConnectString(), new RetryOneTime(1))) {
@@ -231,7 +232,7 @@ class ElectionIT extends ServerCase {
       session.addAuthInfo("digest", "deltaforge:secret".getBytes(UTF_8));
       for (String path : ZKUtil.listSubTreeBFS(session, "/deltaforge-test/news")) {
         if (path.contains("/uploads-")
-            && Arrays.equals(client.getData().forPath(path), new byte[] {'1'})) {
+            && Arrays.equals(client.getData().forPath(path), new byte[] {'5'})) {
           // Otherwise a write that is still due could put the count back.
           Thread.sleep(300);
           if (isDeleted) {
@@ -240,7 +241,7 @@ class ElectionIT extends ServerCase {
             client.setData().forPath(path, new byte[] {'7'});
           }
           while (client.checkExists().forPath(path) == null
-              || client.getData().forPath(path)[0] != '1') {
+              || client.getData().forPath(path)[0] != '5') {
             Thread.sleep(10);
           }
           return;
