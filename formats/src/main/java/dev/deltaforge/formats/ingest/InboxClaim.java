@@ -50,6 +50,7 @@ final class InboxClaim {
   private final Map<String, String> pathsByLocation = new HashMap<>();
   private final List<String> paths;
   private final List<ClaimedPath> claims = new ArrayList<>();
+  private final Map<String, Boolean> mayHaveUnseenWriter = new HashMap<>();
   private final Map<String, Long> checksums = new HashMap<>();
 
   /** Who names the paths. */
@@ -164,14 +165,34 @@ final class InboxClaim {
    * otherwise destroy an accepted batch, or add lines to a file that clean-up has deleted.
    */
   private boolean mustStay(String found, Map<String, FileStatus> entries) {
-    List<String> files =
-        entries.keySet().stream()
-            .filter(rest -> entries.get(rest).kind() == FileStatus.Kind.FILE)
-            .map(rest -> found + rest)
-            .toList();
+    if (mayHaveUnseenWriter.isEmpty()
+        && paths.size() > 1
+        && !BatchFiles.isUrl(storage.location())) {
+      // To ask costs a look at all processes, however many the files are.
+      askAbout(
+          paths.stream()
+              .flatMap(path -> filesOf(path, ClaimedPath.entriesOf(storage, path)).stream())
+              .toList());
+    }
+    List<String> files = filesOf(found, entries);
+    askAbout(files.stream().filter(file -> !mayHaveUnseenWriter.containsKey(file)).toList());
     return inbox.isRelativeLink(found)
         || !storage.canMove(found, Folders.UPLOADS)
-        || !storage.mayHaveUnseenWriters(files).isEmpty();
+        || files.stream().anyMatch(mayHaveUnseenWriter::get);
+  }
+
+  private void askAbout(List<String> files) {
+    if (!files.isEmpty()) {
+      Set<String> doubtful = Set.copyOf(storage.mayHaveUnseenWriters(files));
+      files.forEach(file -> mayHaveUnseenWriter.put(file, doubtful.contains(file)));
+    }
+  }
+
+  private static List<String> filesOf(String path, Map<String, FileStatus> entries) {
+    return entries.keySet().stream()
+        .filter(rest -> entries.get(rest).kind() == FileStatus.Kind.FILE)
+        .map(rest -> path + rest)
+        .toList();
   }
 
   private static boolean isInInbox(String path) {

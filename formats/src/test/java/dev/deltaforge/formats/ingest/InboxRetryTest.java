@@ -202,6 +202,14 @@ class InboxRetryTest extends SiteTest {
   }
 
   @Test
+  void allProcessesAreLookedAtOnceHoweverManyThePaths() throws IOException {
+    site.file("store/inbox/a/0.jsonl", page(1, "from a"));
+    site.file("store/inbox/b.jsonl.gz", page(2, "from b"));
+
+    assertThat(submitPausing(Set.of("mayHaveUnseenWriters"), 2, DIE).inputVersion()).isEqualTo(1);
+  }
+
+  @Test
   void aRetryFindsWhatAnEarlierReleaseTook() throws IOException {
     String batch =
         UUID.nameUUIDFromBytes("monday\0inbox/a".getBytes(StandardCharsets.UTF_8)).toString();
