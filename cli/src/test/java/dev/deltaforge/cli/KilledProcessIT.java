@@ -20,7 +20,7 @@ class KilledProcessIT {
   @TempDir Path folder;
 
   @Test
-  void itIsNamedAfterThreeDeathsAndQuarantinedAfterOneMore() throws Exception {
+  void itIsNamedAfterThreeDeathsAndTriedAgainBeforeItIsQuarantined() throws Exception {
     Path store = folder.resolve("store");
     Path jar = folder.resolve("job.jar");
     Jars.hoard(jar);
@@ -36,6 +36,10 @@ class KilledProcessIT {
     for (int deaths = 0; deaths < 3; deaths++) {
       assertThat(run(store, "fail").code()).isEqualTo(KILLED);
     }
+    run(store, "fail").failed(1, "at key culprit: the process died");
+
+    // The machine may have been repaired since.
+    assertThat(run(store, "fail").code()).isEqualTo(KILLED);
     run(store, "fail").failed(1, "at key culprit: the process died");
 
     assertThat(run(store, "quarantine").code()).isEqualTo(KILLED);

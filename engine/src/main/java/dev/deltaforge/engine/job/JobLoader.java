@@ -241,6 +241,11 @@ public final class JobLoader extends ClassLoader implements JobClasses {
     }
   }
 
+  @Override
+  protected String findLibrary(String name) {
+    return settings.nativeLibraries().find(name);
+  }
+
   /** Binds the job that it has defined. Only until that job is first shared. */
   public void bind(Graph graph, JobBinding to) {
     binding = to;

@@ -117,12 +117,14 @@ final class CrashLog {
     private final Map<UUID, Integer> deathsOn = new HashMap<>();
     private final Set<UUID> killedAlone = new HashSet<>();
     private final Set<UUID> retried = ConcurrentHashMap.newKeySet();
+    private final String prefix;
     private final Path path;
 
     /** Not a channel, which one task's interrupt would close. */
     private final RandomAccessFile file;
 
     private MapStage(Path folder, String prefix) throws IOException {
+      this.prefix = prefix;
       try (Stream<Path> files = Files.list(folder)) {
         for (Path other : files.filter(it -> !it.toString().contains(PROCESS)).toList()) {
           readIfDead(other, other.getFileName().toString().startsWith(prefix));
@@ -175,6 +177,7 @@ final class CrashLog {
         blamed.replaceAll((record, before) -> true);
         if (blamed.keySet().stream().noneMatch(deathsOn::containsKey)) {
           deaths.forEach(CrashLog::delete);
+          deathsOn.forEach((id, count) -> delete(noteOfBlame(id, count)));
         }
       }
       delete(path);
@@ -189,10 +192,7 @@ final class CrashLog {
     /** Throws unless the suspect is to be mapped now. Returns whether it has the heap to itself. */
     private boolean isAloneWith(UUID id, FailedRecord record) {
       int count = deathsOn.get(id);
-      // Like any record that is to be quarantined, it is tried once more after the rest succeeded.
-      boolean getsSecondChance = count == DEATHS_TO_BLAME && blamed.getOrDefault(id, false);
-      if (count >= DEATHS_TO_BLAME && killedAlone.contains(id) && !getsSecondChance) {
-        blamed.putIfAbsent(id, false);
+      if (count >= DEATHS_TO_BLAME && killedAlone.contains(id) && isToBeBlamed(id, count)) {
         throw new PoisonRecordException(
             List.of(
                 record.withDetail(
@@ -207,6 +207,28 @@ final class CrashLog {
           record.input());
       retried.add(id);
       return Heap.hasRoom();
+    }
+
+    /**
+     * Each death is held against a record once. The next run tries it again, since the machine may
+     * have been repaired. Only the second chance of an automatic quarantine is refused, if the
+     * record has killed a process since it was first blamed.
+     */
+    private boolean isToBeBlamed(UUID id, int count) {
+      if (count > DEATHS_TO_BLAME && blamed.remove(id, true)) {
+        return true;
+      }
+      try {
+        Files.createFile(noteOfBlame(id, count));
+        blamed.put(id, false);
+        return true;
+      } catch (IOException blamedBefore) {
+        return false;
+      }
+    }
+
+    private Path noteOfBlame(UUID id, int count) {
+      return path.resolveSibling("blamed." + prefix + id + "." + count);
     }
 
     private synchronized void write(int task, UUID record, boolean isAlone) {

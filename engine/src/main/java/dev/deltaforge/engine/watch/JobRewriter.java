@@ -170,6 +170,9 @@ public final class JobRewriter {
                     "setProperties",
                     "clearProperty"));
 
+    private static final Set<String> ASK_FOR_DRIVERS =
+        Set.of("getConnection", "getDriver", "getDrivers", "drivers");
+
     JvmCalls(MethodVisitor next) {
       super(Opcodes.ASM9, next);
     }
@@ -177,6 +180,17 @@ public final class JobRewriter {
     @Override
     public void visitMethodInsn(
         int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      if (owner.equals("java/sql/DriverManager") && ASK_FOR_DRIVERS.contains(name)) {
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, OWNER, "beforeDrivers", "()V", false);
+      } else if (name.equals("load")
+          && (owner.equals("java/lang/System") || owner.equals("java/lang/Runtime"))) {
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC,
+            OWNER,
+            "nativeLibrary",
+            "(Ljava/lang/String;)Ljava/lang/String;",
+            false);
+      }
       if (isReplaced(owner, name)) {
         super.visitMethodInsn(opcode, OWNER, name, descriptor, false);
       } else if (looksUp(opcode, owner, name)) {

@@ -1,9 +1,12 @@
 package dev.deltaforge.engine.watch;
 
+import java.sql.Driver;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -17,13 +20,18 @@ public final class JobSettings {
   private static final Pattern READ_BY_THE_JDK =
       Pattern.compile(
           "(java|javax|jdk|sun|com\\.sun|user|file|line|path|native|os|http|https|ftp|networkaddress"
-              + "|org\\.xml|org\\.w3c)\\..*|socks.*");
+              + "|org\\.xml|org\\.w3c|org\\.jcp|com\\.oracle|jdbc|jsse|awt|swing|content\\.types|keystore"
+              + "|ssl|ocsp|policy|sql|jmx|krb5|login|security|impl)\\..*"
+              // The oldest have no prefix, such as entityExpansionLimit and socksProxyHost.
+              + "|[a-z]\\w*");
 
   /** Libraries set these as they start, and no result depends on them. */
   private static final Set<String> HARMLESS = Set.of("java.awt.headless", "sun.nio.ch.bugLevel");
 
   private static volatile boolean anyHasProperties;
 
+  private final NativeLibraries nativeLibraries = new NativeLibraries();
+  private volatile boolean hasDrivers;
   private Properties copied;
   private volatile Properties own;
   private volatile Properties defined;
@@ -57,6 +65,26 @@ public final class JobSettings {
             the same value for every process with DELTAFORGE_JAVA_OPTS and \
             spark.executor.extraJavaOptions."""
                 ::formatted);
+  }
+
+  public NativeLibraries nativeLibraries() {
+    return nativeLibraries;
+  }
+
+  /**
+   * Registers the JDBC drivers in a job's jars. The JDK looks for drivers only once for the
+   * process, and hides those of one class loader from another.
+   */
+  void registerDrivers(ClassLoader job) {
+    if (!hasDrivers) {
+      try {
+        // A driver registers itself as its class is initialized.
+        ServiceLoader.load(Driver.class, job).forEach(driver -> {});
+      } catch (ServiceConfigurationError ignored) {
+        // So does the JDK, and the call then says that it has no driver.
+      }
+      hasDrivers = true;
+    }
   }
 
   /** Notes an attempt to change a default, such as the time zone. */

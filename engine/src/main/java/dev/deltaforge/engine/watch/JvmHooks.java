@@ -126,6 +126,16 @@ public final class JvmHooks {
     }
   }
 
+  /** Comes before a call that asks {@code DriverManager} for a driver or a connection. */
+  public static void beforeDrivers() {
+    callersLoader().ifPresent(job -> ((JobClasses) job).settings().registerDrivers(job));
+  }
+
+  /** Gives the argument for a call of {@code System.load}. */
+  public static String nativeLibrary(String file) {
+    return settings().nativeLibraries().fileFor(file);
+  }
+
   /** The thread may work for the engine or another job next. */
   public static void afterLookUp() {
     if (Thread.currentThread() instanceof ForkJoinWorkerThread thread && LENT.get() != null) {

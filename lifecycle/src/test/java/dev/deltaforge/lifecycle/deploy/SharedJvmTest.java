@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.Mode;
@@ -42,6 +44,16 @@ class SharedJvmTest {
       package org.library;
       import java.util.*;
       public class Lib {
+        public static class Db implements java.sql.Driver {
+          static { try { java.sql.DriverManager.registerDriver(new Db()); } catch (Exception e) { throw new IllegalStateException(e); } }
+          public boolean acceptsURL(String url) { return url.equals("jdbc:mine"); }
+          public java.sql.Connection connect(String url, Properties all) { return null; }
+          public java.sql.DriverPropertyInfo[] getPropertyInfo(String url, Properties all) { return null; }
+          public int getMajorVersion() { return 1; }
+          public int getMinorVersion() { return 0; }
+          public boolean jdbcCompliant() { return false; }
+          public java.util.logging.Logger getParentLogger() { return null; }
+        }
         public static void start(String mode) { %s }
         public static boolean keep() { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }
       }""";
@@ -74,6 +86,7 @@ class SharedJvmTest {
           TimeZone.setDefault(TimeZone.getTimeZone("GMT+01:23")); | time zone
           List.of(Locale.KOREA).forEach(Locale::setDefault); | locale
           System.setProperty("ftp.proxyHost", "proxy"); | property ftp.proxyHost
+          System.setProperty("entityExpansionLimit", "0"); | property entityExpansionLimit
           System.getProperties().put("ftp.proxyHost", "proxy"); | property ftp.proxyHost
           try { Locale.class.getMethod("setDefault", Locale.class).invoke(null, Locale.KOREA); } catch (Exception e) {} | locale
           """)
@@ -128,6 +141,33 @@ class SharedJvmTest {
     assertThat(run()).isEqualTo(1);
   }
 
+  @Test
+  void eachLoadOfAJobFindsItsOwnJdbcDriver() throws IOException {
+    deploy("", "return java.sql.DriverManager.getDriver(\"jdbc:mine\") instanceof Db;", "");
+    submit();
+
+    assertEachLoadPublishes();
+  }
+
+  @Test
+  void eachLoadOfAJobHasItsNativeLibrary() throws IOException {
+    // Any will do that nothing else in this process has loaded from that file.
+    Path jdks = Path.of(System.getProperty("java.home"), "lib", System.mapLibraryName("prefs"));
+    Path library = Files.copy(jdks, folder.resolve(System.mapLibraryName("model")));
+    deploy("", "System.load(\"%1$s\"); System.load(\"%1$s\"); return true;".formatted(library), "");
+    submit();
+
+    assertEachLoadPublishes();
+  }
+
+  private void assertEachLoadPublishes() {
+    for (int load = 0; load < 3; load++) {
+      assertThat(run(Mode.FULL)).isEqualTo(1);
+      ((JobClasses) JobName.of(job).load(store.storage()).loader()).taint();
+      ((JobClasses) job.graph().loader()).taint();
+    }
+  }
+
   private void deploy(String start, String keep, String mode) throws IOException {
     Map<String, String> files =
         Map.of(
@@ -135,6 +175,8 @@ class SharedJvmTest {
             JOB,
             "Lib.java",
             LIBRARY.formatted(start, keep),
+            "META-INF/services/java.sql.Driver",
+            "org.library.Lib$Db",
             "META-INF/services/org.library.Lib",
             "org.library.Lib");
     Path jar = JobJars.of(Files.createTempDirectory(folder, "job"), "mine.jar", files, List.of());
@@ -150,8 +192,12 @@ class SharedJvmTest {
 
   /** Returns how many rows it has published. */
   private long run() {
+    return run(Mode.AUTO);
+  }
+
+  private long run(Mode mode) {
     try (ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
-      Lifecycle.engine(store, runner).run(job, Mode.AUTO);
+      Lifecycle.engine(store, runner).run(job, mode);
       return store.head().table("out").digest().rows();
     }
   }
