@@ -6,7 +6,7 @@
 
 **Cause.** A changed signature of the function was only a warning.
 
-**Fix.** `deploy` and its dry run refuse it unless the label changes or the operator passes `--keep-answers MAP`. So they do if the function cannot be compared. The check is repeated just before the commit. A restart with other settings is not compared, since a new API key would then stop all runs.
+**Fix.** `deploy` and its dry run refuse it unless the label changes or the operator passes `--keep-answers MAP`. So they do if the function cannot be compared. The check is repeated just before the commit. After a restart, [only what the function captures](a-refused-costly-function-runs-all-the-same.md) is compared, since a new API key would then stop all runs.
 
 **Test.** `CostlyVersionsTest.anEditOfTheFunctionUnderTheSameLabelNeedsTheOperatorsWord`. It and two others there asserted the warning.
 

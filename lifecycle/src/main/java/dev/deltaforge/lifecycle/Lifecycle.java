@@ -70,6 +70,7 @@ public final class Lifecycle implements Phases {
         .then(
             Lifecycle::involvesAnswers,
             (start, rest) -> SavedAnswers.around(start, rest, CostlyFunctions::hashOf))
+        .then(Start::hasCostlyMaps, CostlyFunctions::around)
         // In any run, a step may read a value that differs from the one it was built with.
         .then(DriftDetector::around)
         .then(

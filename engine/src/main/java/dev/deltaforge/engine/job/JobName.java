@@ -68,7 +68,8 @@ public record JobName(
         """
         On a worker, %s has another value than on the server, so %s could give other rows there. \
         Nothing was published. Give every machine the same files and settings. If they were edited \
-        since the server started, deploy the job again."""
+        since the server started, deploy the job again. If no row depends on a static field, \
+        declare it transient."""
             .formatted(difference, className));
   }
 

@@ -14,6 +14,7 @@ import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.job.JobIdentity;
+import dev.deltaforge.engine.job.ValueHasher;
 import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
@@ -108,7 +109,7 @@ public final class Signatures {
     try (var unused = ContextLoader.set(graph.loader())) {
       List<Hashed> hashes = hasher.hashEach(parts());
       List<List<String>> together = SharedRows.among(plan.steps(), hasher, this::functionsOf);
-      var values = new ValuesOfCopy(job, copy.asJob());
+      var values = new ValuesOfCopy(job, copy.asJob(), hasher.defineMayReadOutside());
       List<StepSignature> signatures = new ArrayList<>();
       for (int i = 0; i < hashes.size(); i++) {
         PlannedStep step = plan.steps().get(i);
@@ -128,7 +129,10 @@ public final class Signatures {
     private final JobCode copy;
     private final Map<ExternalRead, Reading> readings = new LinkedHashMap<>();
 
-    ValuesOfCopy(JobCode job, JobCode copy) {
+    private final boolean comesFromOutside;
+
+    ValuesOfCopy(JobCode job, JobCode copy, boolean comesFromOutside) {
+      this.comesFromOutside = comesFromOutside;
       this.job = job;
       this.copy = copy;
     }
@@ -137,7 +141,7 @@ public final class Signatures {
     boolean add(String step, Hashed hashed) {
       List<ExternalRead> all = new ArrayList<>(hashed.reads());
       all.add(new ExternalRead(ExternalRead.Kind.HELD, "", step));
-      int binding = all.size();
+      int binding = all.size() - (comesFromOutside ? 0 : 1);
       all.addAll(hashed.mayRead());
       boolean agrees = true;
       for (int i = 0; i < all.size(); i++) {
@@ -194,7 +198,8 @@ public final class Signatures {
           new CostlyFunctions.Signature(
               map.name(),
               AnswerSets.of(map.name(), CostlyVersions.of(map)),
-              hasher.hashWithInitializers(parts).withoutDefaults().orElse(ofAllCode)));
+              hasher.hashWithInitializers(parts).withoutDefaults().orElse(ofAllCode),
+              ValueHasher.hashOfCaptured(map.function(), job.className())));
     }
     return functions;
   }

@@ -7,6 +7,7 @@ import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.job.ValueHasher;
 import dev.deltaforge.lifecycle.codehash.ReachableCode.Ability;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ public final class CodeHasher {
   private final Set<String> initializedByDefine = new HashSet<>();
   private final Jars jars;
   private final Initializers initializers;
+  private Boolean readsOutside;
 
   /**
    * What one list of objects depends on.
@@ -98,6 +100,26 @@ public final class CodeHasher {
           || code.reachesAnyClass()
           || code.unknownDependency().isPresent();
     }
+  }
+
+  /**
+   * Returns whether a class that {@code define} has loaded reads a file or a setting. If none does,
+   * its values differ between processes only by chance, as a process's number or a set's order
+   * does.
+   */
+  public boolean defineMayReadOutside() {
+    if (readsOutside == null) {
+      readsOutside = defineCalls().stream().anyMatch(JdkCalls::mayLeadOutside);
+    }
+    return readsOutside;
+  }
+
+  private boolean isTransient(Member field) {
+    return jars.isOwn(field.owner())
+        && jars.find(field.owner())
+            .flatMap(file -> file.field(field.name()))
+            .filter(it -> Modifier.isTransient(it.access))
+            .isPresent();
   }
 
   /** Returns the classes that {@code define} has used and that have this simple name. */
@@ -259,7 +281,7 @@ public final class CodeHasher {
         boolean isOwn = jars.isOwn(field.owner());
         // Reflection alone is no reason to run a class's initializer early in the running job.
         boolean isSet = initializedByDefine.contains(field.owner());
-        if (Libraries.reflectsOnlyOnItself(field.owner())) {
+        if (Libraries.reflectsOnlyOnItself(field.owner()) || isTransient(field)) {
           continue;
         } else if (!reachable.staticsRead().contains(field)) {
           if (isOwn && isSet && reachable.reflection().isPresent()) {
@@ -267,12 +289,18 @@ public final class CodeHasher {
           }
         } else if (reachable.staticsUsed().contains(field)
             && (isSet || !writes.isChangedBySteps(field))) {
-          reads.add(readOf(field));
+          (defineMayReadOutside() ? reads : mayRead).add(readOf(field));
         }
       }
       reachable.settingsRead().stream()
           .sorted(Comparator.comparing(ExternalRead::toString))
           .forEach(reads::add);
+      // Too many calls ask for it to list them.
+      mayRead.add(new ExternalRead(ExternalRead.Kind.TIME_ZONE, "", ""));
+      if (reachable.reachesAnyClass()) {
+        jars.ownSettings()
+            .forEach(name -> mayRead.add(new ExternalRead(ExternalRead.Kind.SETTING, "", name)));
+      }
       // A file that the step writes itself, such as a log, changes in every run.
       if (reachable.can(Ability.READS_FILES) && !reachable.can(Ability.WRITES_FILES_IN_OWN_CODE)) {
         List<ExternalRead> ofExisting = reachable.can(Ability.WRITES_FILES) ? mayRead : reads;

@@ -36,16 +36,17 @@ public record ExternalRead(Kind kind, String owner, String name) {
   }
 
   /**
-   * Three hashes of a value, each equal in all processes if the value is. The first covers most,
-   * but a random seed or a start time in the value makes it useless, and the others may then serve.
+   * Four hashes of a value, each equal in all processes if the value is. The first covers most, but
+   * a random seed or a start time in the value makes it useless, and the others may then serve.
    * Zero stands for a hash that is useless or unknown.
    *
    * @param deep covers every field, but not the order of a hash table
    * @param own covers the JDK's values and the job's own objects, but not a library's
+   * @param plain covers all strings, numbers and arrays of those, but no time and no {@code long}
    * @param strings covers only the strings, in no order
    */
-  public record Hashes(long deep, long own, long strings) {
-    public static final Hashes UNKNOWN = new Hashes(0, 0, 0);
+  public record Hashes(long deep, long own, long plain, long strings) {
+    public static final Hashes UNKNOWN = new Hashes(0, 0, 0, 0);
 
     /** Returns whether the other has each hash that this one knows. */
     public boolean holdsFor(Hashes other) {
@@ -56,6 +57,7 @@ public record ExternalRead(Kind kind, String owner, String name) {
       return new Hashes(
           deep == other.deep ? deep : 0,
           own == other.own ? own : 0,
+          plain == other.plain ? plain : 0,
           strings == other.strings ? strings : 0);
     }
   }
@@ -71,7 +73,7 @@ public record ExternalRead(Kind kind, String owner, String name) {
     return switch (kind) {
       case FIELD -> hash(Collections.singletonList(valueIn(job)), jobClass, job);
       case HELD -> hash(parts.apply(name), jobClass, job);
-      case FILE -> new Hashes(NamedFiles.hashOf(name), 0, 0);
+      case FILE -> new Hashes(NamedFiles.hashOf(name), 0, 0, 0);
       case SETTING -> hash(setting(name, job));
       case TIME_ZONE -> hash(TimeZone.getDefault().getID());
       case LOCALE -> hash(Locale.getDefault() + " " + Locale.getDefault(Locale.Category.FORMAT));
@@ -100,12 +102,12 @@ public record ExternalRead(Kind kind, String owner, String name) {
       ToLongFunction<Object> own = ValueHasher.of(jobClass);
       ObjectWalk walk = ObjectWalk.inAnyProcess(job, own);
       values.forEach(walk::add);
-      return new Hashes(walk.hash(), own.applyAsLong(values), walk.strings());
+      return new Hashes(walk.hash(), own.applyAsLong(values), walk.plain(), walk.strings());
     }
   }
 
   private static Hashes hash(String text) {
-    return new Hashes(Hashing.xxh3_64().hashCharsToLong(text), 0, 0);
+    return new Hashes(Hashing.xxh3_64().hashCharsToLong(text), 0, 0, 0);
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.jar.JarEntry;
@@ -22,6 +23,9 @@ import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** The classes of a job and its libraries, each parsed when it is first asked for. */
 final class Jars {
@@ -44,6 +48,7 @@ final class Jars {
   private final Map<String, Set<String>> callbacks = new HashMap<>();
   private final Map<String, Long> hashes = new HashMap<>();
   private final Predicate<String> isOwn;
+  private Set<String> ownSettings;
   private final Map<String, Optional<String>> searches = new HashMap<>();
 
   /**
@@ -151,6 +156,30 @@ final class Jars {
    */
   Optional<String> anyOutsideRead() {
     return search("outside", name -> true, Jars::outsideReadsOf);
+  }
+
+  /** Returns the settings that any of the job's own code reads by a literal name. */
+  Set<String> ownSettings() {
+    if (ownSettings == null) {
+      ownSettings = new TreeSet<>();
+      for (ClassFile file : anyOwnOutsideRead().isPresent() ? ownClasses() : List.<ClassFile>of()) {
+        if (file.callsInto("java/lang/").stream().anyMatch(JdkCalls::mayLeadOutside)) {
+          file.selectors().forEach(selector -> addSettingsOf(file.body(selector).code()));
+        }
+      }
+    }
+    return ownSettings;
+  }
+
+  private void addSettingsOf(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof MethodInsnNode call
+          && JdkCalls.effectOf(Member.of(call)) == JdkCalls.Effect.READS_SETTING) {
+        JdkCalls.keyOf(call)
+            .filter(name -> !JdkCalls.namesThisProcess(name))
+            .ifPresent(ownSettings::add);
+      }
+    }
   }
 
   /** As {@link #anyOutsideRead}, among the job's own classes. */

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -91,6 +92,17 @@ final class JdkCalls {
           "java/(io/(FileOutputStream|FileWriter|RandomAccessFile)\\.<init>|io/File\\.(create|delete|rename)"
               + "|io/Print\\w+\\.<init>\\(Ljava/(io/File|lang/String);"
               + "|nio/file/Files\\.(write|newBufferedWriter|newOutputStream|createFile|move|delete))");
+
+  private static final Pattern MAY_WRITE_FILE =
+      Pattern.compile(
+          "java/(util/(logging/FileHandler\\.|Formatter\\.<init>\\(Ljava/(io/File|lang/String);)"
+              + "|nio/(channels/\\w*FileChannel\\.open|file/Files\\.(newByteChannel|copy)))"
+              + "|[^.]*(Appender\\w*\\.|\\.write\\w*\\(Ljava/io/File;)");
+
+  private static final Pattern NAMES_A_PLACE =
+      Pattern.compile(
+          "java/(nio/file/Paths?|net/UR[IL]|net/\\w*Connection)\\..*|javax/(xml|sql|naming)/.*"
+              + "|java/time/(LocalDate|Year\\w*)\\.now");
 
   private static final Pattern CHANGES_COLLECTION =
       Pattern.compile(
@@ -179,6 +191,15 @@ final class JdkCalls {
 
   static boolean writesFile(Member method) {
     return matches(WRITES_FILE, method);
+  }
+
+  static boolean mayWriteFile(Member method) {
+    return writesFile(method) || matches(MAY_WRITE_FILE, method);
+  }
+
+  /** Takes a method's name, as in {@code java/io/File.exists}. */
+  static boolean mayLeadOutside(String call) {
+    return Stream.of(OUTSIDE, NAMES_A_PLACE, SETTING).anyMatch(it -> it.matcher(call).matches());
   }
 
   static boolean changesCollection(Member method) {

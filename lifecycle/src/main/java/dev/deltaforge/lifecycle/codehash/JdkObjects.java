@@ -8,9 +8,14 @@ import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.security.Key;
+import java.text.SimpleDateFormat;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * Says what the JDK's objects consist of. Most are read field by field, like any other object. The
@@ -108,6 +114,22 @@ final class JdkObjects {
       return Optional.of(List.of());
     }
     return ObjectWalker.textOf(value).map(List::of);
+  }
+
+  /** Returns what can be told of an object that cannot be compared whole. */
+  static List<?> knownPartOf(Object value) {
+    if (value instanceof Key key) {
+      return Arrays.asList(key.getAlgorithm(), key.getEncoded());
+    } else if (value instanceof ByteBuffer buffer) {
+      CRC32C crc = new CRC32C();
+      crc.update(buffer.duplicate().clear());
+      return List.of(Long.toHexString(crc.getValue()));
+    } else if (value instanceof Buffer buffer) {
+      return List.of(buffer.duplicate().clear().hashCode());
+    } else if (value instanceof SimpleDateFormat format) {
+      return List.of(format.toPattern(), format.getTimeZone().getID(), format.isLenient());
+    }
+    return value instanceof CharSequence ? List.of(value.toString()) : List.of();
   }
 
   private static List<Object> fieldsOf(Object value, String... names) {

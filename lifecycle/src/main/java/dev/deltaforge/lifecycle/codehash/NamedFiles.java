@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,11 +22,11 @@ import java.util.regex.Pattern;
  */
 final class NamedFiles {
   private static final int MOST_NAMES = 10_000;
-  private static final int MOST_FOLDERS = 8;
+  private static final int MOST_FOLDERS = 16;
   private static final int MOST_MISSING = 64;
-  private static final Pattern NAME = Pattern.compile("(?=.*[./])[^\\p{Cntrl}]{2,1000}");
+  private static final Pattern NAME = Pattern.compile("(?!.*\\.log$)[^\\p{Cntrl}]{2,1000}");
   private static final Pattern ABSOLUTE = Pattern.compile("/[^/\\s]+/\\S+");
-  private static final Pattern OF_THE_KERNEL = Pattern.compile("/(proc|sys|dev)/");
+  private static final Pattern OF_THE_KERNEL = Pattern.compile("/(proc|sys|dev)(/|$)");
 
   /** A larger file is read again only if its inode has changed. */
   private static final long ALWAYS_READ_BYTES = 16 << 20;
@@ -35,10 +37,11 @@ final class NamedFiles {
   private record Known(Map<String, Object> stamp, long hash) {}
 
   private final Set<String> names = new TreeSet<>();
+  private final Set<String> written = new TreeSet<>();
 
   /** Takes any string. The compiler marks the variables of a concatenation with U+0001. */
   void add(String text) {
-    if (names.size() < MOST_NAMES && (text.indexOf('.') >= 0 || text.indexOf('/') >= 0)) {
+    if (names.size() < (text.indexOf('/') >= 0 ? 2 * MOST_NAMES : MOST_NAMES)) {
       for (String part : text.split("\\x01", -1)) {
         if (NAME.matcher(part).matches() && !OF_THE_KERNEL.matcher(part).lookingAt()) {
           names.add(part);
@@ -47,19 +50,38 @@ final class NamedFiles {
     }
   }
 
+  /** Takes the name of a file that the step writes. */
+  void leaveOut(String name) {
+    written.add(name);
+  }
+
   List<String> existing() {
-    Set<String> paths = new TreeSet<>(names);
-    names.stream()
-        .filter(name -> new File(name).isDirectory() && !name.contains(".."))
-        .limit(MOST_FOLDERS)
-        .forEach(folder -> names.forEach(name -> paths.add(new File(folder, name).getPath())));
-    return paths.stream().filter(path -> new File(path).isFile()).toList();
+    Set<String> found = new TreeSet<>();
+    Deque<File> unread = new ArrayDeque<>();
+    names.forEach(name -> unread.add(new File(name)));
+    for (int folders = 0; !unread.isEmpty(); ) {
+      File next = unread.remove();
+      if (next.isFile()) {
+        found.add(next.getPath());
+      } else if (next.isDirectory()
+          && !next.getPath().contains("..")
+          && ++folders <= MOST_FOLDERS) {
+        names.forEach(name -> unread.add(new File(next, name)));
+      }
+    }
+    // A bare word is seldom meant as a file of the working folder.
+    found.removeIf(path -> written.contains(path) || !(path.contains("/") || path.contains(".")));
+    return List.copyOf(found);
   }
 
   /** Returns those that look like files, and may come to exist. */
   List<String> missing() {
     return names.stream()
-        .filter(name -> ABSOLUTE.matcher(name).matches() && !new File(name).exists())
+        .filter(
+            name ->
+                ABSOLUTE.matcher(name).matches()
+                    && !written.contains(name)
+                    && !new File(name).exists())
         .limit(MOST_MISSING)
         .toList();
   }

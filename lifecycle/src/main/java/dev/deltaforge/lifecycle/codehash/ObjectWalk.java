@@ -16,10 +16,13 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.CodeSource;
+import java.time.Duration;
+import java.time.temporal.Temporal;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Date;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -69,6 +72,10 @@ final class ObjectWalk extends ObjectWalker {
 
   private boolean metClosedFunction;
   private long strings;
+  private final HashStream64 plain = Hashing.xxh3_64().hashStream();
+
+  /** Whether the object that is being read is a time. */
+  private boolean inTime;
 
   /** Gives the elements of hash tables an order; or null, if their own order counts. */
   private ToLongFunction<Object> rank;
@@ -93,6 +100,11 @@ final class ObjectWalk extends ObjectWalker {
     return out.getAsLong();
   }
 
+  /** Hashes the values that it has met, but for those that may be readings of a clock. */
+  long plain() {
+    return plain.getAsLong();
+  }
+
   /** Hashes only the strings that it has met, in no order. */
   long strings() {
     return strings;
@@ -109,7 +121,10 @@ final class ObjectWalk extends ObjectWalker {
   void add(Object root) {
     out.putLong(hashOf(root));
     while (!unread.isEmpty()) {
-      read(unread.remove());
+      Object next = unread.remove();
+      inTime = next instanceof Temporal || next instanceof Duration || next instanceof Date;
+      read(next);
+      inTime = false;
     }
   }
 
@@ -130,7 +145,10 @@ final class ObjectWalk extends ObjectWalker {
                   .putDouble(((Number) value).doubleValue())
                   .getAsLong()
               : Hashing.xxh3_64().hashCharsToLong(textOf(value).orElseThrow());
-      if (value instanceof String text) {
+      if (!inTime && !(value instanceof Long)) {
+        plain.putLong(hash);
+      }
+      if (!inTime && value instanceof String text) {
         strings += hash;
         noteName(text);
       }
@@ -164,7 +182,9 @@ final class ObjectWalk extends ObjectWalker {
       out.putString(type.getName()).putLong(hashOf(type.getComponentType()));
       out.putLong(hashOf(value instanceof SortedMap<?, ?> map ? map.comparator() : null));
       out.putLong(hashOf(value instanceof SortedSet<?> set ? set.comparator() : null));
-      out.putLong(hashParts(value));
+      long parts = hashParts(value);
+      out.putLong(parts);
+      plain.putLong(type.isArray() && type.getComponentType().isPrimitive() ? parts : 0);
     } else if (!(value instanceof Node)) {
       // A function can hold a step, as a zip's does, but can only compare it with another.
       out.putLong(hashParts(value));
@@ -265,7 +285,7 @@ final class ObjectWalk extends ObjectWalker {
     Optional<List<?>> parts = isJdk(type) ? JdkObjects.contentsOf(type, value) : Optional.empty();
     if (parts.isEmpty() && isJdk(type) && !JdkObjects.hasPlainFields(type)) {
       unknownDependency(type);
-      return Optional.of(List.of());
+      return Optional.of(rank == null ? List.of() : JdkObjects.knownPartOf(value));
     }
     return parts;
   }
@@ -309,7 +329,8 @@ final class ObjectWalk extends ObjectWalker {
   }
 
   private void unknownDependency(Class<?> type) {
-    metClosedFunction |= type.isHidden();
+    // What a static field holds is made by an initializer, which a caller can follow instead.
+    metClosedFunction |= type.isHidden() || origin == null;
     String holder =
         origin == null
             ? "its functions hold"

@@ -386,9 +386,11 @@ final class ReachableCode {
     }
     noteIf(Libraries.writesLog(method), Ability.LOGS);
     noteIf(JdkCalls.readsFile(method), Ability.READS_FILES);
-    noteIf(
-        JdkCalls.writesFile(method),
-        isInOwnCode() ? Ability.WRITES_FILES_IN_OWN_CODE : Ability.WRITES_FILES);
+    noteIf(JdkCalls.writesFile(method) && isInOwnCode(), Ability.WRITES_FILES_IN_OWN_CODE);
+    if (JdkCalls.mayWriteFile(method)) {
+      abilities.add(Ability.WRITES_FILES);
+      key.ifPresent(files::leaveOut);
+    }
     noteIf(JdkCalls.changesCollection(method), Ability.CHANGES_COLLECTIONS);
     if (JdkCalls.readsClock(method, isInOwnCode()) && !isCallOnlyLogged()) {
       unknownCall(method, "reads the clock; only log the time, or pass it as a parameter");

@@ -15,10 +15,11 @@ class SignaturesTest {
     var found =
         new Signatures.Found(
             List.of(new StepSignature("count", 1, 2, new CodeHash(3, 4, "", ""))),
-            List.of(new Readings.Reading(field, new ExternalRead.Hashes(5, 6, 7), "count", true)),
+            List.of(
+                new Readings.Reading(field, new ExternalRead.Hashes(5, 6, 7, 8), "count", true)),
             List.of(List.of("count", "sum")),
-            List.of(new CostlyFunctions.Signature("embed", "answers/embed", 8)));
+            List.of(new CostlyFunctions.Signature("embed", "answers/embed", 8, 9)));
 
-    assertThat(found.hash()).isEqualTo(7521295953232682244L);
+    assertThat(found.hash()).isEqualTo(-2612441562253642224L);
   }
 }

@@ -148,6 +148,47 @@ class CostlyVersionsTest {
     assertThat(words.words()).contains(corrected ? "edited" : "to stringbody");
   }
 
+  @Test
+  void anEditOfAClosedObjectThatTheFunctionCapturesIsRefused() throws IOException {
+    String source =
+        SOURCE
+            .replace("Model model", "var request = new StringBuffer(\"model\"); Model model")
+            .replace("\"body\"", "request");
+    build(labelled(source, "one"));
+
+    assertRefused(labelled(edit(source, "model"), "one"));
+  }
+
+  @Test
+  void soIsAnEditWhileTheLiveJobHasYetToGetItsFirstAnswer() throws IOException {
+    String source =
+        SOURCE.replace("notes.costlyMap", "notes.filter(it -> it.text().isEmpty()).costlyMap");
+    labelled(source, "one").deployTo(store);
+    words.tick();
+
+    assertRefused(labelled(edit(source, "body"), "one"));
+  }
+
+  @Test
+  void aRunStopsIfDefineGivesTheFunctionAnotherPrompt() throws IOException {
+    Path file = Files.writeString(folder.resolve("prompt"), "old");
+    String read =
+        "static String read() { try { return Files.readString(Path.of(\"%s\")); } catch (Exception e) { throw new IllegalStateException(e); } } static String helper";
+    String source =
+        SOURCE
+            .replace("Model model", "String prompt = read(); Model model")
+            .replace("\"body\"", "prompt")
+            .replace("static String helper", read.formatted(file));
+    build(labelled(source, "one"));
+    Files.writeString(file, "new");
+    words.editDeployment(record -> record.put("deployedAtMillis", 0));
+
+    assertThatThrownBy(() -> words.tick("owl")).hasMessageContaining("--keep-answers 'ask'");
+
+    labelled(source, "one").keepingAnswersOf(List.of("ask")).deployTo(store);
+    assertThat(words.run().inputVersion()).isEqualTo(2);
+  }
+
   private void assertRefused(Deployer job) {
     assertThatThrownBy(() -> job.preview(store)).hasMessageContaining("--keep-answers 'ask'");
     assertThatThrownBy(() -> job.deployTo(store)).hasMessageContaining("--keep-answers 'ask'");

@@ -18,11 +18,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TimeZone;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a step reads changes, while the job's jars and parameters stay the same. */
@@ -51,6 +54,9 @@ class RedeployTest {
           job.output("notes", notes, "id");
         }
       }""";
+
+  private static final String READ =
+      "static String read(Path file) { try { return Files.readString(file); } catch (java.io.IOException e) { throw new IllegalStateException(e); } }";
 
   @TempDir Path folder;
   private WordStore words;
@@ -256,6 +262,108 @@ class RedeployTest {
 
     write("old");
     assertThat(name.load(store.storage())).isNotNull();
+  }
+
+  /** Each is a step's value and the members that it needs. FOLDER has the edited files. */
+  static List<Arguments> aValueThatIsHardToSeeMixesNoRows() {
+    String held =
+        "static %s HELD; static String load() { return read(Path.of(\"FOLDER/prefix\")); } static { HELD = %s; }";
+    return List.of(
+        Arguments.of(
+            "Arrays.hashCode(HELD.getEncoded())",
+            held.formatted(
+                "java.security.Key",
+                "new javax.crypto.spec.SecretKeySpec(load().getBytes(), \"AES\")")),
+        Arguments.of(
+            "HELD.get(0)",
+            held.formatted("java.nio.ByteBuffer", "java.nio.ByteBuffer.wrap(load().getBytes())")),
+        Arguments.of(
+            "HELD.weight",
+            "static class Model { double weight = load().charAt(0); Object loaded = java.time.Instant.now(); long nanos = System.nanoTime(); }"
+                + held.formatted("Model", "new Model()")),
+        Arguments.of(
+            "Lazy.LIST",
+            "static class Lazy { static final String LIST = read(Path.of(\"FOLDER\", \"conf\", \"words\")); }"));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void aValueThatIsHardToSeeMixesNoRows(String value, String members) throws IOException {
+    Path list =
+        Files.writeString(Files.createDirectory(folder.resolve("conf")).resolve("words"), "old");
+    build(value, READ + members.replace("FOLDER", folder.toString()));
+    write("new");
+    Files.writeString(list, "new");
+    restart();
+
+    words.tick();
+
+    assertThat(words.words()).contains("\"count\":2");
+  }
+
+  @Test
+  void norDoesATimeZoneThatAFormatAsksFor() throws IOException {
+    build("String.format(\"%tR\", 0L)");
+    TimeZone usual = TimeZone.getDefault();
+    try {
+      TimeZone.setDefault(TimeZone.getTimeZone("GMT+01:23"));
+
+      assertThat(Jobs.warnings(store)).singleElement().asString().contains("default time zone");
+    } finally {
+      TimeZone.setDefault(usual);
+    }
+  }
+
+  @Test
+  void norDoesASettingThatOnlyReflectionLeadsTo() throws IOException {
+    System.setProperty(SETTING, "old");
+    build(
+        "rule()",
+        "public static class Rule { public String toString() { return System.getProperty(\"%s\"); } } static Object rule() { try { return Class.forName(\"Mine$Rule\").getConstructor().newInstance(); } catch (Exception e) { throw new IllegalStateException(e); } }"
+            .formatted(SETTING));
+    System.setProperty(SETTING, "new");
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void aStepMayReadOneFileAndLogToAnother() throws IOException {
+    String logs =
+        "static String logged() { try { var to = new java.util.logging.FileHandler(\"%s\", true); to.close(); return read(Path.of(\"%s\")); } catch (java.io.IOException e) { throw new IllegalStateException(e); } }";
+    build(
+        "logged()", READ + logs.formatted(folder.resolve("scores.txt"), folder.resolve("prefix")));
+    restart();
+    words.publish(Mode.FULL);
+
+    assertThat(words.tick().reason()).doesNotContain("changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aValueOfOneProcessDoesNotStopAWorker(boolean readsASetting) throws IOException {
+    String job =
+        """
+        public class Mine implements Job {
+          record Note(String id, String text) {}
+          static final %s String WHO = Thread.currentThread().getName();
+          static Note logged(Note note) { log(WHO); return note; }
+          static void log(String text) { %s }
+          public void define(Pipeline job) {
+            job.output("notes", job.input(Input.of("notes", Note.class, "id")).map(Note.class, Mine::logged), "id");
+          }
+        }"""
+            .formatted(
+                readsASetting ? "transient" : "", readsASetting ? "System.getenv(\"QUIET\");" : "");
+    new Deployer("Mine", List.of(JobJars.build(folder, folder.resolve("mine.jar"), job)), Map.of())
+        .deployTo(store);
+    words.submit("notes", "fox");
+    List<JobName> sent = new ArrayList<>();
+    words.publishOn(it -> sent.add(JobName.of(it)));
+
+    assertThat(CompletableFuture.supplyAsync(() -> sent.get(0).load(store.storage())).join())
+        .isNotNull();
   }
 
   @Test
