@@ -28,6 +28,16 @@ class RequestHeadersTest extends ServerCase {
   }
 
   @Test
+  void onlyTheQueryOfAUrlMayBeLong() throws IOException {
+    String request =
+        "GET /healthz"
+            + ";a".repeat(20_000)
+            + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+
+    assertThat(answerTo(rig.start(), request)).matches("(?s)HTTP/1.1 414.*|reset");
+  }
+
+  @Test
   void aLongFieldIsRefusedBeforeItEnds() throws IOException {
     Server server = rig.start();
     String unfinished = "GET /healthz HTTP/1.1\r\nTransfer-Encoding: " + "1,".repeat(100_000);

@@ -27,8 +27,8 @@ import org.eclipse.jetty.util.BufferUtil;
  * includes the URL. A header is in the heap before its token is checked, and its buffers stay there
  * until the connection ends. So the response to a long one closes the connection.
  *
- * <p>Only the URL may be long. A parsed field takes over 100 bytes however short it is, and a list
- * of cookies dozens of times its length, so fields are limited in number and in size.
+ * <p>Only the query may be long. A parsed field takes over 100 bytes however short it is, and a
+ * list of cookies dozens of times its length, so fields are limited in number and in size.
  */
 final class LongHeaderLimiter extends HttpConnectionFactory {
   /** Keys may be URLs of 1 MiB, which grow threefold in a query. */
@@ -68,6 +68,11 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
               public void startRequest(String method, String uri, HttpVersion version) {
                 fields = 0;
                 fieldBytes = 0;
+                int query = uri.indexOf('?');
+                if (method.length() + (query < 0 ? uri.length() : query) > USUAL_HEADER_BYTES) {
+                  throw new HttpException.RuntimeException(
+                      HttpStatus.URI_TOO_LONG_414, "its path has over 32 KiB");
+                }
                 super.startRequest(method, uri, version);
               }
 

@@ -34,10 +34,12 @@ class ProblemsTest {
 
   @Test
   void anAnonymousClientCannotMakeTheServerBufferMegabytesByHavingThemQuoted() throws Exception {
-    HttpResponse<String> answer = ask(request -> {}, "/" + "x".repeat(1 << 20));
+    for (int length : new int[] {30_000, 1 << 20}) {
+      HttpResponse<String> answer = ask(request -> {}, "/" + "x".repeat(length));
 
-    assertThat(answer.statusCode()).isEqualTo(404);
-    assertThat(answer.body().length()).isLessThan(2000);
+      assertThat(answer.statusCode()).isEqualTo(length == 30_000 ? 404 : 414);
+      assertThat(answer.body().length()).isLessThan(2000);
+    }
   }
 
   private static HttpResponse<String> ask(Handler handler, String path) throws Exception {

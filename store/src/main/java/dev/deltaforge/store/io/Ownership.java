@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -78,7 +79,14 @@ final class Ownership {
   /** Gives a new file or folder to the store's user, if this process is root. */
   void bequeath(Path made) throws IOException {
     for (Map.Entry<String, Object> id : heir.entrySet()) {
-      Files.setAttribute(made, "unix:" + id.getKey(), id.getValue(), NOFOLLOW_LINKS);
+      try {
+        Files.setAttribute(made, "unix:" + id.getKey(), id.getValue(), NOFOLLOW_LINKS);
+      } catch (FileSystemException e) {
+        // A root that may not give files away, as in a container, is like any other user.
+        if (!"Operation not permitted".equals(e.getReason())) {
+          throw e;
+        }
+      }
     }
   }
 
