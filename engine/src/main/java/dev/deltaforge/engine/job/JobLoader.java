@@ -159,6 +159,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   @Override
   public void taint() {
     tainted = true;
+    settings.pools().noteTainted();
   }
 
   @Override

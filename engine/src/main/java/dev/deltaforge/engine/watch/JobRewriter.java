@@ -78,7 +78,7 @@ public final class JobRewriter {
       MethodVisitor next =
           new JvmCalls(super.visitMethod(access, name, descriptor, signature, exceptions));
       return new MethodRewriter(
-          tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next));
+          new PoolNotes(tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next)));
     }
   }
 
@@ -231,6 +231,66 @@ public final class JobRewriter {
       return mayBeFactory
           ? opcode == Opcodes.INVOKESTATIC || name.equals("<init>")
           : name.equals("getContextClassLoader");
+    }
+  }
+
+  /** Tells {@link JobPools} of each pool or timer that is made. */
+  private static final class PoolNotes extends MethodVisitor {
+    private static final Set<String> TYPES =
+        Set.of(
+            "java/util/Timer",
+            "java/util/concurrent/ThreadPoolExecutor",
+            "java/util/concurrent/ScheduledThreadPoolExecutor",
+            "java/util/concurrent/ForkJoinPool");
+
+    /** How many were allocated and duplicated, as compilers do, and await their constructors. */
+    private int unconstructed;
+
+    private boolean justAllocated;
+    private boolean hasNote;
+
+    PoolNotes(MethodVisitor next) {
+      super(Opcodes.ASM9, next);
+    }
+
+    @Override
+    public void visitTypeInsn(int opcode, String type) {
+      justAllocated = opcode == Opcodes.NEW && TYPES.contains(type);
+      super.visitTypeInsn(opcode, type);
+    }
+
+    @Override
+    public void visitInsn(int opcode) {
+      unconstructed += justAllocated && opcode == Opcodes.DUP ? 1 : 0;
+      justAllocated = false;
+      super.visitInsn(opcode);
+    }
+
+    @Override
+    public void visitMethodInsn(
+        int opcode, String owner, String name, String descriptor, boolean isInterface) {
+      justAllocated = false;
+      super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+      boolean constructs = unconstructed > 0 && name.equals("<init>") && TYPES.contains(owner);
+      if (constructs
+          || (owner.equals("java/util/concurrent/Executors") && name.startsWith("new"))) {
+        unconstructed -= constructs ? 1 : 0;
+        hasNote = true;
+        super.visitInsn(Opcodes.DUP);
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC, JvmCalls.OWNER, "madePool", "(Ljava/lang/Object;)V", false);
+      }
+    }
+
+    @Override
+    public void visitVarInsn(int opcode, int variable) {
+      justAllocated = false;
+      super.visitVarInsn(opcode, variable);
+    }
+
+    @Override
+    public void visitMaxs(int stack, int locals) {
+      super.visitMaxs(hasNote ? stack + 1 : stack, locals);
     }
   }
 

@@ -31,6 +31,7 @@ public final class JobSettings {
   private static volatile boolean anyHasProperties;
 
   private final NativeLibraries nativeLibraries = new NativeLibraries();
+  private final JobPools pools = new JobPools();
   private volatile boolean hasDrivers;
   private Properties copied;
   private volatile Properties own;
@@ -65,6 +66,10 @@ public final class JobSettings {
             the same value for every process with DELTAFORGE_JAVA_OPTS and \
             spark.executor.extraJavaOptions."""
                 ::formatted);
+  }
+
+  public JobPools pools() {
+    return pools;
   }
 
   public NativeLibraries nativeLibraries() {

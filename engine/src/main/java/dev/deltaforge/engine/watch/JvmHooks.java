@@ -131,6 +131,11 @@ public final class JvmHooks {
     callersLoader().ifPresent(job -> ((JobClasses) job).settings().registerDrivers(job));
   }
 
+  /** Comes after the job has made one of the JDK's thread pools or timers. */
+  public static void madePool(Object pool) {
+    settings().pools().add(pool);
+  }
+
   /** Gives the argument for a call of {@code System.load}. */
   public static String nativeLibrary(String file) {
     return settings().nativeLibraries().fileFor(file);

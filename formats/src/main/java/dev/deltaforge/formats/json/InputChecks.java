@@ -14,6 +14,8 @@ import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.KeyScales;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentCursor;
 import dev.deltaforge.zset.SegmentReader;
@@ -102,6 +104,12 @@ public final class InputChecks<T extends Record> {
     } catch (RuntimeException | StackOverflowError e) {
       if (e instanceof StackOverflowError && loader instanceof JobClasses classes) {
         classes.taint();
+      }
+      if (loader instanceof JobClasses classes && classes.settings().pools().isClosed()) {
+        throw new DeltaForgeException(
+            ErrorCode.UNAVAILABLE,
+            "The job was loaded afresh while it checked a batch. Nothing was accepted; submit it again.",
+            e);
       }
       problem = Optional.of("its code threw " + e);
     }

@@ -23,11 +23,14 @@ import java.util.TimeZone;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs share a JVM. None changes it for another, and each finds its own plug-ins on any thread. */
+@Timeout(60)
 class SharedJvmTest {
   private static final String JOB =
       """
@@ -44,6 +47,8 @@ class SharedJvmTest {
       package org.library;
       import java.util.*;
       public class Lib {
+        static final List<Object> KEPT = new ArrayList<>();
+        static Thread daemon(Runnable work, String name) { Thread thread = new Thread(work, name); thread.setDaemon(true); return thread; }
         public static class Db implements java.sql.Driver {
           static { try { java.sql.DriverManager.registerDriver(new Db()); } catch (Exception e) { throw new IllegalStateException(e); } }
           public boolean acceptsURL(String url) { return url.equals("jdbc:mine"); }
@@ -158,6 +163,34 @@ class SharedJvmTest {
     submit();
 
     assertEachLoadPublishes();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "java.util.concurrent.Executors.newFixedThreadPool(1, work -> daemon(work, name)).execute(() -> {});",
+        "new java.util.concurrent.ScheduledThreadPoolExecutor(1, work -> daemon(work, name)).prestartCoreThread();",
+        "KEPT.add(new Timer(name, true));"
+      })
+  void thePoolsOfDiscardedLoadsEnd(String pool) throws IOException, InterruptedException {
+    String name = "pool in " + folder;
+    deploy(
+        "",
+        "String name = \"%s\"; %s throw new IllegalStateException();".formatted(name, pool),
+        "");
+    submit();
+
+    for (int failures = 0; failures < 5; failures++) {
+      assertThatThrownBy(this::run).hasMessageContaining("The job failed");
+    }
+
+    // The last two loads are spared.
+    while (Thread.getAllStackTraces().keySet().stream()
+            .filter(it -> it.getName().equals(name))
+            .count()
+        > 2) {
+      Thread.sleep(10);
+    }
   }
 
   private void assertEachLoadPublishes() {

@@ -23,6 +23,7 @@ import dev.deltaforge.engine.operator.input.InputCoordinator.InputConfig;
 import dev.deltaforge.engine.operator.input.MapOutput.OutputHash;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
@@ -268,6 +269,8 @@ public record Mapper<T>(
                   () -> {
                     try (var unused = ContextLoader.set(copy.loader())) {
                       ((Mapper<?>) copy.operator()).mapOnly(currentFields, context);
+                    } finally {
+                      ((JobClasses) copy.loader()).settings().pools().close();
                     }
                   });
     }
