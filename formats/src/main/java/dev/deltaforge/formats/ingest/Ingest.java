@@ -298,6 +298,9 @@ public final class Ingest implements AutoCloseable {
     }
     Optional<Supplier<JobCode>> later = hasBatches ? Optional.empty() : Optional.of(job);
     JobCode newest = job.get();
+    if (submission.input().isEmpty() && hasBatches) {
+      checkOnlyInputIsLive(newest);
+    }
     // The live job's input takes batches for as long as it is live, whatever is being built.
     JobCode now =
         submission
@@ -318,6 +321,19 @@ public final class Ingest implements AutoCloseable {
                     later,
                     submission,
                     earlier));
+  }
+
+  /** A producer that names no input may mean the live job's, or that of the one being built. */
+  private void checkOnlyInputIsLive(JobCode newest) {
+    String only = newest.input(Optional.empty()).name();
+    if (outgoingBeside(newest).filter(live -> !live.hasInput(only)).isPresent()) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          The job that is being built has the input '%s', but the live one does not. None of the \
+          batch was accepted. Say with --input which one is meant."""
+              .formatted(only));
+    }
   }
 
   /** Returns nothing if the id was spent on another input. */

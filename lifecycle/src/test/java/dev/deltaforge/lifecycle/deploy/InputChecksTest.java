@@ -129,6 +129,25 @@ class InputChecksTest {
   }
 
   @Test
+  void aBatchMustNameItsInputWhileAJobWithAnotherIsBuilt() throws IOException {
+    start();
+    String source =
+        """
+        public class Mine implements Job {
+          public record Row(String id) {}
+          public void define(Pipeline job) {
+            job.output("copy", job.input(Input.of("others", Row.class, "id")), "id");
+          }
+        }""";
+    Jobs.deploy(
+        site.store, "Mine", List.of(JobJars.build(folder, folder.resolve("other.jar"), source)));
+
+    assertThatThrownBy(() -> site.submit(GOOD)).hasMessageContaining("Say with --input");
+    site.run();
+    assertThat(site.submit(GOOD).inputVersion()).isEqualTo(2);
+  }
+
+  @Test
   void aRefusedBatchDoesNotBarTheWayBack() {
     start();
     site.deploy(WIDE, "666");
