@@ -14,6 +14,7 @@ import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.Version;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -34,14 +35,16 @@ final class Cleaner {
   private final Storage storage;
   private final StoreLogs logs;
   private final OpenDrafts open;
+  private final Clock clock;
   private final Instant now;
   private int deleted;
 
-  Cleaner(Storage storage, StoreLogs logs, OpenDrafts open, Instant now) {
+  Cleaner(Storage storage, StoreLogs logs, OpenDrafts open, Clock clock) {
     this.open = open;
     this.storage = storage;
     this.logs = logs;
-    this.now = now;
+    this.clock = clock;
+    this.now = clock.instant();
   }
 
   CleanUp clean(RetentionOptions options) {
@@ -67,9 +70,10 @@ final class Cleaner {
                   branchesBefore.addAll(retentionState.branches().keySet());
                   // A server may have asked for more since `wanted` was chosen.
                   boolean stands = options.over(retentionState.policyOrDefault()).equals(retention);
+                  // By an earlier time, a lease that was taken since would seem a fast clock's.
                   return retentionState
                       .lapsing(released)
-                      .expiringBefore(stands ? wanted : 0, now, head.inputVersion())
+                      .expiringBefore(stands ? wanted : 0, clock.instant(), head.inputVersion())
                       .sparingFullVersions(head.number(), this::hasDelta, logs.versions()::after);
                 });
     releaser.forget(released);

@@ -355,7 +355,7 @@ public final class Store implements AutoCloseable {
 
   /** As {@link #clean(Retention)}, by the store's own rules where the options are silent. */
   public CleanUp clean(RetentionOptions options) {
-    return new Cleaner(storage, logs, drafts, clock.instant()).clean(options);
+    return new Cleaner(storage, logs, drafts, clock).clean(options);
   }
 
   /** Makes the rules that the options give the store's own, for the clean-ups of all processes. */

@@ -29,11 +29,14 @@ import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class VersionsTest {
@@ -306,5 +309,20 @@ class VersionsTest {
 
     Clock inTwoHours = Clock.offset(Clock.systemUTC(), Duration.ofHours(2));
     assertThat(Store.open(disk.connect(), inTwoHours).clean(1).oldestKept()).isEqualTo(2);
+  }
+
+  @Test
+  void aCleanerThatSleptDoesNotShortenAPinFromMeanwhile() {
+    advance(store, "a", 2);
+    store.kept().pin(1, Duration.ofHours(1));
+    var beganLongAgo = new AtomicBoolean();
+    InstantSource time =
+        () -> Instant.now().minus(Duration.ofHours(beganLongAgo.getAndSet(false) ? 2 : 0));
+    Store sleeper = Store.open(disk.connect(), time.withZone(ZoneOffset.UTC));
+    beganLongAgo.set(true);
+
+    sleeper.clean(1);
+
+    assertThat(store.clean(1).oldestKept()).isEqualTo(1);
   }
 }

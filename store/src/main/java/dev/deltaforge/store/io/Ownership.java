@@ -100,7 +100,7 @@ final class Ownership {
           ErrorCode.BAD_USAGE,
           """
           %s is a link to a folder of the store %s, so nothing was changed. Copy that store with \
-          `backup` or `cp -aL`. If it is given up, move it away first."""
+          `backup` or `cp -aL`. If it is given up, delete its link. This one will then delete its files."""
               .formatted(root.resolve(top), owner.get()));
     }
   }
