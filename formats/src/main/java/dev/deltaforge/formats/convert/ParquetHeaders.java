@@ -34,7 +34,19 @@ final class ParquetHeaders {
         };
     PageHeader header = read(new PageHeader(), in, Math.min(LONGEST_STATISTIC, file.size()));
     file.position(file.position() - in.unread());
-    if (header.getCompressed_page_size() < 0 || header.getUncompressed_page_size() < 0) {
+    int kinds = header.isSetDictionary_page_header() ? 1 : 0;
+    // Nothing reads the statistics, and each column would hold its own without a charge.
+    if (header.isSetData_page_header()) {
+      header.getData_page_header().unsetStatistics();
+      kinds++;
+    }
+    if (header.isSetData_page_header_v2()) {
+      header.getData_page_header_v2().unsetStatistics();
+      kinds++;
+    }
+    if (kinds > 1
+        || header.getCompressed_page_size() < 0
+        || header.getUncompressed_page_size() < 0) {
       throw new IOException("a page is corrupt");
     }
     return header;

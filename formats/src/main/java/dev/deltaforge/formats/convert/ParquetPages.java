@@ -74,6 +74,10 @@ final class ParquetPages implements PageReader {
 
   /** Returns the most memory that reading the column takes. It reads only the pages' headers. */
   long memoryNeeded() throws IOException {
+    // The library refuses this too, but only once it has decoded the dictionary.
+    if (chunk.getValueCount() <= 0) {
+      throw new IOException("it is corrupt: a column has rows but no values");
+    }
     int levels =
         Math.min(1, column.getMaxRepetitionLevel()) + Math.min(1, column.getMaxDefinitionLevel());
     long dictionary = 0;

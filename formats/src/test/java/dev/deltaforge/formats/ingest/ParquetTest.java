@@ -122,6 +122,22 @@ class ParquetTest extends SiteTest {
     upload(sound);
   }
 
+  @Test
+  void aRepeatedColumnOfNoValuesIsRefused() throws Exception {
+    Path file = copy("select ['a'] as url, 'x' as html", "a.parquet", "format parquet");
+    byte[] sound = Files.readAllBytes(file);
+    int end = sound.length - 8;
+    int start = end - ByteBuffer.wrap(sound).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(sound, start, end));
+    footer.getRow_groups().get(0).getColumns().get(0).getMeta_data().setNum_values(0);
+    var damaged = new ByteArrayOutputStream();
+    damaged.write(sound, 0, start);
+    Util.writeFileMetaData(footer, damaged);
+    damaged.write(sound, end, 8);
+
+    assertRefused(() -> upload(damaged.toByteArray()), BAD_INPUT, "rows but no values");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"map {'colour': 'red', 'other': 'x'}", "{colour: 'red', other: '\\xFF'::blob}"})
