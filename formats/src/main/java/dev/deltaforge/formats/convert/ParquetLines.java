@@ -21,12 +21,12 @@ import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.convert.GroupRecordConverter;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
-import org.apache.parquet.hadoop.metadata.BlockMetaData;
-import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
-import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.ColumnIOFactory;
 import org.apache.parquet.io.RecordReader;
@@ -57,7 +57,7 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
   private final HeapLimits limits;
   private MessageType columns;
   private ParquetValues values;
-  private Iterator<BlockMetaData> groups;
+  private Iterator<RowGroup> groups;
   private RecordReader<Group> rows;
   private GroupRecordConverter builder;
   private long rowsLeft;
@@ -164,9 +164,9 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     readFooter();
   }
 
-  private long memoryFor(BlockMetaData group) throws IOException {
+  private long memoryFor(RowGroup group) throws IOException {
     long bytes = 0;
-    if (group.getRowCount() > 0) {
+    if (group.getNum_rows() > 0) {
       for (ParquetPages pages : pagesOf(group).values()) {
         bytes += pages.memoryNeeded();
       }
@@ -201,6 +201,9 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
   private void readFooter() throws IOException {
     FileMetaData stored = ParquetHeaders.footer(file, seekFooter());
     checkDepth(stored.getSchema());
+    // The library would keep the path of each chunk for good, in a static map.
+    List<RowGroup> blocks = stored.getRow_groups();
+    stored.setRow_groups(List.of());
     ParquetMetadata footer = new ParquetMetadataConverter().fromParquetMetadata(stored);
     MessageType all = footer.getFileMetaData().getSchema();
     columns =
@@ -211,20 +214,21 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
       throw new IOException("it has none of the columns " + wanted);
     }
     folders.checkColumns(columns.getFields().stream().map(Type::getName).toList());
-    checkRowCounts(stored.getNum_rows(), footer.getBlocks());
+    checkRowCounts(stored.getNum_rows(), blocks);
     values = new ParquetValues(footer.getFileMetaData().getKeyValueMetaData());
-    groups = footer.getBlocks().iterator();
+    groups = blocks.iterator();
   }
 
   /** A footer has no checksum, but it states the number of rows in three ways. */
-  private void checkRowCounts(long total, List<BlockMetaData> blocks) throws IOException {
-    boolean agree = total == blocks.stream().mapToLong(BlockMetaData::getRowCount).sum();
-    for (BlockMetaData group : blocks) {
-      agree &= group.getRowCount() >= 0;
-      for (ColumnChunkMetaData chunk : group.getColumns()) {
-        String[] path = chunk.getPath().toArray();
+  private void checkRowCounts(long total, List<RowGroup> blocks) throws IOException {
+    boolean agree = total == blocks.stream().mapToLong(RowGroup::getNum_rows).sum();
+    for (RowGroup group : blocks) {
+      agree &= group.getNum_rows() >= 0;
+      for (ColumnChunk column : group.getColumns()) {
+        ColumnMetaData chunk = column.getMeta_data();
+        String[] path = chunk.getPath_in_schema().toArray(String[]::new);
         if (columns.containsPath(path) && columns.getMaxRepetitionLevel(path) == 0) {
-          agree &= chunk.getValueCount() == group.getRowCount();
+          agree &= chunk.getNum_values() == group.getNum_rows();
         }
       }
     }
@@ -248,34 +252,36 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     }
   }
 
-  private Map<ColumnPath, ParquetPages> pagesOf(BlockMetaData group) {
-    Map<ColumnPath, ColumnChunkMetaData> chunks = new HashMap<>();
-    group.getColumns().forEach(chunk -> chunks.putIfAbsent(chunk.getPath(), chunk));
-    Map<ColumnPath, ParquetPages> pages = new HashMap<>();
+  private Map<List<String>, ParquetPages> pagesOf(RowGroup group) {
+    Map<List<String>, ColumnMetaData> chunks = new HashMap<>();
+    for (ColumnChunk chunk : group.getColumns()) {
+      chunks.putIfAbsent(chunk.getMeta_data().getPath_in_schema(), chunk.getMeta_data());
+    }
+    Map<List<String>, ParquetPages> pages = new HashMap<>();
     for (ColumnDescriptor column : columns.getColumns()) {
-      ColumnPath path = ColumnPath.get(column.getPath());
+      List<String> path = List.of(column.getPath());
       pages.put(path, new ParquetPages(file, chunks.get(path), column));
     }
     return pages;
   }
 
-  private void start(BlockMetaData group) {
-    rowsLeft = group.getRowCount();
+  private void start(RowGroup group) {
+    rowsLeft = group.getNum_rows();
     rows = null;
     if (rowsLeft == 0) {
       return;
     }
-    Map<ColumnPath, ParquetPages> byColumn = pagesOf(group);
+    Map<List<String>, ParquetPages> byColumn = pagesOf(group);
     PageReadStore pages =
         new PageReadStore() {
           @Override
           public PageReader getPageReader(ColumnDescriptor column) {
-            return byColumn.get(ColumnPath.get(column.getPath()));
+            return byColumn.get(List.of(column.getPath()));
           }
 
           @Override
           public long getRowCount() {
-            return group.getRowCount();
+            return group.getNum_rows();
           }
         };
     builder = new GroupRecordConverter(columns);

@@ -23,39 +23,39 @@ import org.apache.parquet.column.page.DataPageV1;
 import org.apache.parquet.column.page.DataPageV2;
 import org.apache.parquet.column.page.DictionaryPage;
 import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 
 /** The pages of one column of one row group, read and decompressed as they are asked for. */
 final class ParquetPages implements PageReader {
   private static final int LARGEST_PAGE = 256 << 20;
 
   private final SeekableByteChannel file;
-  private final ColumnChunkMetaData chunk;
+  private final ColumnMetaData chunk;
   private final ColumnDescriptor column;
   private long position;
   private PageHeader header;
   private byte[] compressed;
 
-  ParquetPages(SeekableByteChannel file, ColumnChunkMetaData chunk, ColumnDescriptor column) {
+  ParquetPages(SeekableByteChannel file, ColumnMetaData chunk, ColumnDescriptor column) {
     this.column = column;
     this.file = file;
     this.chunk = chunk;
-    this.position = chunk.getStartingPos();
+    this.position = start();
   }
 
   @Override
   public long getTotalValueCount() {
-    return chunk.getValueCount();
+    return chunk.getNum_values();
   }
 
   @Override
   public DictionaryPage readDictionaryPage() {
     advance();
     if (!header.isSetDictionary_page_header()) {
-      position = chunk.getStartingPos();
+      position = start();
       return null;
     }
     var page = header.getDictionary_page_header();
@@ -75,7 +75,7 @@ final class ParquetPages implements PageReader {
   /** Returns the most memory that reading the column takes. It reads only the pages' headers. */
   long memoryNeeded() throws IOException {
     // The library refuses this too, but only once it has decoded the dictionary.
-    if (chunk.getValueCount() <= 0) {
+    if (chunk.getNum_values() <= 0) {
       throw new IOException("it is corrupt: a column has rows but no values");
     }
     int levels =
@@ -84,8 +84,8 @@ final class ParquetPages implements PageReader {
     long largestStored = 0;
     long last = 0;
     long largestPair = 0;
-    file.position(chunk.getStartingPos());
-    for (long seen = 0; seen < chunk.getValueCount(); ) {
+    file.position(start());
+    for (long seen = 0; seen < chunk.getNum_values(); ) {
       PageHeader next = ParquetHeaders.page(file);
       file.position(file.position() + next.getCompressed_page_size());
       if (file.position() > file.size()) {
@@ -103,6 +103,13 @@ final class ParquetPages implements PageReader {
       seen += ParquetDecoding.valuesIn(next);
     }
     return dictionary + largestStored + largestPair;
+  }
+
+  /** Some writers give the offset 0 for a dictionary that is not there. */
+  private long start() {
+    long dictionary = chunk.getDictionary_page_offset();
+    long data = chunk.getData_page_offset();
+    return dictionary > 0 && dictionary < data ? dictionary : data;
   }
 
   private DataPage firstVersion() throws IOException {

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +121,17 @@ class ParquetTest extends SiteTest {
 
     assertRefused(() -> upload(damaged.toByteArray()), BAD_INPUT, "numbers of rows");
     upload(sound);
+  }
+
+  @Test
+  void theLibraryKeepsNoNameOfAColumn() throws Exception {
+    copy("select 'a' as url, 'x' as html, 1 as seen_once", "a.parquet", "format parquet");
+
+    site.submit("a.parquet");
+
+    // The library answers with the first equal path that it was given.
+    String name = "seen_once";
+    assertThat(ColumnPath.get(name).toArray()[0]).isSameAs(name);
   }
 
   @Test
