@@ -65,6 +65,8 @@ public record Verifier(Store store, Run run, Phases phases) {
         run.compute(
                 state, PendingInput.of(List.of()), ModeChoice.full("verify"), Destination.NOWHERE)
             .state();
+    // The job's classes may have read, and kept, an edit that came meanwhile.
+    warnings = warnings.isEmpty() ? phases.warningsOfVerify(run.job(), state) : warnings;
     List<Verification.Comparison> tables =
         version.tables().stream().map(table -> compare(table, state, expected)).toList();
     List<String> damage = allDamage(version, state);

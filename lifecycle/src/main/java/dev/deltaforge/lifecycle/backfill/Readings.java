@@ -8,9 +8,11 @@ import dev.deltaforge.lifecycle.codehash.ExternalRead;
 import dev.deltaforge.lifecycle.codehash.ExternalRead.Hashes;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +41,7 @@ final class Readings {
   }
 
   private final Map<ExternalRead, Hashes> first = new HashMap<>();
+  private final Set<ExternalRead> changed = new HashSet<>();
   private JobCode standIn;
 
   private Readings() {}
@@ -51,16 +54,27 @@ final class Readings {
   }
 
   /**
-   * Returns those that the job does not have. It may have kept what it first read of a file or a
-   * setting, so of those both the first value and the present one count.
+   * Returns those that the job does not have. It may have kept any value that it has read of a file
+   * or a setting, so once one of those has changed, it has none.
    */
   static List<Reading> lackedBy(JobCode job, List<Reading> readings) {
     return readings.stream()
-        .filter(
-            it ->
-                !it.hashes.holdsFor(firstSeen(job, it.read))
-                    || (!it.read.isInJob() && !it.hashes.holdsFor(now(job, it.read))))
+        .filter(it -> hasEverChanged(job, it.read) || !it.hashes.holdsFor(firstSeen(job, it.read)))
         .toList();
+  }
+
+  private static boolean hasEverChanged(JobCode job, ExternalRead read) {
+    if (read.isInJob()) {
+      return false;
+    }
+    boolean differs = !firstSeen(job, read).equals(now(job, read));
+    Readings known = of(job);
+    synchronized (known) {
+      if (differs) {
+        known.changed.add(read);
+      }
+      return known.changed.contains(read);
+    }
   }
 
   /** Returns the copy that has last run in the job's place, or else the job. */

@@ -27,7 +27,7 @@ public final class DuplicateBuilds {
       for (JarEntry entry : files.get(first).versionedStream().toList()) {
         String name = entry.getName();
         boolean isOwn = name.endsWith(".class") && jars.isOwn(name);
-        if (name.startsWith("META-INF/")
+        if ((name.startsWith("META-INF/") && !name.startsWith("META-INF/services/"))
             || name.equals("module-info.class")
             || !(isOwn || hasJob)) {
           continue;

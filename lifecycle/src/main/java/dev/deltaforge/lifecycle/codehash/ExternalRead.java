@@ -71,7 +71,10 @@ public record ExternalRead(Kind kind, String owner, String name) {
   public Hashes hash(String jobClass, ClassLoader job, Function<String, List<Object>> parts)
       throws ReflectiveOperationException {
     return switch (kind) {
-      case FIELD -> hash(Collections.singletonList(valueIn(job)), jobClass, job);
+      case FIELD ->
+          new MachineSized(jobClass, job).test(job.loadClass(owner))
+              ? Hashes.UNKNOWN
+              : hash(Collections.singletonList(valueIn(job)), jobClass, job);
       case HELD -> hash(parts.apply(name), jobClass, job);
       case FILE -> new Hashes(NamedFiles.hashOf(name), 0, 0, 0);
       case SETTING -> hash(setting(name, job));
@@ -100,7 +103,7 @@ public record ExternalRead(Kind kind, String owner, String name) {
   private static Hashes hash(List<Object> values, String jobClass, ClassLoader job) {
     try (var unused = ContextLoader.set(job)) {
       ToLongFunction<Object> own = ValueHasher.of(jobClass);
-      ObjectWalk walk = ObjectWalk.inAnyProcess(job, own);
+      ObjectWalk walk = ObjectWalk.inAnyProcess(job, own, new MachineSized(jobClass, job));
       values.forEach(walk::add);
       return new Hashes(walk.hash(), own.applyAsLong(values), walk.plain(), walk.strings());
     }

@@ -32,6 +32,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Handle;
@@ -80,6 +81,8 @@ final class ObjectWalk extends ObjectWalker {
   /** Gives the elements of hash tables an order; or null, if their own order counts. */
   private ToLongFunction<Object> rank;
 
+  private Predicate<Class<?>> leftOut = type -> false;
+
   ObjectWalk(ClassLoader loader, ReachableCode reachable) {
     this.loader = loader;
     this.reachable = reachable;
@@ -89,10 +92,12 @@ final class ObjectWalk extends ObjectWalker {
    * Returns a walk of objects but not their code, whose hash is the same in any process and thread
    * that has the same values.
    */
-  static ObjectWalk inAnyProcess(ClassLoader loader, ToLongFunction<Object> rank) {
+  static ObjectWalk inAnyProcess(
+      ClassLoader loader, ToLongFunction<Object> rank, Predicate<Class<?>> leftOut) {
     var unread = new ReachableCode(new Jars(List.of(), ""), new StaticWrites(), Set.of());
     ObjectWalk walk = new ObjectWalk(loader, unread);
     walk.rank = rank;
+    walk.leftOut = leftOut;
     return walk;
   }
 
@@ -170,7 +175,9 @@ final class ObjectWalk extends ObjectWalker {
     if (value instanceof File || value instanceof Path || value instanceof URI) {
       noteName(value instanceof URI uri ? String.valueOf(uri.getPath()) : value.toString());
     }
-    if (value instanceof Class<?> literal) {
+    if (leftOut.test(type)) {
+      out.putString(type.getName());
+    } else if (value instanceof Class<?> literal) {
       out.putString(rank == null ? literal.getName() : nameOf(literal));
       checkFromJars(literal);
       Type named = Type.getType(literal);

@@ -186,6 +186,7 @@ class LiveJobTest {
 
     assertRefused(old, build("class.jar", "2", "a"), "Labels.class");
     assertRefused(old, build("resource.jar", "1", "b"), "stop-words.txt");
+    assertRefused(old, build("plug-in.jar", "1", "a", "Other"), "META-INF/services/Rule");
     var unused =
         new Deployer(
             "Mine", List.of(old, build("same.jar", "1", "a"), library, library("2")), Map.of());
@@ -200,6 +201,11 @@ class LiveJobTest {
   }
 
   private static Path build(String name, String label, String stopWord) throws IOException {
+    return build(name, label, stopWord, "Usual");
+  }
+
+  private static Path build(String name, String label, String stopWord, String rule)
+      throws IOException {
     String job =
         """
         public class Mine implements Job {
@@ -212,7 +218,15 @@ class LiveJobTest {
     return JobJars.of(
         folder,
         name,
-        Map.of("Mine.java", job, "Labels.java", labels, "stop-words.txt", stopWord),
+        Map.of(
+            "Mine.java",
+            job,
+            "Labels.java",
+            labels,
+            "stop-words.txt",
+            stopWord,
+            "META-INF/services/Rule",
+            rule),
         List.of());
   }
 

@@ -302,6 +302,52 @@ class RedeployTest {
   }
 
   @Test
+  void norDoesAnEditThatAVerificationHasReadAndThatWasUndone() throws IOException {
+    build(
+        "Lazy.LIST",
+        READ
+            + "static class Lazy { static final String LIST = read(Path.of(\"%s\")); }"
+                .formatted(folder.resolve("prefix")));
+    restart();
+    assertThat(Jobs.warnings(store)).isEmpty();
+    write("mistake");
+    assertThat(words.verifyWarnings()).isNotEmpty();
+    write("old");
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"old-fox\",\"count\":2}]");
+  }
+
+  /** The file stands for the machine, whose processors a test cannot change. */
+  @Test
+  void aLibraryThatSizesItselfByTheMachineDoesNotStopAWorker() throws IOException {
+    String library =
+        """
+        package org.library;
+        public class Cache {
+          public static int stripes;
+          final int[] buffers = new int[stripes + Runtime.getRuntime().availableProcessors()];
+          public String get(String text) { return buffers.length < stripes ? "" : text; }
+        }""";
+    String job =
+        SOURCE
+            .formatted("cache.get(note.text())")
+            .replace(
+                "LISTED.add(prefix);",
+                "org.library.Cache.stripes = prefix.length(); var cache = new org.library.Cache();");
+    jar =
+        JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Cache.java", library), List.of());
+    deployer().deployTo(store);
+    words.submit("notes", "fox");
+    List<JobName> sent = new ArrayList<>();
+    words.publishOn(it -> sent.add(JobName.of(it)));
+    write("a larger machine");
+
+    assertThat(sent.get(0).load(store.storage())).isNotNull();
+  }
+
+  @Test
   void norDoesATimeZoneThatAFormatAsksFor() throws IOException {
     build("String.format(\"%tR\", 0L)");
     TimeZone usual = TimeZone.getDefault();
