@@ -25,6 +25,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -331,6 +332,25 @@ class InboxLeftoversTest extends SiteTest {
         all.sorted(Comparator.reverseOrder()).forEach(path -> path.toFile().delete());
       }
     }
+  }
+
+  @Test
+  void rootCopiesItsFilesIntoAnotherUsersStore() throws IOException {
+    assumeTrue("root".equals(System.getProperty("user.name")));
+    Path store = site.folder.resolve("store");
+    try {
+      Files.setAttribute(store.resolve("logs"), "unix:uid", 1234);
+    } catch (IOException e) {
+      Assumptions.abort("This root may not give files away.");
+    }
+
+    try (Store anothers = Store.open(Storage.at(store.toString()));
+        Ingest ingest = new Ingest(anothers, site.job, 1)) {
+      ingest.submit(MONDAY, List.of(data));
+    }
+
+    assertThat(site.lastBatch().parts().get(0).original()).isNull();
+    assertThat(data).exists();
   }
 
   @Test

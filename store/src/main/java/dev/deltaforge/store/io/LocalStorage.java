@@ -150,6 +150,9 @@ public final class LocalStorage implements Storage {
   @Override
   public boolean canMove(String path, String folder) {
     Path source = resolve(path);
+    if (ownership.isForeignToHeir(source)) {
+      return false;
+    }
     String nothing = "." + UUID.randomUUID();
     try {
       Files.move(

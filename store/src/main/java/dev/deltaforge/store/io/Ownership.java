@@ -9,6 +9,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps a local store's folders its own. Thread-safe.
@@ -87,6 +89,24 @@ final class Ownership {
           throw e;
         }
       }
+    }
+  }
+
+  /** Returns whether root would put something into the store that is not its user's. */
+  boolean isForeignToHeir(Path tree) {
+    claim();
+    if (heir.isEmpty()) {
+      return false;
+    }
+    try (Stream<Path> all = Files.walk(tree)) {
+      for (Path path : all.toList()) {
+        if (!Files.getAttribute(path, "unix:uid", NOFOLLOW_LINKS).equals(heir.get("uid"))) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | UncheckedIOException e) {
+      return true;
     }
   }
 

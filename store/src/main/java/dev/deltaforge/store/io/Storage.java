@@ -79,7 +79,10 @@ public interface Storage extends FileIO, AutoCloseable {
    */
   boolean move(String from, String to);
 
-  /** Returns false if a {@link #move} is bound to fail, since the folder is on another mount. */
+  /**
+   * Returns false if a {@link #move} is bound to fail, since the folder is on another mount, or if
+   * the store's user might not be able to read what root has moved.
+   */
   default boolean canMove(String path, String folder) {
     return true;
   }
