@@ -6,8 +6,8 @@
 
 **Cause.** A run's quarantines land behind the batches that came meanwhile. So it took those in, found the next poison record there, and so on.
 
-**Fix.** After one such round the run publishes the result that it has. Its quarantines are accepted by then, and do nothing in the next version. To hold back all writers for the last round would keep the log's order, but would refuse sound batches.
+**Fix.** Once it finds a new one there, the run has its process's uploads wait at an `AcceptanceGate`. After four rounds it fails, which frees the way for a fixed job. This is a part of a fix: a stream through other servers, or a run of over 15 s, can still keep it from publishing.
 
-**Test.** `QuarantineTest.aVersionIsPublishedThoughEachAttemptIsFollowedByAnotherPoisonRecord`.
+**Test.** `QuarantineTest.aVersionHasItsQuarantinesThoughEachAttemptIsFollowedByAnotherPoisonRecord`, and the test after it.
 
-**Cost.** In that case a version has records in quarantine whose batches lie after its input version.
+**Cost.** Under such a stream an upload waits for the run under way, for at most 15 s.

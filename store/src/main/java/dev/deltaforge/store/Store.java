@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  */
 public final class Store implements AutoCloseable {
 
+  private final AcceptanceGate gate = new AcceptanceGate();
   private final Storage storage;
   private final Clock clock;
   private final StoreLogs logs;
@@ -169,7 +170,12 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch. */
   public Upload upload() {
-    return new Upload(storage, logs.batches(), uploadNumber());
+    return new Upload(storage, logs.batches(), gate, uploadNumber());
+  }
+
+  /** Returns what the uploads that are started here pass, just before they are accepted. */
+  public AcceptanceGate acceptanceGate() {
+    return gate;
   }
 
   /**

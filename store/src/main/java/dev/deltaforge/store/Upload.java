@@ -21,13 +21,15 @@ import java.util.function.Predicate;
 public final class Upload implements AutoCloseable {
   private final Storage storage;
   private final BatchLog batches;
+  private final AcceptanceGate gate;
   private final Workspace workspace;
   private final String folder;
   private String offeredId;
   private boolean hasTaken;
   private Precondition precondition = Precondition.NONE;
 
-  Upload(Storage storage, BatchLog batches, long number) {
+  Upload(Storage storage, BatchLog batches, AcceptanceGate gate, long number) {
+    this.gate = gate;
     this.storage = storage;
     this.batches = batches;
     this.workspace = new Workspace(storage);
@@ -123,6 +125,7 @@ public final class Upload implements AutoCloseable {
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);
+    gate.pass();
     Receipt receipt = batches.accept(folder, batch, precondition);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);

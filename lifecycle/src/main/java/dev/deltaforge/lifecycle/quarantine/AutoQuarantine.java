@@ -16,11 +16,14 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.WeakHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -45,6 +48,13 @@ public final class AutoQuarantine {
   /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
   private static final String FOR_VERSION = Batch.Kind.QUARANTINE + "-for-version-";
 
+  /** How often a run takes in later batches, to reach its own quarantines in the log. */
+  private static final int MOST_CATCH_UPS = 4;
+
+  /** The stores whose runs hold back uploads from their start, until one meets no poison record. */
+  private static final Set<Store> UNDER_A_STREAM =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
   private final Store store;
   private final Version head;
   private final PoisonPolicy policy;
@@ -66,15 +76,24 @@ public final class AutoQuarantine {
    * before them.
    */
   public RunResult run() {
-    return run(
-        start.batches(), start.choice(), start.batches().stream().noneMatch(this::isLeftOver));
+    if (policy.quarantines() && UNDER_A_STREAM.contains(store)) {
+      store.acceptanceGate().hold();
+    }
+    try {
+      return run(start.batches(), start.choice(), 0);
+    } finally {
+      store.acceptanceGate().release();
+    }
   }
 
-  private RunResult run(List<Batch> batches, ModeChoice requested, boolean mayCatchUp) {
+  private RunResult run(List<Batch> batches, ModeChoice requested, int catchUps) {
     List<Batch> pending = batches.stream().map(this::voidedIfOvertaken).toList();
     Attempts attempts = new Attempts(pending, requested);
     RunResult outcome = attempts.withSecondChances();
     if (attempts.quarantines.isEmpty()) {
+      if (catchUps == 0) {
+        UNDER_A_STREAM.remove(store);
+      }
       return reflecting(pending, outcome);
     }
     attempts.checkLimits(outcome.state());
@@ -82,6 +101,11 @@ public final class AutoQuarantine {
       // Whoever overtook this run may have mapped the same records well, perhaps with newer code.
       throw new DeltaForgeException(
           ErrorCode.LOST_RACE, "Another run published first, so this one quarantined nothing.");
+    }
+    if (catchUps > 0) {
+      // New poison records come faster than it finds them, so it would never reach its quarantines.
+      UNDER_A_STREAM.add(store);
+      store.acceptanceGate().hold();
     }
     long last = 0;
     for (Batch quarantine : attempts.quarantines) {
@@ -93,18 +117,15 @@ public final class AutoQuarantine {
     if (last == head.inputVersion() + attempts.batches().size()) {
       return reflecting(attempts.batches(), outcome);
     }
-    if (!mayCatchUp) {
-      // Under a stream of poison records, a run would never reach its own quarantines in the log.
-      // So they hold from this version on, and their batches do nothing in the next one.
-      return reflecting(pending, outcome);
+    if (catchUps == MOST_CATCH_UPS) {
+      throw new DeltaForgeException(
+          ErrorCode.USER_CODE,
+          """
+          New poison records arrive faster than a run can quarantine them. Nothing was published, \
+          and the batches stay pending. Deploy a job that can handle them, or pause the producers.""");
     }
     // Other batches were accepted in between, and may have changed the very same keys.
-    return run(store.batches(head.inputVersion(), last), attempts.choice, false);
-  }
-
-  /** Returns whether the run before did not reach this quarantine of its own. */
-  private boolean isLeftOver(Batch batch) {
-    return batch.content().startsWith(FOR_VERSION + head.number() + " ");
+    return run(store.batches(head.inputVersion(), last), attempts.choice, catchUps + 1);
   }
 
   private Batch voidedIfOvertaken(Batch batch) {

@@ -31,6 +31,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -322,28 +326,52 @@ class QuarantineTest {
   }
 
   @Test
-  void aVersionIsPublishedThoughEachAttemptIsFollowedByAnotherPoisonRecord() {
+  void aVersionHasItsQuarantinesThoughEachAttemptIsFollowedByAnotherPoisonRecord()
+      throws InterruptedException {
+    ExecutorService producer = Executors.newSingleThreadExecutor();
     onMap =
         item -> {
           if (item.value() < 0 && item.value() > -50) {
-            upsert(20, 21, item.value() - 1);
+            // The upload returns, unless it is held back.
+            CompletableFuture.runAsync(() -> upsert(20, 21, item.value() - 1), producer)
+                .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+                .join();
           }
           return item;
         };
     upsert(0, 1, 5);
     upsert(20, 21, BAD);
 
-    RunReport first = runWithLimit(1);
+    RunReport report = runWithLimit(1);
+    producer.shutdown();
+    assertThat(producer.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
 
     assertThat(store.accepted()).isLessThan(20);
-    assertThat(first.quarantinedRecords()).isEqualTo(1);
+    assertThat(report.quarantinedRecords()).isEqualTo(1);
     assertThat(sum()).isEqualTo(24);
-    assertThat(driver.engine().verify(driver.job(), first.version()).ok()).isTrue();
+    assertThat(store.batches(report.inputVersion(), store.accepted()))
+        .noneMatch(batch -> batch.kind() == Batch.Kind.QUARANTINE);
+  }
+
+  @Test
+  void aRunFailsIfAnotherProcessKeepsSendingPoisonRecordsFasterThanThat() {
+    upsert(20, 21, BAD);
+    Store other = Store.open(new LocalStorage(folder.resolve("store")));
+    try (JobDriver producer =
+        new JobDriver(this::define, other, new ThreadRunner(other.storage(), 1))) {
+      onMap =
+          item -> {
+            if (item.value() < 0 && item.value() > -50) {
+              producer.submit("items", items(20, 21, item.value() - 1));
+            }
+            return item;
+          };
+
+      assertThatThrownBy(() -> runWithLimit(1)).hasMessageContaining("faster than a run");
+    }
 
     onMap = item -> item;
-    upsert(20, 21, 3);
-    assertThat(runWithLimit(1).quarantinedRecords()).isZero();
-    assertThat(sum()).isEqualTo(27);
+    assertThat(runWithLimit(1).quarantinedRecords()).isEqualTo(1);
   }
 
   @Test
