@@ -87,7 +87,9 @@ final class Flow<T> implements Sink.Factory<T> {
   private void collect(Set<Integer> channels, Set<Flow<?>> seen) {
     if (seen.add(this)) {
       channels.addAll(direct);
-      onward.forEach(flow -> flow.collect(channels, seen));
+      for (Flow<?> flow : onward) {
+        flow.collect(channels, seen);
+      }
     }
   }
 
@@ -101,11 +103,15 @@ final class Flow<T> implements Sink.Factory<T> {
   }
 
   private Sink<T> connect(OperatorContext context) {
-    return consumers.stream()
-        .filter(branch -> context.scope().needsRowsFor(branch.next::channels))
-        .map(branch -> branch.consumer.open(context))
-        .reduce(Flow::both)
-        .orElse((row, weight) -> {});
+    // This recurses for each map in a row, and a stream would take twice the stack.
+    Sink<T> all = null;
+    for (Branch<T> branch : consumers) {
+      if (context.scope().needsRowsFor(branch.next::channels)) {
+        Sink<T> sink = branch.consumer.open(context);
+        all = all == null ? sink : both(all, sink);
+      }
+    }
+    return all == null ? (row, weight) -> {} : all;
   }
 
   private static <T> Sink<T> both(Sink<T> first, Sink<T> second) {

@@ -32,6 +32,25 @@ class LargeShapesTest {
   private static final Input<Item> ITEMS = Input.of("items", Item.class, "id");
 
   @Test
+  void sixHundredFiltersInARowFitTheStack() {
+    Job job =
+        pipeline -> {
+          Rows<Item> items = pipeline.input(ITEMS);
+          for (long i = 1; i <= 600; i++) {
+            long bad = -i;
+            items = items.filter(item -> item.code() != bad);
+          }
+          pipeline.output("items", items, "id");
+        };
+    try (JobDriver driver = JobDriver.of(job)) {
+      driver.submit("items", items(50));
+      driver.run();
+
+      driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aChainOfSplitsThatAreUnitedAgainCostsOnlyItsLength() {
     Job job =

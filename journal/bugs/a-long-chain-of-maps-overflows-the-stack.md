@@ -1,0 +1,11 @@
+# A long chain of maps overflowed the stack
+
+**Found by** an independent trial of the fix for chains of splits, which had made it worse.
+
+**How it showed.** A job of 600 filters in a row passed `init`, and its run died of a `StackOverflowError`.
+
+**Cause.** Opening the sinks took 14 frames for each map, most of them a stream's.
+
+**Fix.** Plain loops. The stack still bounds a chain, and `init` does not check that.
+
+**Test.** `LargeShapesTest.sixHundredFiltersInARowFitTheStack`.
