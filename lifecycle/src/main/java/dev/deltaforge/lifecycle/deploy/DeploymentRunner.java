@@ -123,10 +123,12 @@ public final class DeploymentRunner {
    * round takes longer than their period. So once it has tried to commit, they wait for it.
    */
   private void awaitCutover() {
-    for (int look = 0; look < MOST_LOOKS && deployments.isCuttingOver(); look++) {
-      if (look == 0) {
-        LOG.warn("Another process is switching to the new job, and this run waits for that.");
-      }
+    if (!deployments.isCuttingOver()) {
+      return;
+    }
+    LOG.warn("Another process is switching to the new job, and this run waits for that.");
+    // Runs that were under way may still publish, which must not end the wait.
+    for (int look = 0; look < MOST_LOOKS && deployments.seemsToBuild(); look++) {
       if (Cancellations.isCancelledOnThisThread()) {
         throw new CancellationException();
       } else if (!othersBuild.getAsBoolean()) {

@@ -135,6 +135,28 @@ class LiveJobTest {
   }
 
   @Test
+  void itGoesOnWaitingThoughRunsThatBeganEarlierPublish() {
+    startWithADeployment();
+    try (WordStore server = open(disk);
+        WordStore cron = open(disk)) {
+      assertThat(server.deployments.claimCutover(server.deployments.toBuild().orElseThrow()))
+          .isTrue();
+      AtomicInteger looks = new AtomicInteger();
+
+      cron.runBeside(
+          () -> {
+            if (looks.incrementAndGet() == 2) {
+              server.tick();
+              server.tick();
+            }
+            return looks.get() < 4 || server.build().isPresent();
+          });
+
+      assertThat(cron.states()).startsWith("live");
+    }
+  }
+
+  @Test
   void aBackupHasTheCutoverOrElseTheJobStillToBuild() {
     startWithADeployment();
     Set<List<String>> seen = new HashSet<>();
