@@ -3,6 +3,31 @@
 What independent trials suspected, and had no time to show. None has a script yet. "Read" means that it comes from reading the code; "seen" that it happened once, by hand.
 Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issues](../README.md#known-issues).
 
+## Left by the fixes
+
+Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
+
+- A job is loaded afresh after a failure. One with a thread of its own, a shutdown hook or a JDBC driver leaks a copy each time, and one that holds an exclusive lock or a port cannot be loaded again.
+- A stream of poison records through other servers than the leader fails the run, whose automatic quarantines stay accepted.
+- The JDK's properties, which a job may not set, are matched against a list. One that is set by reflection is not noticed.
+- A mergeable reducer's laws are not checked at run time. Under `tryMap`, a buffer that an exception left dirty can reach a later row.
+- A string that a job makes still gets U+FFFD for an unpaired surrogate.
+- A chain of about a thousand maps overflows the stack, and `init` does not say so.
+- Nothing limits how many rows a small Parquet or gzip file describes.
+- A restore uses input versions again. A backup by an earlier build, with damage in an older version's input, is refused by the restore.
+- `verify` and `export` on a folder can lose a race with a bare `clean`. A killed server's compaction keeps its files until the next version.
+- A server on a store that a restore has replaced can answer reads for about a second. A write to HDFS counts a lost DataNode's replicas for a minute.
+- A plain upload does not look at what an earlier try under its id took from the inbox.
+- A writer whose one commit takes over 5 s can still be starved.
+- The console's link for the optional key "null" leads to the absent key.
+
+## Jobs
+
+- Read: a model file that only the workers have is never compared.
+- Read: blocks of two differing attempts reach the job's code before the audit, and if that throws, the run is not repeated.
+- Read: an input's checks have no time limit. A costly map's last failed attempt does not have the job loaded afresh.
+- Not tried after a job is loaded afresh: MBeans, security providers and other registrations with the JVM; and any of that on Spark.
+
 ## Sending data
 
 - Seen: a `PUT` with a body but no length, as in HTTP/1.0, is accepted as an empty batch and spends its id. The id `zz/` is taken for `zz`.
@@ -13,9 +38,9 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 - Seen: folders named `Deleted=true/` and `v=NULL/` are ignored.
 - Read: a chunked body whose very first header is garbled passes as text, with its framing.
 - Read: Parquet files of one layout that were joined by `cat` give only the first one's rows.
-- Read: a writer that keeps only a memory map of an inbox file is not seen.
+- Seen: an open inbox file that is submitted by a hard link outside the inbox is copied as it is. Writers on 9p, virtiofs and FUSE are not looked for.
+- Seen: a footer with 500,000 columns took a small server 20 s to refuse.
 - Read: the Java client sends an unpaired surrogate in a key or an id as `?`.
-- Read: a firewall that silently forgets one connection to a living server leaves the client waiting.
 
 ## Reading
 

@@ -10,13 +10,18 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A Parquet file of 248 bytes ended every server](small-parquet-file-ends-every-server.md)
 - [A Parquet row with a billion elements filled any heap](small-parquet-file-freezes-a-server.md)
 - [A Parquet upload's temporary copy had no checksum](a-parquet-uploads-temporary-copy-has-no-checksum.md)
+- [A WARC that is repeated after the upgrade is refused](a-warc-repeated-after-the-upgrade-is-refused.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
+- [A `serve` that failed changed what is kept](a-serve-that-fails-changes-what-is-kept.md)
 - [A backlog, or many tiny runs, stopped all runs with "Too many open files"](a-backlog-of-batches-is-never-published.md)
 - [A backup at the same path on another machine joined its original's election](a-copy-at-the-same-path-joins-its-originals-election.md)
 - [A backup by root stopped the store's clean-up](a-backup-by-root-stops-the-stores-clean-up.md)
 - [A backup called a job live without its cutover](backup-calls-an-unbuilt-job-live.md)
+- [A backup dropped a file after one read error](a-backup-drops-a-file-after-one-read-error.md)
 - [A backup took a failed `stat` for an empty file](a-backup-takes-a-failed-stat-for-an-empty-file.md)
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
+- [A batch of 0.1 with trailing zeros is refused when it is repeated (open)](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
+- [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
 - [A cancelled job went live, and batches lacked its new field](a-cancelled-job-goes-live-and-batches-lack-its-field.md)
 - [A chain of splits exhausted the heap](chain-of-splits-exhausts-the-heap.md)
@@ -36,6 +41,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A double was rounded to a float until the cutover](a-double-is-rounded-to-a-float-until-the-cutover.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
+- [A file that plain literals named mixed rows](a-file-named-by-plain-literals-mixes-rows.md)
 - [A file that was read on first use mixed rows](file-read-on-first-use-mixes-rows-without-warning.md)
 - [A finished export stopped clean-up for an hour](finished-export-stops-clean-up-for-an-hour.md)
 - [A flipped bit in the shuffle was published](flipped-partition-in-the-shuffle-is-published.md)
@@ -45,49 +51,68 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
+- [A job that is loaded afresh cannot load its native library](a-reloaded-job-cannot-load-its-native-library.md)
+- [A job that is loaded afresh loses its JDBC driver](a-reloaded-job-loses-its-jdbc-driver.md)
+- [A job that logged its process's number could not run on Spark](a-job-that-logs-its-process-id-cannot-run-on-spark.md)
+- [A job that logged to a file and read a model never published](a-job-that-logs-to-a-file-and-reads-a-model-never-publishes.md)
 - [A job that was being built hid the live job's input](a-building-job-hides-the-live-jobs-input.md)
 - [A job whose tables were all empty kept the state of every old version](empty-tables-keep-old-state.md)
 - [A join to an aggregate by a decimal key doubled rows](decimal-key-join-doubles-rows.md)
+- [A key or a date format from define mixed rows](a-key-or-a-date-format-from-define-mixes-rows.md)
 - [A killed build stopped clean-up for ten minutes, even after `cancel`](a-killed-build-stops-clean-up-for-ten-minutes.md)
 - [A killed cancel with a fast clock cancelled every run](a-killed-cancel-with-a-fast-clock-cancels-every-run.md)
 - [A killed clean-up left its trash](a-killed-clean-up-leaves-its-trash.md)
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
 - [A leader that could not reach HDFS kept the lead](leader-without-hdfs-keeps-the-lead.md)
+- [A leap second merged two input keys](a-leap-second-merges-two-input-keys.md)
 - [A link in the inbox showed a file that its maker could not read](a-link-in-the-inbox-shows-a-file-that-its-maker-cannot-read.md)
 - [A linked inbox took a file that was being written](linked-inbox-takes-a-file-that-is-being-written.md)
 - [A list in one header field exhausted the heap](a-list-in-one-header-exhausts-the-heap.md)
+- [A long chain of maps overflowed the stack](a-long-chain-of-maps-overflows-the-stack.md)
 - [A long name in the inbox was never taken, or never returned](long-inbox-name-is-never-taken-or-returned.md)
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
 - [A machine whose name was gone stopped the cluster](machine-whose-name-is-gone-stops-the-cluster.md)
+- [A map changed the bytes that a pushed-down top saw](a-map-changes-the-bytes-of-a-pushed-down-top.md)
 - [A map changed the bytes that other steps saw](map-changes-the-bytes-of-other-steps.md)
+- [A map sorted the list that other steps saw](a-map-sorts-the-list-of-other-steps.md)
+- [A map that keeps its zeros passed the check of the laws](a-map-that-keeps-its-zeros-passes-the-check.md)
 - [A map's set-up gets a sound record quarantined](a-maps-set-up-gets-a-sound-record-quarantined.md)
 - [A merge in place miscounted equal values](merge-in-place-miscounts-equal-values.md)
 - [A missing inbox path was a duplicate of another input's batch](missing-inbox-path-is-a-duplicate-of-another-input.md)
+- [A model with its loading time mixed rows](a-model-with-its-loading-time-mixes-rows.md)
 - [A name that starts with -h submitted nothing, with exit 0](a-name-that-starts-with-dash-h-submits-nothing-with-exit-0.md)
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
 - [A parallel stream finds no plug-ins](parallel-stream-finds-no-plug-ins.md)
+- [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
 - [A pin under a fast clock stopped clean-up for days](a-pin-under-a-fast-clock-stops-clean-up.md)
 - [A plain `clean` or `run` expired what a server was told to keep](clean-through-a-server-ignores-its-keep.md)
 - [A plain copy deleted its original's kept input](a-plain-copy-deletes-its-originals-input.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
+- [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
 - [A read error leaves a record in quarantine](a-read-error-leaves-a-record-in-quarantine.md)
 - [A read error returned a published file as unaccepted](read-error-returns-a-published-file-as-unaccepted.md)
+- [A record stays blamed after the machine is repaired](a-record-stays-blamed-after-the-machine-is-repaired.md)
 - [A record that fills the heap leaves a server half dead](a-record-that-fills-the-heap-leaves-a-server-half-dead.md)
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
 - [A refused batch barred the way back](refused-batch-bars-the-way-back.md)
+- [A refused costly function ran all the same](a-refused-costly-function-runs-all-the-same.md)
 - [A refused first batch froze the schema](refused-first-batch-freezes-the-schema.md)
 - [A repeat from the inbox failed after a cancelled deployment](inbox-repeat-fails-after-a-cancelled-deployment.md)
 - [A repeat spent its id on other files than the first try took](repeated-inbox-glob-accepts-part-of-the-batch.md)
 - [A repeat was refused after a deployment](accepted-batch-is-called-refused.md)
+- [A repeat without --input was refused after a deployment](repeat-without-input-is-refused-after-a-deployment.md)
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
+- [A restore under an earlier name was fenced for good](a-restore-under-an-earlier-name-is-fenced-for-good.md)
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
 - [A restored store accepted a half-copied upload](restored-store-accepts-half-copied-upload.md)
 - [A retired job refused batches](retired-job-refuses-batches.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
 - [A rollback that was replayed after a restore returned to another input](a-replayed-rollback-returns-to-another-input.md)
+- [A root that may not change owners could not write](root-that-may-not-chown-cannot-write.md)
+- [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
 - [A served copy joined its original's election](a-served-copy-joins-its-originals-election.md)
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
@@ -95,13 +120,21 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
+- [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
 - [A stream with poison records is never published](a-stream-with-poison-records-is-never-published.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
+- [A test of upload counts failed now and then](a-test-of-upload-counts-fails-now-and-then.md)
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
+- [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
+- [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
+- [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
+- [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
 - [After a restore, a server on the old store accepted batches](server-left-on-the-old-store-loses-batches.md)
 - [After a restore, published inbox files came back as unaccepted](a-restore-returns-published-inbox-files-as-unaccepted.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
+- [An edited request kept a costly map's answers](an-edited-request-keeps-a-costly-maps-answers.md)
+- [An emptied shuffle file failed a sound deployment](an-emptied-shuffle-file-fails-a-sound-deployment.md)
 - [An empty argument submitted the current folder](an-empty-argument-submits-the-current-folder.md)
 - [An erasure-coded inbox file was lost with two disks](erasure-coded-inbox-file-is-lost-with-two-disks.md)
 - [An exception leaves a buffer in another record's row](exception-leaves-a-buffer-in-another-row.md)
@@ -109,25 +142,33 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [An export left tables of two versions in its folder](export-mixes-two-versions.md)
 - [An exported input with a long decimal was refused](exported-input-with-a-long-decimal-is-refused.md)
 - [An inbox batch's file names broke clean-up for good](inbox-file-names-break-clean-up.md)
+- [An inbox file that root submitted stopped all runs](an-inbox-file-taken-by-root-stops-all-runs.md)
 - [An inbox on its own volume was never accepted](inbox-on-its-own-volume-is-never-accepted.md)
 - [An object that two steps shared kept stale rows](deploy-keeps-stale-rows-of-a-shared-object.md)
+- [An old function's first answers reached its successor](an-old-functions-first-answers-reach-its-successor.md)
 - [An open ZooKeeper passed by the tokens](an-open-zookeeper-passes-by-tokens-and-export-root.md)
 - [An open file on HDFS was accepted without most of its lines](open-hdfs-file-is-accepted-without-its-lines.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
+- [An undone edit of a file stayed in the server](an-undone-edit-of-a-file-stays-in-the-server.md)
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
 - [Automatic quarantine fails a run beside a new input](automatic-quarantine-fails-a-run-beside-a-new-input.md)
 - [Both checks passed a sum of doubles over a `float` field](test-kit-passes-a-sum-of-doubles.md)
 - [Clean-up deleted a file that had replaced an accepted one](a-same-size-rewrite-of-an-inbox-file-is-deleted.md)
 - [Clean-up filled the disk with its own archive of ids](clean-up-fills-the-disk-and-then-cannot-free-it.md)
+- [Clean-up followed a link that was swapped in](clean-up-follows-a-link-that-is-swapped-in.md)
 - [Clean-up freed nothing with a top folder on another disk](clean-up-never-works-with-a-top-folder-on-another-disk.md)
 - [Code that define made kept stale rows](code-made-in-define-keeps-stale-rows.md)
 - [Compaction between runs filled the disk for good](idle-compaction-fills-the-disk-for-good.md)
 - [Copies of one page exhausted the heap](copies-of-one-page-exhaust-the-heap.md)
+- [Crafted Parquet files passed by their charge](parquet-pages-pass-by-their-charge.md)
+- [Each path in the inbox had all processes scanned](many-inbox-paths-scan-all-processes-for-each.md)
+- [Each poison record leaks a copy of the job](each-poison-record-leaks-a-copy-of-the-job.md)
 - [Executors with other settings published wrong rows](executors-with-other-settings-publish-wrong-rows.md)
 - [Garbled chunks replaced a good page](garbled-chunks-replace-a-good-page.md)
 - [Half of a gzip page replaced a good one](half-of-a-gzip-page-replaces-a-good-one.md)
 - [Hive-style folders lost their partition columns](hive-folders-lose-their-partition-columns.md)
+- [In a container, the inbox missed a writer on the host](inbox-in-a-container-loses-the-hosts-writer.md)
 - [Input checks keep retired jobs in the heap](input-checks-keep-retired-jobs-in-the-heap.md)
 - [Links into the inbox reversed a batch](links-into-the-inbox-reverse-a-batch.md)
 - [Long receipts exhausted a server's heap](receipts-exhaust-the-servers-heap.md)
@@ -140,6 +181,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
 - [Ordinary Parquet files exhausted a server's heap](parquet-uploads-exhaust-the-servers-heap.md)
+- [Overlapping runs starved a deployment](overlapping-runs-starve-a-deployment.md)
 - [Parquet in Spark's legacy calendar shifted dates](parquet-of-the-legacy-calendar-shifts-dates.md)
 - [Parquet of an early Spark 2 still shifted dates](parquet-of-spark-before-2-4-6-shifts-dates.md)
 - [Parquet was refused for an undeclared nested field](parquet-refused-for-an-undeclared-nested-field.md)
@@ -149,13 +191,17 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
+- [Reused executor ids made runs fail on a healthy cluster](reused-executor-ids-make-runs-fail.md)
 - [Rows that a log's handler fed stayed stale](deploy-keeps-stale-rows-fed-by-a-log-handler.md)
 - [Runs on the store starved a deployment](runs-on-the-store-starve-a-deployment.md)
+- [Semicolons in a path exhausted the heap](semicolons-in-a-path-exhaust-the-heap.md)
+- [Slices of one array had a sound record quarantined](slices-of-one-array-quarantine-a-sound-record.md)
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
+- [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
 - [The inbox missed a writer in a container](inbox-misses-a-writer-in-a-container.md)
 - [The inbox took a file that another user was writing](inbox-takes-a-file-that-another-user-is-writing.md)
 - [The inbox was not known under a short URL](hdfs-inbox-under-a-short-url-takes-an-open-file.md)
@@ -166,6 +212,7 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
 - [Trailers without a token exhausted the heap](trailers-without-a-token-exhaust-the-heap.md)
+- [Two builds that differed in a plug-in deployed the old one](two-builds-that-differ-in-a-plug-in-deploy-the-old-one.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
 - [URLs that are not UTF-8 shared one key](warc-urls-that-are-not-utf8-share-a-key.md)
 - [Unpaired surrogates merged two input keys](unpaired-surrogates-merge-two-input-keys.md)

@@ -5,7 +5,7 @@ The control is the same with a page that declares its encoding."""
 from common import *
 
 os.environ["DELTAFORGE_JAVA_OPTS"] = "-Xmx512m -XX:ActiveProcessorCount=2"
-OLD = os.environ.get("OLD") or broken("set OLD to the command of an earlier release")
+OLD = os.environ.get("OLD_C24BA823") or broken("set OLD_C24BA823 to the command of that commit")
 TEXT = "<p>Съешь же ещё этих мягких французских булок, да выпей чаю. Это обычная страница на русском языке.</p>" * 5
 
 

@@ -60,7 +60,9 @@ final class CountingConverter extends GroupConverter {
     @Override
     public void addBinary(Binary value) {
       charge.accept(2L * VALUE_BYTES + value.length());
-      to.addBinary(Binary.fromConstantByteArray(value.getBytes()));
+      byte[] copy = new byte[value.length()];
+      value.toByteBuffer().get(copy);
+      to.addBinary(Binary.fromConstantByteArray(copy));
     }
 
     @Override
