@@ -8,7 +8,7 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - A job is loaded afresh after a failure. One with a thread of its own, a shutdown hook or a JDBC driver leaks a copy each time, and one that holds an exclusive lock or a port cannot be loaded again.
-- A stream of poison records through other servers than the leader fails the run, whose automatic quarantines stay accepted.
+- When a stream of poison records fails a run, its automatic quarantines stay accepted.
 - The JDK's properties, which a job may not set, are matched against a list. One that is set by reflection is not noticed.
 - A mergeable reducer's laws are not checked at run time. Under `tryMap`, a buffer that an exception left dirty can reach a later row.
 - A string that a job makes still gets U+FFFD for an unpaired surrogate.

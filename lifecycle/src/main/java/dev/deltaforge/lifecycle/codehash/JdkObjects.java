@@ -11,7 +11,7 @@ import java.lang.ref.WeakReference;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
 import java.security.Key;
-import java.text.SimpleDateFormat;
+import java.text.DateFormat;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
@@ -126,8 +126,9 @@ final class JdkObjects {
       return List.of(Long.toHexString(crc.getValue()));
     } else if (value instanceof Buffer buffer) {
       return List.of(buffer.duplicate().clear().hashCode());
-    } else if (value instanceof SimpleDateFormat format) {
-      return List.of(format.toPattern(), format.getTimeZone().getID(), format.isLenient());
+    } else if (value instanceof DateFormat format) {
+      // The hash of the JDK's one subclass is that of its pattern.
+      return List.of(format.hashCode(), format.getTimeZone().getID(), format.isLenient());
     }
     return value instanceof CharSequence ? List.of(value.toString()) : List.of();
   }
