@@ -39,7 +39,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "deltaforge",
     description = "Incremental map-reduce: exact results at a cost that follows the change.",
-    version = "DeltaForge 0.1.0",
+    version = "DeltaForge 0.2.0",
     mixinStandardHelpOptions = true,
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nNew here? Try: deltaforge demo")
