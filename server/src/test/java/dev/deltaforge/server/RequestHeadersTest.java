@@ -38,6 +38,16 @@ class RequestHeadersTest extends ServerCase {
   }
 
   @Test
+  void aQueryHasALimitedNumberOfParameters() throws IOException {
+    Server server = rig.start();
+
+    assertThat(Rig.raw(server, "GET /v1/status?" + "after=&".repeat(100_000)).status())
+        .isEqualTo(200);
+    assertThat(Rig.raw(server, "GET /v1/status?" + "after=&".repeat(100_001)).toString())
+        .contains("over 100000 parameters");
+  }
+
+  @Test
   void aLongFieldIsRefusedBeforeItEnds() throws IOException {
     Server server = rig.start();
     String unfinished = "GET /healthz HTTP/1.1\r\nTransfer-Encoding: " + "1,".repeat(100_000);

@@ -21,6 +21,8 @@ public final class RowWriter {
    */
   private static final int RAW = 0x02;
 
+  private static final int LONG_VALUE = 1 << 20;
+
   private byte[] bytes = new byte[256];
   private int length;
 
@@ -175,7 +177,9 @@ public final class RowWriter {
   void reserve(int more) {
     if (more > bytes.length - length) {
       int needed = Math.addExact(length, more);
-      bytes = Arrays.copyOf(bytes, Math.max(needed, length + length / 2));
+      // The few bytes that end a very long value should not have it copied to a still larger array.
+      int ample = more > LONG_VALUE ? needed + 256 : 0;
+      bytes = Arrays.copyOf(bytes, Math.max(Math.max(needed, ample), length + length / 2));
     }
   }
 

@@ -237,7 +237,7 @@ public final class Ingest implements AutoCloseable {
         UploadWait.ALONE,
         bytes -> {
           bytes.gather(LONGEST_REQUEST_BYTES);
-          if (!bytes.isComplete()) {
+          if (!bytes.isComplete() || bytes.gathered() > LONGEST_REQUEST_BYTES) {
             throw new DeltaForgeException(
                 ErrorCode.BAD_INPUT,
                 "The request has over 1 GiB. Nothing was accepted. Send the batch in fewer files.");

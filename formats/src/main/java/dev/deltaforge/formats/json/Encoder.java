@@ -6,6 +6,8 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.text.ScalarText;
 import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
 
@@ -14,6 +16,8 @@ import java.util.function.Function;
 interface Encoder {
   /** An exact sum has a digit for each power of ten between its terms. */
   int WIDEST_SCALE = 1000;
+
+  int BASE64_PIECE = 64 << 10;
 
   /** The doubles that JSON has no number for, which are written as strings. */
   List<String> NOT_FINITE = List.of("NaN", "Infinity", "-Infinity");
@@ -52,7 +56,8 @@ interface Encoder {
       case LONG -> (in, out) -> out.writeLong(number(in, "a 64-bit integer", Long::valueOf));
       case FLOAT -> (in, out) -> out.writeFloat(floating(in, Float::valueOf));
       case DOUBLE -> (in, out) -> out.writeDouble(floating(in, Double::valueOf));
-      case DATE, INSTANT, UUID, BYTES -> quoted((Shape.Scalar) shape);
+      case DATE, INSTANT, UUID -> quoted((Shape.Scalar) shape);
+      case BYTES -> Encoder::binary;
       case DECIMAL -> Encoder::decimal;
     };
   }
@@ -109,6 +114,8 @@ interface Encoder {
       if (out.length() > RecordReader.LARGEST_RECORD) {
         throw RecordReader.tooLarge();
       }
+      in.elements++;
+      in.charge(out.length());
     }
   }
 
@@ -122,6 +129,29 @@ interface Encoder {
         in.afterLeapSecond = in.position;
       }
     };
+  }
+
+  /** Decodes Base64 piece by piece, or else a long value would be in memory four times over. */
+  private static void binary(JsonScanner in, RowWriter out) {
+    String kind = ScalarText.expected(Shape.Scalar.BYTES);
+    require(in.peek() == '"', kind);
+    RowWriter text = new RowWriter();
+    in.string(text);
+    int end = text.length() - 1;
+    out.writeBinary(new byte[0]);
+    for (int from = 0; from < end; from += BASE64_PIECE) {
+      int to = Math.min(end, from + BASE64_PIECE);
+      byte[] piece;
+      try {
+        piece = Base64.getDecoder().decode(Arrays.copyOfRange(text.bytes(), from, to));
+      } catch (IllegalArgumentException e) {
+        throw new TypeMismatchException("is not " + kind);
+      }
+      require(to == end || piece.length == BASE64_PIECE / 4 * 3, kind);
+      // The piece goes where the value ended so far.
+      out.truncate(out.length() - 1).writeUtf8(piece, 0, piece.length);
+      in.charge(out.length());
+    }
   }
 
   private static Encoder reversed(Encoder value) {

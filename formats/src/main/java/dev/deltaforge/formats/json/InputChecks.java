@@ -27,6 +27,7 @@ import java.util.Optional;
 /** Runs an input's own checks, and decodes no more than they ask for. For one thread. */
 public final class InputChecks<T extends Record> {
   private static final int LONGEST_PROBLEM = 500;
+  private static final int LARGE_ROW = 2 << 20;
 
   private final Input<T> input;
   private final ClassLoader loader;
@@ -34,8 +35,8 @@ public final class InputChecks<T extends Record> {
   private final List<Codec<?>> keyFields;
   private final KeyScales keyScales;
   private final BodyDecoder bodies;
-  private final RowWriter body = new RowWriter();
-  private final RowWriter row = new RowWriter();
+  private RowWriter body = new RowWriter();
+  private RowWriter row = new RowWriter();
   private final RowReader in = new RowReader();
 
   /** The checks, and the constructors of the records that they see, run under {@code loader}. */
@@ -63,7 +64,14 @@ public final class InputChecks<T extends Record> {
       line.writeRest(body.truncate(0));
       bodies.decode(body.bytes(), 0, body.length(), row);
     }
-    return problemWithRow(whole);
+    Optional<String> problem = problemWithRow(whole);
+    if (row.length() > LARGE_ROW) {
+      // The copies on the way to the store need the room.
+      body = new RowWriter();
+      row = new RowWriter();
+      in.reset(row.bytes(), 0);
+    }
+    return problem;
   }
 
   /** Returns the first fault that a check finds with the lines of a part. */
@@ -85,6 +93,11 @@ public final class InputChecks<T extends Record> {
       }
     }
     return problem;
+  }
+
+  /** Returns whether it makes objects of whole records. */
+  public boolean decodesRecords() {
+    return input.recordCheck().isPresent();
   }
 
   /** Returns whether an input has any check. */

@@ -28,8 +28,21 @@ class JsonScanner {
 
   Strictness strictness = Strictness.ACCEPTED;
 
+  /** How many bytes of the line's record are encoded, besides those of the current field. */
+  long encoded;
+
+  /** How many elements the line's lists, sets and maps have had so far. */
+  long elements;
+
+  RecordMemory memory = RecordMemory.UNLIMITED;
+
   JsonScanner(byte[] bytes) {
     this.bytes = bytes;
+  }
+
+  /** Accounts for the record so far, of which the current field has so many bytes. */
+  void charge(int fieldBytes) {
+    memory.charge(encoded + fieldBytes, elements);
   }
 
   /** Skips white space, and returns the byte after it. */

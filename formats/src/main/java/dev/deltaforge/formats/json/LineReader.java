@@ -36,6 +36,11 @@ public final class LineReader extends RecordReader {
     in.strictness = Strictness.ACCEPTED;
   }
 
+  @Override
+  public void chargeTo(RecordMemory memory) {
+    in.memory = memory;
+  }
+
   /** Release 0.1 took a line with any other marker for an upsert. */
   @Override
   public boolean isDelete() {
@@ -56,6 +61,8 @@ public final class LineReader extends RecordReader {
         in.skipValue();
         throw new BadLineException("is not a JSON object");
       }
+      in.encoded = 0;
+      in.elements = 0;
       object.read(in);
       if (!in.take('\n')) {
         throw in.expected("the end of the line");

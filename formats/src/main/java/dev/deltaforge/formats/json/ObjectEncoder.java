@@ -11,6 +11,9 @@ import java.util.function.Function;
  * repeated one only the last counts, whether the others fit or not.
  */
 final class ObjectEncoder implements Encoder {
+  /** A buffer that has grown beyond this is not kept for the next record. */
+  private static final int LARGE_FIELD = 2 << 20;
+
   private final Field[] fields;
   private final RowWriter name = new RowWriter();
   private final byte[] marker;
@@ -36,8 +39,14 @@ final class ObjectEncoder implements Encoder {
       return;
     }
     Encoder.require(in.peek() == '{', "an object");
+    long encoded = in.encoded;
+    in.encoded += out.length();
     read(in);
+    in.encoded = encoded;
     write(0, fields.length, out);
+    if (out.length() > LARGE_FIELD) {
+      forget();
+    }
   }
 
   /** What an object's delete marker says. One that is null or left out is false. */
@@ -85,7 +94,7 @@ final class ObjectEncoder implements Encoder {
     return out.toArray();
   }
 
-  private void forget() {
+  void forget() {
     flag = Flag.FALSE;
     for (Field field : fields) {
       field.forget();
@@ -118,7 +127,7 @@ final class ObjectEncoder implements Encoder {
     private final String name;
     private final byte[] encodedName;
     private final Encoder encoder;
-    private final RowWriter value = new RowWriter();
+    private RowWriter value = new RowWriter();
     private final byte[] absent;
     private boolean present;
     private TypeMismatchException mismatch;
@@ -131,12 +140,17 @@ final class ObjectEncoder implements Encoder {
     }
 
     void forget() {
+      if (value.bytes().length > LARGE_FIELD) {
+        value = new RowWriter();
+      }
       present = false;
       mismatch = null;
     }
 
     void read(JsonScanner in) {
       int start = in.position;
+      long others = in.encoded - (present ? value.length() : 0);
+      in.encoded = others;
       present = true;
       mismatch = null;
       try {
@@ -146,6 +160,8 @@ final class ObjectEncoder implements Encoder {
         in.position = start;
         in.skipValue();
       }
+      in.encoded = others + value.length();
+      in.charge(0);
     }
 
     void write(RowWriter out) {

@@ -41,6 +41,14 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
   /** Has it pass the lines that any release has accepted, because it reads them again. */
   public void readAsAccepted() {}
 
+  /** Has it account for records that may be larger than the chunk in which they came. */
+  public void chargeTo(RecordMemory memory) {}
+
+  /** Lets go of the line's fields, which may be large. They cannot be written after this. */
+  public void forget() {
+    object.forget();
+  }
+
   /** Returns how many lines it has begun to read, blank ones included. */
   public int line() {
     return line;

@@ -9,6 +9,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.InputChecks;
+import dev.deltaforge.formats.json.RecordMemory;
 import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.source.Source.SourceFormat;
@@ -237,14 +238,16 @@ public final class Parser {
       Supplier<ChunkResult> work =
           () ->
               !hasChecks()
-                  ? parse(chunk)
+                  ? parse(chunker, chunk)
                   : CheckThreads.call(
-                      jobLoader, outgoing.map(Graph::loader).orElse(null), () -> parse(chunk));
+                      jobLoader,
+                      outgoing.map(Graph::loader).orElse(null),
+                      () -> parse(chunker, chunk));
       boolean shared = chunker.hasNext() && onlyPart.isEmpty();
       return shared ? threads.share(work) : HelperThreads.doHere(work);
     }
 
-    private ChunkResult parse(Chunk chunk) {
+    private ChunkResult parse(Chunker<?> chunker, Chunk chunk) {
       boolean good = false;
       RecordReader lines = chunk.reader(input, config.schema());
       if (config.isRepeat()) {
@@ -254,6 +257,12 @@ public final class Parser {
         // In a web archive the checks refuse no batch, but decide which pages it has.
         List<InputChecks<?>> checks =
             config.isRepeat() && format != SourceFormat.WARC ? List.of() : newChecks();
+        lines.chargeTo(
+            new RecordMemory(
+                buffers.limits().largeRecord(),
+                buffers.limits().largestRecord(),
+                checks.stream().anyMatch(InputChecks::decodesRecords),
+                size -> chunker.hold(chunk, size)));
         PartWriter part = onlyPart.orElseGet(this::newPart);
         while (lines.next()) {
           Optional<String> problem = problemWith(lines, checks);

@@ -11,6 +11,7 @@ import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.parse.ParsedFile.ContentHash;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
+import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentWriter;
@@ -24,7 +25,7 @@ final class PartWriter {
   private final Fingerprints fingerprints;
   private final Part.Original original;
   private final int schemaVersion;
-  private final RowWriter row = new RowWriter();
+  private RowWriter row = new RowWriter();
   private ContentHash content = ContentHash.EMPTY;
   private ContentHash offered = ContentHash.EMPTY;
   private long rawBytes;
@@ -99,7 +100,14 @@ final class PartWriter {
       // Only JSON Lines are kept in their original files.
       writePlace((LineReader) line, (Chunk.Lines) chunk);
     }
+    if (row.length() > FieldChunker.LARGE_RECORD) {
+      line.forget();
+    }
     bodies.add(row.bytes(), row.length(), 1);
+    if (row.bytes().length > FieldChunker.LARGE_RECORD) {
+      // The one part of an archive outlives the turn of a long line.
+      row = new RowWriter();
+    }
   }
 
   private void writePlace(LineReader line, Chunk.Lines chunk) {

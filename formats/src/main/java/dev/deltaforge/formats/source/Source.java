@@ -6,6 +6,7 @@ import dev.deltaforge.formats.convert.PartitionFolders;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.convert.WarcPages;
 import dev.deltaforge.formats.stream.BufferPool;
+import dev.deltaforge.formats.stream.BufferPool.Borrower;
 import dev.deltaforge.formats.stream.Chunker;
 import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.formats.stream.LineChunker;
@@ -92,11 +93,13 @@ public interface Source {
         String deleteMarker,
         Consumer<SkippedRecords> onSkipped,
         BufferPool buffers) {
+      Borrower borrower = source instanceof UploadSource ? Borrower.UPLOAD : Borrower.FILE;
       return switch (this) {
         case JSON_LINES ->
             new LineChunker(
                 () -> foldersOf(source, schema, deleteMarker).checkFirstLine(jsonLines(source)),
-                buffers);
+                buffers,
+                borrower);
         case WARC ->
             new FieldChunker(
                 () ->
@@ -106,7 +109,8 @@ public interface Source {
                         deleteMarker,
                         onSkipped,
                         buffers.limits()),
-                buffers);
+                buffers,
+                borrower);
         case PARQUET ->
             new LineChunker(
                 () ->
@@ -117,7 +121,8 @@ public interface Source {
                         foldersOf(source, schema, deleteMarker),
                         bytes -> buffers.reserveForReader(bytes, source instanceof UploadSource),
                         buffers.limits()),
-                buffers);
+                buffers,
+                Borrower.READER);
       };
     }
 

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.source;
 
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.formats.stream.UploadAdmission;
 import dev.deltaforge.formats.stream.UploadReadAhead;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
@@ -26,7 +27,10 @@ public record UploadSource(
    */
   @Override
   public Optional<Part.Original> keep(SegmentFile file) {
-    if (!compressesBodies || !bytes.isComplete() || !startsWithMagicByte()) {
+    if (!compressesBodies
+        || !bytes.isComplete()
+        || bytes.gathered() > UploadAdmission.SHORT_UPLOAD_BYTES
+        || !startsWithMagicByte()) {
       return Optional.empty();
     }
     long start = file.append(new byte[0], 0);

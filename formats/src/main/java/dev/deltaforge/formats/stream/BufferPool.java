@@ -1,7 +1,6 @@
 package dev.deltaforge.formats.stream;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -10,7 +9,8 @@ import java.util.function.Supplier;
  * Lends arrays out of a memory budget, first come first served. Thread-safe.
  *
  * <p>One borrower at a time may outgrow its array, for a very long line. It needs nothing further
- * from the budget to finish, so there is no deadlock.
+ * from the budget to finish, so there is no deadlock. If its record is huge, it also takes most of
+ * the memory of the Parquet readers. They may be waiting for it, so it does not wait long for them.
  */
 public final class BufferPool {
   /** The bytes of an array's header, which would push it into one more region of the heap. */
@@ -19,6 +19,9 @@ public final class BufferPool {
   /** What a borrower takes besides its array, to encode and compress it. */
   static final int OVERHEAD_MIB = 1;
 
+  private static final Duration WAIT_FOR_READERS = Duration.ofSeconds(20);
+
+  private final Duration waitForReaders;
   private final int budgetMib;
   private final Quota freeMib;
   private final Quota oversized;
@@ -34,6 +37,7 @@ public final class BufferPool {
 
   public BufferPool(long budgetBytes, Duration timeout, HeapLimits limits) {
     this.limits = limits;
+    this.waitForReaders = timeout.compareTo(WAIT_FOR_READERS) < 0 ? timeout : WAIT_FOR_READERS;
     this.readersMib = (int) Math.max(1, Math.min(Integer.MAX_VALUE, limits.heapBytes() / 4 >> 20));
     this.freeReadersMib = new Quota(readersMib, timeout);
     this.budgetMib = (int) Math.max(1, budgetBytes >> 20);
@@ -101,20 +105,41 @@ public final class BufferPool {
     return cost;
   }
 
+  /** What a borrower does when a huge record finds the memory of the Parquet readers in use. */
+  public enum Borrower {
+    /** It fails as {@code OVERLOADED}, and its client tries again. */
+    UPLOAD,
+    /** It goes on after a while, since those may be files of its own batch on every try. */
+    FILE,
+    /** It is one of them, and its rows are smaller. */
+    READER
+  }
+
   /** An array on loan, or only room for one. It may pass from one thread to another. */
   final class Loan implements AutoCloseable {
     byte[] bytes;
     private final int cost;
     private boolean grown;
+    private boolean isHuge;
+    private int takenFromReaders;
 
     private Loan(byte[] bytes, int cost) {
       this.bytes = bytes;
       this.cost = cost;
     }
 
-    void grow(int size) {
+    /** Waits until it may hold a large record of so many bytes, and all its copies. */
+    void hold(long recordBytes, Borrower borrower) {
       outgrow();
-      bytes = Arrays.copyOf(bytes, size);
+      if (recordBytes > limits.hugeRecord() && !isHuge && borrower != Borrower.READER) {
+        int most = readersMib - readersMib / 4;
+        if (freeReadersMib.tryAcquire(most, waitForReaders)) {
+          takenFromReaders = most;
+        } else if (borrower == Borrower.UPLOAD) {
+          throw Quota.overloaded();
+        }
+        isHuge = true;
+      }
     }
 
     /** Waits for the turn to hold more than was borrowed. */
@@ -132,6 +157,7 @@ public final class BufferPool {
     @Override
     public void close() {
       if (grown) {
+        freeReadersMib.release(takenFromReaders);
         oversized.release(1);
       } else if (bytes != null) {
         idle.add(bytes);

@@ -6,6 +6,7 @@ import dev.deltaforge.formats.json.FieldReader;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.json.NamedValue;
 import dev.deltaforge.formats.json.RecordReader;
+import dev.deltaforge.formats.stream.BufferPool.Borrower;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -21,12 +22,14 @@ public abstract sealed class Chunker<S extends Closeable> implements Closeable
   }
 
   final BufferPool buffers;
+  final Borrower borrower;
   boolean ended;
   private final Opener<S> opener;
   private S source;
   private IOException failure;
 
-  Chunker(Opener<S> opener, BufferPool buffers) {
+  Chunker(Opener<S> opener, BufferPool buffers, Borrower borrower) {
+    this.borrower = borrower;
     this.opener = opener;
     this.buffers = buffers;
   }
@@ -45,6 +48,13 @@ public abstract sealed class Chunker<S extends Closeable> implements Closeable
 
   /** Returns the next records, of which there may be none, in about {@code mib} MiB. */
   public abstract Chunk next(int mib);
+
+  /**
+   * Waits until one of its chunks may hold a large record of so many bytes. Any thread may call.
+   */
+  public void hold(Chunk chunk, long recordBytes) {
+    chunk.loan.hold(recordBytes, borrower);
+  }
 
   /** Throws if the source ended too soon. The chunks hold all the whole records up to there. */
   public void checkEnd() throws IOException {

@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.stream;
 
 import dev.deltaforge.formats.json.NamedValue;
+import dev.deltaforge.formats.stream.BufferPool.Borrower;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -27,7 +28,11 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
   }
 
   public FieldChunker(Opener<Records> opener, BufferPool buffers) {
-    super(opener, buffers);
+    this(opener, buffers, Borrower.FILE);
+  }
+
+  public FieldChunker(Opener<Records> opener, BufferPool buffers, Borrower borrower) {
+    super(opener, buffers, borrower);
   }
 
   @Override
@@ -41,7 +46,7 @@ public final class FieldChunker extends Chunker<FieldChunker.Records> {
         length += readInto(records, loan);
       }
       if (length > (mib + BufferPool.OVERHEAD_MIB) << 20) {
-        loan.outgrow();
+        loan.hold(length, borrower);
       }
       return new Chunk.Fields(loan, records, length);
     } catch (RuntimeException | Error e) {

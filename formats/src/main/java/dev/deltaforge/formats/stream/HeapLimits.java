@@ -23,6 +23,22 @@ public record HeapLimits(long heapBytes) {
         Math.min(LONGEST_LINE, Math.max(heapBytes / 8, heapBytes / 4 * 3 - LARGEST_COPIES));
   }
 
+  /** Returns from what size on a record is encoded only in the turn of a very long line. */
+  public long largeRecord() {
+    return Math.max(FieldChunker.LARGE_RECORD, heapBytes / 256);
+  }
+
+  /** Returns from what size on the copies of a record leave no room for large Parquet pages. */
+  long hugeRecord() {
+    return heapBytes / 24;
+  }
+
+  /** Returns how large a record may be once it is encoded, which may be far more than its line. */
+  public long largestRecord() {
+    // Its last few bytes must not refuse a line that is short enough.
+    return longestLine() + 4096L;
+  }
+
   /** Throws unless a page of a web archive may have so many bytes. */
   public void checkPage(long bytes) {
     check(bytes, heapBytes / 12, "a page of a web archive");

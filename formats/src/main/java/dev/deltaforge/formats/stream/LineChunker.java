@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.stream;
 
 import dev.deltaforge.formats.json.LineReader;
+import dev.deltaforge.formats.stream.BufferPool.Borrower;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,7 +29,11 @@ public final class LineChunker extends Chunker<InputStream> {
   }
 
   public LineChunker(Opener<InputStream> opener, BufferPool buffers) {
-    super(opener, buffers);
+    this(opener, buffers, Borrower.FILE);
+  }
+
+  public LineChunker(Opener<InputStream> opener, BufferPool buffers, Borrower borrower) {
+    super(opener, buffers, borrower);
   }
 
   @Override
@@ -103,8 +108,11 @@ public final class LineChunker extends Chunker<InputStream> {
                         : ""));
       }
       // Few and uneven steps, as the old array and the new must fit the heap together.
-      loan.grow(
-          Math.min(longest, length < 1 << 24 ? 20 << 20 : length < 1 << 26 ? 100 << 20 : longest));
+      int size =
+          Math.min(longest, length < 1 << 24 ? 20 << 20 : length < 1 << 26 ? 100 << 20 : longest);
+      // The array is only one of the copies. The others are charged as the record is encoded.
+      loan.hold(Math.max(length, size / 3), borrower);
+      loan.bytes = Arrays.copyOf(loan.bytes, size);
     }
     int count = source().read(loan.bytes, length, Math.min(most, room(loan)));
     ended = count < 0;

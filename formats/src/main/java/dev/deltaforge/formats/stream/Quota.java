@@ -22,14 +22,23 @@ final class Quota {
   }
 
   void acquire(int units, Duration longest) {
+    if (!tryAcquire(units, longest)) {
+      throw overloaded();
+    }
+  }
+
+  /** Returns false if the units do not come in time, and fails if it is interrupted. */
+  boolean tryAcquire(int units, Duration longest) {
     try {
-      if (free.tryAcquire(units, longest.toMillis(), TimeUnit.MILLISECONDS)) {
-        return;
-      }
+      return free.tryAcquire(units, longest.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+      throw overloaded();
     }
-    throw new DeltaForgeException(
+  }
+
+  static DeltaForgeException overloaded() {
+    return new DeltaForgeException(
         ErrorCode.OVERLOADED,
         "Too many batches are arriving at once. None of this one was accepted. Send it again.");
   }

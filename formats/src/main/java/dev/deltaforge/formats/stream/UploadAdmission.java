@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -14,16 +15,25 @@ import java.util.function.LongSupplier;
 /**
  * Admission control: limits how many uploads are parsed at once, because each has an open file and
  * buffers. An upload queues for its turn once it has arrived whole, so its client can no longer
- * hold anyone up. An upload that is too long to buffer whole waits in a separate queue.
- * Thread-safe.
+ * hold anyone up. An upload that is too long to buffer whole waits in a separate queue. While slow
+ * clients have the turns of that queue, it goes on arriving, to local disk, and once it is whole it
+ * takes a turn of a third kind. Thread-safe.
  */
 public final class UploadAdmission {
-  private static final int SHORT_UPLOAD_BYTES = 8 << 20;
+  public static final int SHORT_UPLOAD_BYTES = 8 << 20;
 
   /** What a file being written may hold in memory. */
   private static final int BYTES_PER_TURN = 6 << 20;
 
   private static final int MOST_TURNS = 128;
+
+  private static final int SPOOLING_STEP_BYTES = 1 << 20;
+  private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
+
+  /**
+   * The heap holds about this many times less than a spool's file, to find and check its blocks.
+   */
+  private static final int SPOOLED_BYTES_PER_BYTE = 200;
 
   private final Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
   private final AtomicLong spoolBudget;
@@ -32,6 +42,14 @@ public final class UploadAdmission {
   private final UploadThrottle throttle;
   private final Quota shortTurns;
   private final Quota longTurns;
+  private final Quota spooledTurns;
+  private final int turnsOfAKind;
+  private final Duration timeout;
+  private final long mostSpooledBytes;
+  private final AtomicLong spooledBytes = new AtomicLong();
+
+  /** How many uploads have a turn, and wait for their client. */
+  private final AtomicInteger idleTurns = new AtomicInteger();
 
   /** A third of the budget is for waiting bytes, beyond which they wait on local disk. */
   public UploadAdmission(long budgetBytes, Duration timeout) {
@@ -44,25 +62,58 @@ public final class UploadAdmission {
     spoolBudget = new AtomicLong(budgetBytes / 3);
     shortTurns = new Quota(turns, timeout);
     longTurns = new Quota(turns, timeout);
+    spooledTurns = new Quota(Math.max(1, turns / 4), timeout);
+    turnsOfAKind = turns;
+    this.timeout = timeout;
+    mostSpooledBytes = budgetBytes / 5 * SPOOLED_BYTES_PER_BYTE;
   }
 
   /** Does the work on what a client sends, when its turn comes. */
   public <T> T receive(
       InputStream client, UploadWait uploadWait, Function<UploadReadAhead, T> work) {
+    AtomicLong spooled = new AtomicLong();
     try (ThrottledUpload throttled =
             new ThrottledUpload(client, throttle, uploadWait, copyingTurns);
         UploadReadAhead bytes =
             new UploadReadAhead(throttled, () -> new Spool(scratch, spoolBudget))) {
       bytes.gather(SHORT_UPLOAD_BYTES);
       throttled.stopTakingTurns(bytes.isComplete());
-      Quota turns = bytes.isComplete() ? shortTurns : longTurns;
-      turns.acquire(1);
+      Quota turns = takeTurn(bytes, spooled);
+      throttled.countWaitsIn(idleTurns);
       try {
         return work.apply(bytes);
       } finally {
         turns.release(1);
       }
+    } finally {
+      spooledBytes.addAndGet(-spooled.get());
     }
+  }
+
+  /** Returns whose turn it took, and adds to {@code spooled} what it received meanwhile. */
+  private Quota takeTurn(UploadReadAhead bytes, AtomicLong spooled) {
+    Quota whenWhole = bytes.isComplete() ? shortTurns : spooledTurns;
+    for (Duration left = timeout; !bytes.isComplete(); ) {
+      boolean spools = 2 * idleTurns.get() >= turnsOfAKind && hasRoomToSpool();
+      if (longTurns.tryAcquire(1, spools || left.isZero() ? Duration.ZERO : LOOK_EVERY)) {
+        return longTurns;
+      } else if (spools) {
+        spooled.addAndGet(SPOOLING_STEP_BYTES);
+        spooledBytes.addAndGet(SPOOLING_STEP_BYTES);
+        bytes.gather(bytes.gathered() + SPOOLING_STEP_BYTES);
+      } else if (left.compareTo(LOOK_EVERY) > 0) {
+        left = left.minus(LOOK_EVERY);
+      } else {
+        throw Quota.overloaded();
+      }
+    }
+    whenWhole.acquire(1);
+    return whenWhole;
+  }
+
+  /** It leaves half of the disk's free space, which the store may share. */
+  private boolean hasRoomToSpool() {
+    return spooledBytes.get() < Math.min(mostSpooledBytes, scratch.toFile().getUsableSpace());
   }
 
   /**
@@ -82,6 +133,7 @@ public final class UploadAdmission {
     private long received;
     private boolean takingTurns = true;
     private boolean holding;
+    private AtomicInteger waits = new AtomicInteger();
 
     ThrottledUpload(
         InputStream client, UploadThrottle throttle, UploadWait uploadWait, Semaphore turns) {
@@ -98,7 +150,13 @@ public final class UploadAdmission {
         sending = throttle.enter(uploadWait);
       }
       hold(takingTurns && in.available() > 0);
-      int count = in.read(into, offset, length);
+      int count;
+      waits.incrementAndGet();
+      try {
+        count = in.read(into, offset, length);
+      } finally {
+        waits.decrementAndGet();
+      }
       if (count > 0) {
         received += count;
         if (sending != null) {
@@ -120,6 +178,11 @@ public final class UploadAdmission {
       } else {
         close();
       }
+    }
+
+    /** From now on, it adds one to {@code count} for as long as it waits for the client. */
+    void countWaitsIn(AtomicInteger count) {
+      waits = count;
     }
 
     /** Gives up all turns, and leaves the client's stream open. */

@@ -43,7 +43,7 @@ public final class UploadReadAhead extends BulkStream {
       byte[] block = receive();
       ended = block.length < BLOCK_BYTES;
       if (block.length > 0) {
-        if (filling == null || spooled >= SPOOL_BYTES) {
+        if (filling == null || spooled >= Math.max(SPOOL_BYTES, gathered / 8)) {
           filling = spools.get();
           spooled = 0;
         }
@@ -57,6 +57,11 @@ public final class UploadReadAhead extends BulkStream {
   /** Returns whether the client has sent all it has. */
   public boolean isComplete() {
     return ended;
+  }
+
+  /** Returns how many bytes can be read without the client. */
+  public long gathered() {
+    return gathered;
   }
 
   /** Returns what has been gathered, piece by piece, before any of it is read. */

@@ -6,15 +6,22 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.api.input.Input;
+import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.formats.convert.ParquetLines;
 import dev.deltaforge.formats.convert.PartitionFolders;
 import dev.deltaforge.formats.convert.WarcPages;
+import dev.deltaforge.formats.parse.HelperThreads;
+import dev.deltaforge.formats.parse.ParsedFile;
+import dev.deltaforge.formats.parse.Parser;
+import dev.deltaforge.formats.source.Source;
 import dev.deltaforge.formats.stream.BufferPool;
 import dev.deltaforge.formats.stream.Chunker;
 import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.LineChunker;
 import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
+import dev.deltaforge.zset.SegmentWriter.Layout;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.parquet.format.ColumnChunk;
@@ -135,6 +143,68 @@ class HeapLimitsTest extends SiteTest {
   void aLineThatIsTooLongForTheHeapIsRefused() {
     assertThatThrownBy(() -> read(new LineChunker(() -> stream("x".repeat(9 << 20)), buffers)))
         .hasMessageContaining("larger heap");
+  }
+
+  @Test
+  void aHugeLineAndLargePagesExcludeEachOther() throws Exception {
+    String line = "x".repeat(7 << 20) + "\n";
+    var chunker = new LineChunker(() -> stream(line), buffers, BufferPool.Borrower.UPLOAD);
+    Runnable pages = buffers.reserveForReader(10 << 20, true);
+    chunker.next(2).close();
+    try (var chunk = chunker.next(2)) {
+      assertThatThrownBy(() -> chunker.hold(chunk, line.length()))
+          .hasMessageStartingWith("Too many batches");
+      pages.run();
+      chunker.hold(chunk, line.length());
+
+      assertThatThrownBy(() -> buffers.reserveForReader(10 << 20, true))
+          .hasMessageStartingWith("Too many batches");
+      buffers.reserveForReader(1 << 20, true).run();
+    }
+    buffers.reserveForReader(20 << 20, true).run();
+  }
+
+  record Vectors(String url, List<Double> a, Optional<Vector> b) {}
+
+  record Vector(List<Double> values) {}
+
+  @Test
+  void aRecordIsChargedForWhatItIsEncodedTo() throws IOException {
+    Files.createDirectories(site.folder.resolve("store/uploads"));
+    String zeros = "[" + "0,".repeat(600_000) + "0]";
+    String small = "{\"url\":\"a\",\"a\":%s,\"a\":%s}\n".formatted(zeros, zeros);
+    String large = "{\"url\":\"a\",\"a\":%s,\"b\":{\"values\":%s}}\n".formatted(zeros, zeros);
+
+    parse(small.repeat(2));
+    assertThatThrownBy(() -> parse(large)).hasMessageContaining("a record of over 8 MiB");
+    // Its line is short, but it needs the turn of a long one.
+    assertThatThrownBy(
+            () -> buffers.oversized(() -> parse("{\"url\":\"a\",\"a\":%s}".formatted(zeros))))
+        .hasMessageStartingWith("Too many batches");
+  }
+
+  private List<ParsedFile> parse(String lines) {
+    Input<Vectors> input = Input.of("vectors", Vectors.class, "url");
+    var config =
+        new Parser.ParseConfig(
+            null, InputSchema.of(input), new byte[32], "uploads", Layout.PASSING, 0);
+    Source source =
+        new Source() {
+          @Override
+          public String name() {
+            return "lines";
+          }
+
+          @Override
+          public InputStream open() {
+            return stream(lines);
+          }
+        };
+    try (var threads = new HelperThreads(1)) {
+      return new Parser(
+              input, getClass().getClassLoader(), config, site.store.storage(), buffers, threads)
+          .parse(List.of(source));
+    }
   }
 
   @Test

@@ -12,11 +12,14 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.InputSchema;
 import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineReaderTest {
   enum Size {
@@ -99,10 +102,34 @@ class LineReaderTest {
     assertThatThrownBy(() -> encode("{" + GOOD + "," + field + "}")).hasMessage(problem);
   }
 
+  record Blob(long id, byte[] data) {}
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 49_151, 49_152, 49_153, 200_000})
+  void longBase64IsEncodedAsItsCodecDoes(int length) {
+    byte[] data = new byte[length];
+    new Random(length).nextBytes(data);
+    Input<Blob> blobs = Input.of("blobs", Blob.class, "id");
+    String line = "{\"id\":1,\"data\":\"%s\"}";
+    String text = Base64.getEncoder().encodeToString(data);
+    RowWriter row = new RowWriter();
+    Codec.of(Blob.class).write(row, new Blob(1, data));
+
+    assertThat(encode(blobs, line.formatted(text))).isEqualTo(row.toArray());
+    if (text.endsWith("=")) {
+      assertThatThrownBy(() -> encode(blobs, line.formatted(text + "AAAA")))
+          .hasMessageContaining("Base64");
+    }
+  }
+
   private static byte[] encode(String line) {
+    return encode(ORDERS, line);
+  }
+
+  private static byte[] encode(Input<?> input, String line) {
     byte[] bytes = (line + "\n").getBytes(UTF_8);
     byte[] padded = Arrays.copyOf(bytes, bytes.length + LineReader.PADDING);
-    LineReader reader = new LineReader(ORDERS, InputSchema.of(ORDERS), padded, bytes.length);
+    LineReader reader = new LineReader(input, InputSchema.of(input), padded, bytes.length);
     RowWriter row = new RowWriter();
     assertThat(reader.next()).isTrue();
     reader.writeKey(row);

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,6 +155,29 @@ class UploadAdmissionTest {
             DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.OVERLOADED));
     assertThat(client.available()).isGreaterThan(MEGABYTE * 9 / 10);
     assertThat(queued).hasValue(0);
+  }
+
+  @Test
+  void aLongUploadPassesSlowClientsThatHaveAllTheTurns() throws InterruptedException {
+    var oneTurn = new UploadAdmission(20 * MEGABYTE, Duration.ZERO, nanoTime::get);
+    InputStream slow =
+        new SequenceInputStream(new ByteArrayInputStream(new byte[9 * MEGABYTE]), new End());
+    startUntilHeldUp(
+        new Thread(() -> oneTurn.receive(slow, UploadWait.ALONE, UploadAdmissionTest::length)));
+    awaitRead(1);
+
+    InputStream fast = new ByteArrayInputStream(new byte[12 * MEGABYTE]);
+
+    assertThat(oneTurn.receive(fast, UploadWait.ALONE, UploadAdmissionTest::length))
+        .isEqualTo(12 * MEGABYTE);
+  }
+
+  private static long length(InputStream upload) {
+    try {
+      return upload.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Starts uploads one by one, each when the last is held up. They end only when told to. */

@@ -18,25 +18,34 @@ import org.eclipse.jetty.util.UrlEncoded;
 
 /** Reads a request's path and query, and refuses a bad value by name. */
 public final class RequestParameters {
+  /** Each takes some fifty bytes of the heap however short it is, and a new name two hundred. */
+  private static final int MOST_VALUES = 100_000;
+
+  private static final int MOST_NAMES = 100;
+
   private final Context request;
   private final Map<String, List<String>> query = new HashMap<>();
+  private int values;
 
   /** Javalin would drop a badly encoded value, and a read that lost its key reads other rows. */
   public RequestParameters(Context request) {
     this.request = request;
     String text = Objects.requireNonNullElse(request.queryString(), "");
     try {
-      UrlEncoded.decodeUtf8To(
-          text,
-          0,
-          text.length(),
-          (name, value) -> query.computeIfAbsent(name, first -> new ArrayList<>()).add(value),
-          false,
-          false,
-          false);
+      UrlEncoded.decodeUtf8To(text, 0, text.length(), this::add, false, false, false);
     } catch (IllegalArgumentException e) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE, "The query is not percent-encoded UTF-8.", e);
+    }
+  }
+
+  private void add(String name, String value) {
+    query.computeIfAbsent(name, first -> new ArrayList<>()).add(value);
+    if (++values > MOST_VALUES || query.size() > MOST_NAMES) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The query has over %d parameters, or over %d different ones."
+              .formatted(MOST_VALUES, MOST_NAMES));
     }
   }
 

@@ -1,0 +1,32 @@
+package dev.deltaforge.formats.json;
+
+import java.util.function.LongConsumer;
+
+/**
+ * Accounts for a record while it is encoded. Its line says little of that: {@code 0,} is nine bytes
+ * in a list of doubles. A size counts one of the record's five copies on the way to the store.
+ *
+ * @param large up to this size, a record asks nobody
+ * @param largest beyond this size, it is refused
+ * @param isDecoded whether the job's checks will make an object of each element
+ * @param hold waits until the heap has room for a record of a size
+ */
+public record RecordMemory(long large, long largest, boolean isDecoded, LongConsumer hold) {
+  static final RecordMemory UNLIMITED =
+      new RecordMemory(Long.MAX_VALUE, Long.MAX_VALUE, false, size -> {});
+
+  /** A fifth of what an element takes as objects. */
+  private static final int ELEMENT_BYTES = 8;
+
+  void charge(long encodedBytes, long elements) {
+    long size = isDecoded ? encodedBytes + ELEMENT_BYTES * elements : encodedBytes;
+    if (size > large) {
+      if (size > largest) {
+        throw new BadLineException(
+            "holds a record of over %d MiB, and so needs a larger heap, such as DELTAFORGE_JAVA_OPTS=-Xmx2g"
+                .formatted(largest >> 20));
+      }
+      hold.accept(size);
+    }
+  }
+}

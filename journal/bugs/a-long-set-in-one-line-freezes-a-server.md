@@ -1,0 +1,13 @@
+# A long set in one line froze a server
+
+**Found by** an independent trial of the limits on requests.
+
+**How it showed.** One sound line of 56 MB, with 28 million numbers for a `Set<Long>`, silenced a server of 512 MB for minutes.
+
+**Cause.** `Entries` made an object for each element, to sort them.
+
+**Fix.** It sorts 16,384 entries at a time, as bytes, and merges those runs. Where the input has `checkingRecords`, which must make objects, each element is charged.
+
+**Test.** `LargeRecordsIT` submits such a line with a small heap. `EntriesTest` holds the encoding.
+
+**Cost.** None in format. Speed was not measured.
