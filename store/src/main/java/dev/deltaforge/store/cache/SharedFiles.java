@@ -112,8 +112,11 @@ public final class SharedFiles implements FileIO, AutoCloseable {
     public boolean distrust() {
       Counted counted = acquire(path);
       try {
-        return counted.file.distrust();
+        counted.file.distrust();
+        return true;
       } finally {
+        // The name may by now be that of a sound copy.
+        open.asMap().remove(path, counted);
         counted.release();
       }
     }

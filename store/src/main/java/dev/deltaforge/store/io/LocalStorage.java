@@ -319,7 +319,10 @@ public final class LocalStorage implements Storage {
     try {
       syncFolder(resolve(folder));
     } catch (IOException e) {
-      throw failure("sync", resolve(folder), e);
+      // An image such as squashfs has no fsync, and nothing that is not durable yet.
+      if (!"Invalid argument".equals(e.getMessage()) || Files.isWritable(resolve(folder))) {
+        throw failure("sync", resolve(folder), e);
+      }
     }
   }
 
