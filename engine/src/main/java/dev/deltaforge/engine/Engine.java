@@ -4,6 +4,7 @@ import dev.deltaforge.engine.compaction.Compactor;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.report.ProgressTracker;
 import dev.deltaforge.engine.run.Explainer;
+import dev.deltaforge.engine.run.Mender;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.engine.run.Run;
@@ -157,6 +158,20 @@ public final class Engine {
     try (ProgressTracker tracker = new ProgressTracker(number, progress)) {
       return new Verifier(store, Run.on(store, runner.uncached(), job, tracker), phases)
           .verify(number);
+    }
+  }
+
+  /**
+   * Computes again the tables of the job's versions before {@code head} that damage has made
+   * unreadable. Nothing depends on that, so a failure is only logged.
+   */
+  public void mendBefore(long head, JobSource job) {
+    try {
+      new Mender(store, Run.on(store, runner.uncached(), job.get(), ProgressTracker.unwatched()))
+          .mendBefore(head);
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "Version {} is published, but older ones may be unreadable. {}", head, e.getMessage());
     }
   }
 

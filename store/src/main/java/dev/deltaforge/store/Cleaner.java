@@ -10,6 +10,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog;
+import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.RetentionState.Progress;
 import dev.deltaforge.store.metadata.StoreLogs;
@@ -154,6 +155,7 @@ final class Cleaner {
     DraftSweep drafts = new DraftSweep(storage, logs.versions(), done, goal, branches);
     delete(drafts.garbage());
     drafts.syncFolders();
+    delete(new MendedTables(storage).garbage(goal.oldestKept()));
     deleted += open.abandonIdleSince(now.minus(ABANDON_AFTER));
     delete(new UploadSweep(storage, logs.batches(), done, goal).garbage(now.minus(ABANDON_AFTER)));
     RetentionState swept = logs.retentionState().update(state -> state.having(goal));

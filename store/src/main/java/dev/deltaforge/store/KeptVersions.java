@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.clean.LeaseReleaser;
 import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.model.State;
@@ -27,10 +28,12 @@ import java.util.function.Supplier;
  */
 public final class KeptVersions {
   private final StoreLogs logs;
+  private final MendedTables mended;
   private final LeaseReleaser releaser;
   private final Clock clock;
 
-  KeptVersions(StoreLogs logs, LeaseReleaser releaser, Clock clock) {
+  KeptVersions(StoreLogs logs, MendedTables mended, LeaseReleaser releaser, Clock clock) {
+    this.mended = mended;
     this.logs = logs;
     this.releaser = releaser;
     this.clock = clock;
@@ -69,13 +72,22 @@ public final class KeptVersions {
    */
   public SignedSegments table(long version, String name) {
     requirePublished(version);
-    return tableFrom(baseOf(version), version, name);
+    long base = baseOf(version);
+    return mended
+        .firstIn(version, base)
+        .map(copy -> tableFrom(copy.version(), copy.tables(), version, name))
+        .orElseGet(() -> tableFrom(base, version, name));
+  }
+
+  public MendedTables mended() {
+    return mended;
   }
 
   /**
    * As {@link #table}, but usually without a barrier, so that it also works while the storage can
    * confirm nothing. The segments always add up to the table, but clean-up may have deleted some
-   * already. A reader starts on these, and asks {@link #table} if it misses a file.
+   * already, and damaged ones may have been replaced. A reader starts on these, and asks {@link
+   * #table} if it misses a file.
    */
   public SignedSegments peekTable(long version, String name) {
     requirePublished(version);
@@ -151,6 +163,10 @@ public final class KeptVersions {
   }
 
   private SignedSegments tableFrom(long base, long version, String name) {
+    return tableFrom(base, entryFor(version, base, logs.versions()::state), version, name);
+  }
+
+  private SignedSegments tableFrom(long base, State ofBase, long version, String name) {
     String set = Table.setOf(name);
     List<Segment> since = new ArrayList<>();
     for (long later = logs.versions().after(version);
@@ -158,8 +174,7 @@ public final class KeptVersions {
         later = logs.versions().after(later)) {
       since.addAll(entryFor(version, later, logs.versions()::delta).segments(set));
     }
-    List<Segment> ofBase = entryFor(version, base, logs.versions()::state).segments(set);
-    return SignedSegments.of(ofBase).minus(SignedSegments.of(since));
+    return SignedSegments.of(ofBase.segments(set)).minus(SignedSegments.of(since));
   }
 
   private void requirePublished(long number) {

@@ -10,6 +10,7 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.Watch;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import dev.deltaforge.store.metadata.MendedTables;
 import dev.deltaforge.store.metadata.RetentionState;
 import dev.deltaforge.store.metadata.StoreLogs;
 import dev.deltaforge.store.metadata.StoreLogs.StoreMetadata;
@@ -46,7 +47,8 @@ public final class Store implements AutoCloseable {
     this.storage = storage;
     this.clock = clock;
     this.logs = logs;
-    this.kept = new KeptVersions(logs, new LeaseReleaser(storage), clock);
+    this.kept =
+        new KeptVersions(logs, new MendedTables(storage), new LeaseReleaser(storage), clock);
     this.drafts = new OpenDrafts(storage, logs);
   }
 

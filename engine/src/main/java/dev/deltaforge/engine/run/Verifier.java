@@ -113,6 +113,8 @@ public record Verifier(Store store, Run run, Phases phases) {
   }
 
   private boolean isFullVersion(Version version) {
-    return store.kept().baseOf(version.number()) == version.number();
+    long number = version.number();
+    return store.kept().baseOf(number) == number
+        && store.kept().mended().firstIn(number, number).isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.state;
 
+import dev.deltaforge.store.model.Table;
 import java.io.Serializable;
 import java.util.Optional;
 
@@ -17,6 +18,11 @@ public record Destination(String inputFolder, String stateFolder, boolean separa
     this(inputFolder, stateFolder, false);
   }
 
+  /** For a dry run that keeps its tables. */
+  public static Destination ofTablesAlone(String folder) {
+    return new Destination("", folder);
+  }
+
   public boolean isDryRun() {
     return inputFolder.isEmpty();
   }
@@ -27,6 +33,6 @@ public record Destination(String inputFolder, String stateFolder, boolean separa
 
   Optional<String> folderOf(String set) {
     return Optional.of(SetNames.isSourceOfTruth(set) ? inputFolder : stateFolder)
-        .filter(folder -> !folder.isEmpty());
+        .filter(folder -> !folder.isEmpty() && (!isDryRun() || Table.isSet(set)));
   }
 }

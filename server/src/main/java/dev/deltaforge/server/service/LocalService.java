@@ -153,7 +153,8 @@ public class LocalService implements Service {
   @Override
   public RunReport run(Mode mode, Progress progress) {
     return cancellations.during(
-        "run", () -> connected().engine().run(deployments.publisherOr(job), mode, progress));
+        "run",
+        () -> mended(mode, connected().engine().run(deployments.publisherOr(job), mode, progress)));
   }
 
   /** Makes a full run if the latest version still names a file that a reader found damaged. */
@@ -170,7 +171,15 @@ public class LocalService implements Service {
   /** Builds a newly deployed job if there is one, and publishes all that was accepted so far. */
   protected final RunReport buildAndRun(Mode mode, Progress progress) {
     return cancellations.during(
-        "run", () -> connected().deploymentRunner().runOnce(mode, progress));
+        "run", () -> mended(mode, connected().deploymentRunner().runOnce(mode, progress)));
+  }
+
+  /** A full run that was asked for also repairs the tables of older versions. */
+  private RunReport mended(Mode asked, RunReport report) {
+    if (asked == Mode.FULL) {
+      connected().engine().mendBefore(report.version(), deployments.publisherOr(job));
+    }
+    return report;
   }
 
   /** Compacts saved state between runs, for the next run to commit. */

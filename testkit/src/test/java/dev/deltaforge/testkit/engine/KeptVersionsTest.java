@@ -2,6 +2,7 @@ package dev.deltaforge.testkit.engine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
@@ -37,6 +38,7 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,48 @@ class KeptVersionsTest {
         assertThat(answersOf(store, tables, old)).isEqualTo(answers.get(old));
         assertThat(driver.engine().verify(driver.job(), old).damage()).isEmpty();
       }
+    }
+  }
+
+  @ParameterizedTest(name = "-Dseed={0}")
+  @MethodSource("seeds")
+  void everyKeptVersionIsMendedAfterAFileOfItsTablesIsLost(long seed) throws IOException {
+    Random random = new Random(~seed);
+    Map<Long, List<String>> answers = new HashMap<>();
+    try (JobDriver driver = Drivers.anyThresholds(new RandomJob(seed), folder, random);
+        Store store = Store.open(new LocalStorage(folder.resolve("store")));
+        TableReader tables = new TableReader(store)) {
+      for (long head = 1; head <= 12; head++) {
+        RandomPipelinesTest.submitSome(driver, random);
+        driver.run(head == 1 ? Mode.FULL : Mode.INCREMENTAL);
+        answers.put(head, answersOf(store, tables, head));
+        driver.engine().prepare(driver.job());
+        store.clean(48);
+      }
+      long hit = random.nextLong(5, 13);
+      List<String> files =
+          store.version(hit).tables().stream()
+              .map(table -> store.kept().table(hit, table.name()))
+              .flatMap(it -> Stream.concat(it.added().stream(), it.subtracted().stream()))
+              .map(Segment::file)
+              .toList();
+      assumeFalse(files.isEmpty(), "the tables are empty");
+      store.storage().delete(List.of(files.get(random.nextInt(files.size()))));
+      RandomPipelinesTest.submitSome(driver, random);
+      driver.run(Mode.FULL);
+
+      driver.engine().mendBefore(13, driver::job);
+
+      store.clean(9);
+      try (TableReader uncached = new TableReader(store)) {
+        for (long old = 5; old <= 12; old++) {
+          assertThat(answersOf(store, uncached, old)).isEqualTo(answers.get(old));
+          assertThat(driver.engine().verify(driver.job(), old).damage()).isEmpty();
+        }
+      }
+      assertThat(store.storage().list("state/mended")).isNotEmpty();
+      store.clean(1);
+      assertThat(store.storage().list("state/mended")).isEmpty();
     }
   }
 

@@ -1,0 +1,117 @@
+package dev.deltaforge.engine.run;
+
+import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.state.Destination;
+import dev.deltaforge.engine.state.StateEdit;
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
+import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
+import dev.deltaforge.zset.Segment;
+import dev.deltaforge.zset.SignedSegments;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the tables of older versions readable again after damage. It computes those of the newest
+ * unreadable version from its kept input, and the versions before it are then read from these.
+ */
+public final class Mender {
+  private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+
+  /** Each costs a full run. One file can take two: it may be in both a base and a delta. */
+  private static final int MOST_VERSIONS = 2;
+
+  private final Store store;
+  private final Run run;
+  private final Set<Segment> sound = new HashSet<>();
+
+  public Mender(Store store, Run run) {
+    this.store = store;
+    this.run = run;
+  }
+
+  public void mendBefore(long head) {
+    List<Version> older =
+        store.kept().history(Integer.MAX_VALUE).stream()
+            .filter(it -> it.number() < head && it.job().equals(run.job().identity()))
+            .toList();
+    if (damageIn(older).isEmpty()) {
+      return;
+    }
+    int mended = 0;
+    for (Version version : older) {
+      // A whole folder is gone if clean-up came between, or a plain copy left derived state out.
+      Optional<DamagedFileException> damage =
+          damageIn(List.of(version))
+              .filter(it -> store.storage().status(Folders.parentOf(it.path())).isPresent());
+      if (damage.isEmpty()) {
+        continue;
+      }
+      if (mended++ == MOST_VERSIONS) {
+        LOG.warn("Version {} cannot be read yet. Make another full run.", version.number());
+        return;
+      }
+      LOG.warn(
+          "The tables of version {} are computed again. {}",
+          version.number(),
+          damage.get().getMessage());
+      store.kept().mended().save(version.number(), folder -> tablesOf(version, folder));
+    }
+  }
+
+  /** Reads the segments of these versions' tables that have not been read yet. */
+  private Optional<DamagedFileException> damageIn(List<Version> versions) {
+    StateEdit edit = new StateEdit(State.EMPTY);
+    long oldest = store.kept().oldest();
+    for (Version version : versions) {
+      for (Table table : version.number() < oldest ? List.<Table>of() : version.tables()) {
+        SignedSegments all = store.kept().table(version.number(), table.name());
+        edit.add(
+            Table.setOf(table.name()),
+            Stream.concat(all.added().stream(), all.subtracted().stream())
+                .filter(segment -> !sound.contains(segment))
+                .toList());
+      }
+    }
+    State unread = edit.finish();
+    try {
+      run.compactor().check(unread);
+      unread.sets().values().forEach(sound::addAll);
+      return Optional.empty();
+    } catch (DamagedFileException e) {
+      return Optional.of(e);
+    }
+  }
+
+  private State tablesOf(Version version, String folder) {
+    State computed =
+        run.compute(
+                store.state(version.number()),
+                PendingInput.of(List.of()),
+                ModeChoice.full("an older version is damaged"),
+                Destination.ofTablesAlone(folder))
+            .state();
+    StateEdit tables = new StateEdit(State.EMPTY);
+    for (Table table : version.tables()) {
+      String set = Table.setOf(table.name());
+      if (!computed.digest(set).equals(table.digest())) {
+        throw new DeltaForgeException(
+            ErrorCode.AUDIT_FAILED,
+            "The job no longer gives the rows that table '%s' had in version %d."
+                .formatted(table.name(), version.number()));
+      }
+      tables.add(set, computed.segments(set));
+    }
+    return tables.finish();
+  }
+}
