@@ -112,11 +112,12 @@ public final class SharedFiles implements FileIO, AutoCloseable {
     public boolean distrust() {
       Counted counted = acquire(path);
       try {
-        counted.file.distrust();
+        if (!counted.file.distrust()) {
+          // The name may by now be that of a sound copy.
+          open.asMap().remove(path, counted);
+        }
         return true;
       } finally {
-        // The name may by now be that of a sound copy.
-        open.asMap().remove(path, counted);
         counted.release();
       }
     }
