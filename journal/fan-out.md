@@ -110,4 +110,4 @@ measures the new job, and so happens once. After a rebuild that maps an input ag
 - A run that ends as a full one first starts again wider, because the first estimate is a low bound.
 - A full run empties the lookup cache, so the runs after it read their state again.
 - A run that turns into a full one does not learn what the incremental one would have cost.
-- A job that has only grown by small batches, or since its last full run has had an input mapped again by a deployment or been upgraded from an earlier release, is widened but never turns to a full run.
+- A job that since its last full run has had an input mapped again by a deployment or been upgraded from an earlier release, is widened but never turns to a full run.

@@ -8,11 +8,9 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - A job is loaded afresh after a failure. One with a thread of its own, a shutdown hook or a JDBC driver leaks a copy each time, and one that holds an exclusive lock or a port cannot be loaded again.
-- When a stream of poison records fails a run, its automatic quarantines stay accepted.
 - The JDK's properties, which a job may not set, are matched against a list. One that is set by reflection is not noticed.
-- A mergeable reducer's laws are not checked at run time. Under `tryMap`, a buffer that an exception left dirty can reach a later row.
+- Under `tryMap`, a buffer that an exception left dirty can reach a later row.
 - A string that a job makes still gets U+FFFD for an unpaired surrogate.
-- A chain of about a thousand maps overflows the stack, and `init` does not say so.
 - Nothing limits how many rows a small Parquet or gzip file describes.
 - A restore uses input versions again. A backup by an earlier build, with damage in an older version's input, is refused by the restore.
 - `verify` and `export` on a folder can lose a race with a bare `clean`. A killed server's compaction keeps its files until the next version.
@@ -24,7 +22,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 ## Jobs
 
 - Read: a model file that only the workers have is never compared.
-- Read: blocks of two differing attempts reach the job's code before the audit, and if that throws, the run is not repeated.
 - Read: an input's checks have no time limit. A costly map's last failed attempt does not have the job loaded afresh.
 - Not tried after a job is loaded afresh: MBeans, security providers and other registrations with the JVM; and any of that on Spark.
 
@@ -64,13 +61,11 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: a store whose folder inherits an erasure-coding policy.
 - Read: a server that is elected again while its last term still starts Spark may leak a `SparkContext`.
 - Read: the servers' status in ZooKeeper is not signed, and a stranger who made the election's folder first could hold the lead.
-- Read: a record may be kept as a difference from a base that only a worker's cache still has.
-- Read: the executors' default cache is readable by other users, and `bytes_written` may let a writer read kept input piece by piece.
+- Read: `bytes_written` may let a writer read kept input piece by piece.
 
 ## Unexplained
 
 - One run found 164,999 changed pages of 165,000. The map's row count differed by 9% across the redesign. One fault campaign failed `ONCE`, and was not repeated.
-- The switch to a full run may be missed on fan-out, in a job that has only grown by small batches.
 
 ## Never tried
 

@@ -6,6 +6,6 @@
 
 **Cause.** Opening the sinks took 14 frames for each map, most of them a stream's.
 
-**Fix.** Plain loops. The stack still bounds a chain, and `init` does not check that.
+**Fix.** Plain loops. The stack still bounds a chain, [which `define` now checks](a-chain-of-a-thousand-maps-overflows-the-stack.md).
 
 **Test.** `LargeShapesTest.sixHundredFiltersInARowFitTheStack`.

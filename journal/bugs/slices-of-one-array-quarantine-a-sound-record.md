@@ -10,4 +10,4 @@
 
 **Test.** `JobMistakesTest.manyRowsThatPointIntoOneLargeArrayDoNotEachPayForIt`.
 
-**Cost.** A function that breaks the rule for only a few of the rows that share a large value can go unnoticed.
+**Cost.** A function that breaks the rule for only a few of the rows that share a large value could go unnoticed, [until that was fixed](a-join-changes-a-large-array-for-other-partners.md).

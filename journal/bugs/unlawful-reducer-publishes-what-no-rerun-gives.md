@@ -7,7 +7,7 @@
 **Cause.** The engine checked no law.
 
 **Fix.** `CheckedSum` stops the run if a retraction cannot be undone, or if a floating-point addition rounds. It goes by values and not by types, so a histogram whose keys are doubles still runs.
-Associativity in general cannot be checked, and nor is a mergeable reducer's.
+Associativity in general cannot be checked. A mergeable reducer's [is sampled](an-unlawful-merge-depends-on-when-its-key-turned-hot.md).
 
 **Test.** `JobMistakesTest.aSumOfDoublesStopsTheRunOnceItRounds`, `aSumThatCannotUndoARowStopsTheRunThatDeletesOne` and `aSumThatKeepsZerosIsCaughtWhateverItsResultShows`.
 

@@ -6,13 +6,18 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.api.input.Input;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Collects a job's inputs and output tables. A mistake in them fails here, before any run. */
 public final class Pipeline {
+  /** A thread's usual stack has room for about 900. */
+  private static final int MOST_STEPS_IN_A_ROW = 750;
+
   private final List<Input<?>> inputs = new ArrayList<>();
   private final List<Graph.Table<?>> tables = new ArrayList<>();
   private final Set<String> names = new HashSet<>();
@@ -75,7 +80,24 @@ public final class Pipeline {
       throw new IllegalArgumentException("The table '%s' has no fields.".formatted(name));
     }
     checkFields("table '" + name + "'", "", table.shape(), true);
+    checkLength(table);
     tables.add(table);
+  }
+
+  /** Planning and running both recurse for each step, so this must not. */
+  private static void checkLength(Graph.Table<?> table) {
+    Set<Node<?>> level = Collections.newSetFromMap(new IdentityHashMap<>());
+    level.add(table.rows());
+    for (int steps = 0; !level.isEmpty(); steps++) {
+      if (steps > MOST_STEPS_IN_A_ROW) {
+        throw new IllegalArgumentException(
+            "The table '%s' is more than %d steps away from an input. Put several maps or filters into one function."
+                .formatted(table.name(), MOST_STEPS_IN_A_ROW));
+      }
+      List<Node<?>> nodes = List.copyOf(level);
+      level.clear();
+      nodes.forEach(node -> level.addAll(node.sources()));
+    }
   }
 
   /** Refuses what JSON could not tell apart. No input can hold a present but empty optional. */

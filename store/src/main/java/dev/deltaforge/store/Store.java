@@ -36,7 +36,6 @@ import java.util.stream.Stream;
  */
 public final class Store implements AutoCloseable {
 
-  private final AcceptanceGate gate = new AcceptanceGate();
   private final Storage storage;
   private final Clock clock;
   private final StoreLogs logs;
@@ -172,12 +171,7 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch. */
   public Upload upload() {
-    return new Upload(storage, logs.batches(), gate, uploadNumber());
-  }
-
-  /** Returns what the uploads that are started here pass, just before they are accepted. */
-  public AcceptanceGate acceptanceGate() {
-    return gate;
+    return new Upload(storage, logs.batches(), uploadNumber());
   }
 
   /**

@@ -21,15 +21,13 @@ import java.util.function.Predicate;
 public final class Upload implements AutoCloseable {
   private final Storage storage;
   private final BatchLog batches;
-  private final AcceptanceGate gate;
   private final Workspace workspace;
   private final String folder;
   private String offeredId;
   private boolean hasTaken;
   private Precondition precondition = Precondition.NONE;
 
-  Upload(Storage storage, BatchLog batches, AcceptanceGate gate, long number) {
-    this.gate = gate;
+  Upload(Storage storage, BatchLog batches, long number) {
     this.storage = storage;
     this.batches = batches;
     this.workspace = new Workspace(storage);
@@ -125,7 +123,6 @@ public final class Upload implements AutoCloseable {
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);
-    gate.pass();
     Receipt receipt = batches.accept(folder, batch, precondition);
     boolean own = receipt.upload().equals(folder);
     workspace.mayBeNamed(own);

@@ -100,7 +100,7 @@ public final class InputStore {
             () ->
                 config.dictionary == null
                     ? null
-                    : config.dictionary.load(context.reader().files()));
+                    : config.dictionary.loadOriginal(context.reader().files()));
     thresholds = context.thresholds().blobs();
   }
 

@@ -1,14 +1,17 @@
 package dev.deltaforge.engine.operator;
 
+import dev.deltaforge.engine.watch.TaskMonitor;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,8 +32,9 @@ import java.util.TreeSet;
  * again.
  *
  * <p>Many rows may point to one large value, and must not each pay for it. So such a value is noted
- * only for its 1st, 2nd, 4th, 8th row and so on, unless a function has been seen to change
- * anything. For one thread.
+ * for its first two rows, and compared with that copy once it is no longer in use. If it has
+ * changed by then, some rows may have seen that, and the task is repeated with every row noted. For
+ * one thread.
  */
 public final class SharedArrays {
   private static final int DEEPEST = 64;
@@ -58,9 +62,17 @@ public final class SharedArrays {
           TreeMap.class,
           EnumMap.class);
 
-  /** A large value, and how many rows have had it. */
+  /** How much work the copies of large values may stand for, unless one row needs them all. */
+  private static final long MOST_WATCHED = 1 << 19;
+
+  /** A large value that a row has had. */
   private static final class Recurring extends WeakReference<Object> {
-    long rows = 1;
+    /** What was noted of it for an earlier row, or null. */
+    List<Object> copy;
+
+    long work;
+    long lastRow;
+    boolean wasSkipped;
 
     Recurring(Object value) {
       super(value);
@@ -79,10 +91,17 @@ public final class SharedArrays {
   /** Each array or collection, followed by a copy of its contents. */
   private final List<Object> noted = new ArrayList<>();
 
+  /** The values that have a copy, the oldest first. */
+  private final Deque<Recurring> watched = new ArrayDeque<>();
+
+  private final TaskMonitor monitor = TaskMonitor.current();
   private Set<Object> seen;
   private Recurring[] large;
   private long work;
+  private long watchedWork;
+  private long rows;
   private boolean hasSeenChange;
+  private boolean hasMissedChange;
 
   /** Returns a sink that leaves each row's arrays as it found them. */
   public static <T> Sink<T> restoredAfter(Sink<T> sink) {
@@ -106,19 +125,66 @@ public final class SharedArrays {
   /** Puts back what was noted, and forgets it. */
   public void restore() {
     for (int i = 0; i < noted.size(); i += 2) {
-      Object value = noted.get(i);
-      if (value instanceof byte[] array) {
-        byte[] before = (byte[]) noted.get(i + 1);
-        if (!Arrays.equals(array, before)) {
-          hasSeenChange = true;
-          System.arraycopy(before, 0, array, 0, array.length);
-        }
-      } else if (!areSame(contentsOf(value), (Object[]) noted.get(i + 1))) {
+      if (!isUnchanged(noted, i)) {
         hasSeenChange = true;
-        refill(value, (Object[]) noted.get(i + 1));
+        if (noted.get(i) instanceof byte[] array) {
+          System.arraycopy(noted.get(i + 1), 0, array, 0, array.length);
+        } else {
+          refill(noted.get(i), (Object[]) noted.get(i + 1));
+        }
       }
     }
     noted.clear();
+    for (int left = watched.size(); left > 0 && watchedWork > MOST_WATCHED; left--) {
+      Recurring oldest = watched.remove();
+      if (oldest.lastRow == rows) {
+        watched.add(oldest);
+      } else {
+        settle(oldest);
+      }
+    }
+    rows++;
+  }
+
+  private static boolean isUnchanged(List<Object> pairs, int at) {
+    return pairs.get(at) instanceof byte[] array
+        ? Arrays.equals(array, (byte[]) pairs.get(at + 1))
+        : areSame(contentsOf(pairs.get(at)), (Object[]) pairs.get(at + 1));
+  }
+
+  private static boolean isUnchanged(Recurring value) {
+    for (int i = 0; i < value.copy.size(); i += 2) {
+      if (!isUnchanged(value.copy, i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void settle(Recurring value) {
+    hasMissedChange |= value.wasSkipped && !isUnchanged(value);
+    hasSeenChange |= hasMissedChange;
+    watchedWork -= value.work;
+    value.copy = null;
+    value.wasSkipped = false;
+  }
+
+  private boolean hasMissedChange() {
+    while (!watched.isEmpty()) {
+      settle(watched.remove());
+    }
+    return hasMissedChange;
+  }
+
+  /** Whoever makes the rows may fill one buffer for each. That is no reason to repeat the task. */
+  private boolean maySkip(Recurring value) {
+    value.lastRow = rows;
+    if (value.copy == null || hasSeenChange) {
+      return false;
+    }
+    hasSeenChange = !value.wasSkipped && !isUnchanged(value);
+    value.wasSkipped = !hasSeenChange;
+    return value.wasSkipped;
   }
 
   private void visit(Object value, int depth) {
@@ -130,13 +196,23 @@ public final class SharedArrays {
     }
     Recurring known = large == null ? null : large[slotOf(value)];
     boolean recurs = known != null && known.refersTo(value);
-    if ((recurs && Long.bitCount(++known.rows) > 1 && !hasSeenChange) || !isNew(value, depth)) {
+    if ((recurs && maySkip(known)) || !isNew(value, depth)) {
       return;
     }
     long before = work;
+    int first = noted.size();
     visitParts(value, depth + 1);
-    if (!recurs && work - before >= LARGE) {
-      large = large == null ? new Recurring[LARGE_VALUES] : large;
+    if (recurs && known.copy == null && !hasSeenChange) {
+      known.copy = List.copyOf(noted.subList(first, noted.size()));
+      known.work = work - before + LARGE;
+      watchedWork += known.work;
+      watched.add(known);
+      work = before;
+    } else if (!recurs && work - before >= LARGE && monitor.mayRepeat()) {
+      if (large == null) {
+        large = new Recurring[LARGE_VALUES];
+        monitor.repeatIf(this::hasMissedChange);
+      }
       large[slotOf(value)] = new Recurring(value);
       // What holds this value counts as large only by its other parts.
       work = before;

@@ -4,6 +4,7 @@ import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.engine.cost.CostModel;
 import dev.deltaforge.engine.cost.MapWork;
 import dev.deltaforge.engine.cost.MapWork.InputVolume;
+import dev.deltaforge.engine.input.InputChange;
 import dev.deltaforge.engine.run.FanOutGuard.RowProfile.Yield;
 import dev.deltaforge.engine.run.ResultAccumulator.StageRows;
 import dev.deltaforge.engine.run.RowMeter.RowLimit;
@@ -12,7 +13,9 @@ import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.task.Thresholds;
 import dev.deltaforge.store.model.State;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +23,7 @@ import java.util.stream.IntStream;
  * when a few currency rates are joined to every sale. Nothing is assumed of a change beforehand:
  * each stage gets a {@link RowLimit}, and its tasks find out whether they exceed it.
  *
+ * @param grown as {@link RowProfile#grownIn}
  * @param bytesToWiden as {@link Parallelism#bytesToWiden}
  * @param mayTurnFull false if the mode was forced
  * @param foundBytes the cost of the work in bytes of input, as estimated before this run restarted;
@@ -29,6 +33,7 @@ record FanOutGuard(
     Thresholds.FanOut thresholds,
     CostModel costs,
     RowProfile profile,
+    RowProfile grown,
     double bytesToWiden,
     boolean mayTurnFull,
     long foundBytes) {
@@ -41,23 +46,28 @@ record FanOutGuard(
   /** Returns the limit for a stage of an incremental run. */
   RowLimit limitFor(int stage, ResultAccumulator totals) {
     double upToMaps = upToMaps(totals);
+    long bytes = totals.mapped().appliedTo(costs.kept()).bytes();
+    RowProfile known = profile.standsFor(bytes) || !grown.standsFor(bytes) ? profile : grown;
     return new RowLimit(
         bytesToWiden / thresholds.rowBytes(),
-        Math.max(fullRun(totals.mapped()), thresholds.leastGain() * upToMaps),
+        Math.max(fullRun(known, bytes), thresholds.leastGain() * upToMaps),
         upToMaps + totals.rows().afterMaps(),
         thresholds.leastGain(),
-        Yield.of(stage, profile.full()),
+        Yield.of(stage, known.full()),
         Yield.of(stage, profile.fannedOut()));
   }
 
   /** Returns the state with the cost model and row profile updated from a finished run. */
-  State recordCosts(State state, ModeChoice choice, ResultAccumulator totals) {
+  State recordCosts(State unmeasured, ModeChoice choice, ResultAccumulator totals) {
+    State state =
+        choice.isFull() ? unmeasured : RowProfile.GROWN.savedIn(unmeasured, grownBy(totals));
     MapWork work = totals.mapped();
     StageRows rows = totals.rows();
     if (choice.isFull()) {
       long cost = rows.afterMaps() + Math.round(mapsOfFullRun(totals, SetNames.recordsIn(state)));
       State timed = costs.afterFull(work.fresh(), totals.timing()).savedIn(state);
-      return profile.afterFull(work.fresh().bytes(), cost, rows.yields()).savedIn(timed);
+      RowProfile measured = profile.afterFull(work.fresh().bytes(), cost, rows.yields());
+      return RowProfile.GROWN.savedIn(measured.savedIn(timed), measured);
     }
     if (rows.afterMaps()
         > thresholds.leastGain() * Math.max(thresholds.sampleRows(), upToMaps(totals))) {
@@ -67,6 +77,19 @@ record FanOutGuard(
           .savedIn(costs.resized(work).savedIn(state));
     }
     return costs.afterIncremental(work, totals.timing()).savedIn(state);
+  }
+
+  /** A full run would do again what was done for the inserted records. An update counts twice. */
+  private RowProfile grownBy(ResultAccumulator totals) {
+    InputChange change = totals.changes();
+    MapWork work = totals.mapped();
+    double share = (double) change.inserted / Math.max(1, change.changedRecords() + change.updated);
+    InputVolume both = work.old().plus(work.fresh());
+    long rows = totals.rows().afterMaps() + both.rows() + both.bytes() / thresholds.rowBytes();
+    RowProfile run = grown.afterFull(both.bytes(), rows, totals.rows().yields());
+    double bytes = grown.inputBytes() + share * both.bytes();
+    double kept = Math.min(1, work.appliedTo(costs.kept()).bytes() / Math.max(1, bytes));
+    return grown.blend(kept, run, kept * share);
   }
 
   /** Returns what finding and mapping the change has cost, in rows. */
@@ -86,13 +109,12 @@ record FanOutGuard(
   }
 
   /**
-   * Returns what a full run would cost, in an incremental run's rows, if the last was on input of
+   * Returns what a full run would cost, in an incremental run's rows, if the profile is of input of
    * about this size.
    */
-  private double fullRun(MapWork work) {
-    double growth = (double) work.appliedTo(costs.kept()).bytes() / profile.inputBytes();
-    return mayTurnFull && 1.0 / Parallelism.SURPRISE <= growth && growth <= Parallelism.SURPRISE
-        ? growth * profile.fullRunRows() / INCREMENTAL_ROW_COST
+  private double fullRun(RowProfile known, long bytes) {
+    return mayTurnFull && known.standsFor(bytes)
+        ? (double) bytes / known.inputBytes() * known.fullRunRows() / INCREMENTAL_ROW_COST
         : RowLimit.NEVER;
   }
 
@@ -109,6 +131,7 @@ record FanOutGuard(
   record RowProfile(
       long job, long inputBytes, long fullRunRows, List<Yield> full, List<Yield> fannedOut) {
     private static final Note<RowProfile> NOTE = Note.lasting("rows", Codec.of(RowProfile.class));
+    private static final Note<RowProfile> GROWN = Note.lasting("rows as grown", NOTE.codec());
 
     /**
      * @param sent the rows that a stage sent, without those that cancelled
@@ -135,19 +158,59 @@ record FanOutGuard(
     }
 
     /**
+     * Returns the last full run, with what later runs did for the records that they inserted, and
+     * scaled down for those deleted. Small runs do more for each record, so this errs on the high
+     * side.
+     */
+    static RowProfile grownIn(State state, String jobIdentity) {
+      RowProfile measured = of(state, jobIdentity);
+      return GROWN.readFrom(state).filter(saved -> saved.job == measured.job).orElse(measured);
+    }
+
+    boolean standsFor(long bytes) {
+      double growth = (double) bytes / inputBytes;
+      return 1.0 / Parallelism.SURPRISE <= growth && growth <= Parallelism.SURPRISE;
+    }
+
+    /** Returns a weighted sum of two full runs. */
+    RowProfile blend(double weight, RowProfile other, double otherWeight) {
+      LongBinaryOperator sum = (a, b) -> Math.round(weight * a + otherWeight * b);
+      List<Yield> yields = new ArrayList<>();
+      for (int stage = 0; stage < other.full.size(); stage++) {
+        Yield a = Yield.of(stage, full);
+        Yield b = other.full.get(stage);
+        yields.add(new Yield(sum.applyAsLong(a.sent, b.sent), sum.applyAsLong(a.later, b.later)));
+      }
+      return afterFull(
+          sum.applyAsLong(inputBytes, other.inputBytes),
+          sum.applyAsLong(fullRunRows, other.fullRunRows),
+          yields);
+    }
+
+    /**
      * Returns the state after a backfill, in which the old job's profile stands for the new job's
      * until that makes a full run. Without one, no change could ever turn into that run. The steps
      * that were kept have the stages that they had, but other maps may cost anything.
      */
     static State handedOn(State state, String newJob, boolean mapsAreKept) {
-      return NOTE.readFrom(state)
-          .filter(old -> mapsAreKept)
-          .map(
-              old ->
-                  new RowProfile(
-                      newJob.hashCode(), old.inputBytes, old.fullRunRows, old.full, old.fannedOut))
-          .orElse(of(State.EMPTY, newJob))
-          .savedIn(state);
+      State next = state;
+      for (Note<RowProfile> note : List.of(NOTE, GROWN)) {
+        RowProfile kept =
+            note.readFrom(state)
+                .or(() -> NOTE.readFrom(state))
+                .filter(old -> mapsAreKept)
+                .map(
+                    old ->
+                        new RowProfile(
+                            newJob.hashCode(),
+                            old.inputBytes,
+                            old.fullRunRows,
+                            old.full,
+                            old.fannedOut))
+                .orElse(of(State.EMPTY, newJob));
+        next = note.savedIn(next, kept);
+      }
+      return next;
     }
 
     State savedIn(State state) {

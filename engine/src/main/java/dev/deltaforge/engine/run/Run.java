@@ -113,6 +113,7 @@ public record Run(
                 runner.thresholds().fanOut(),
                 costs,
                 profile,
+                RowProfile.grownIn(base, job.identity()),
                 choice.isFull() ? RowLimit.NEVER : parallelism.bytesToWiden(),
                 launch.mayTurnFull,
                 launch.foundBytes);

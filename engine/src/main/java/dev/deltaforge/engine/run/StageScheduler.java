@@ -148,7 +148,10 @@ final class StageScheduler implements AutoCloseable {
       work.run();
     } catch (DeltaForgeException e) {
       if (e.code() != ErrorCode.AUDIT_FAILED) {
-        throw e;
+        // The job's code gets a stage's rows before the audit has seen them.
+        boolean blamesJob =
+            e.code() == ErrorCode.USER_CODE || e.code() == ErrorCode.NON_DETERMINISTIC;
+        throw blamesJob && workflow.attemptsDiffered() ? LostBlockException.suspected(e) : e;
       } else if (workflow.attemptsDiffered()) {
         throw LostBlockException.madeDifferently(e);
       }

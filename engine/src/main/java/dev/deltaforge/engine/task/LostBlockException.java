@@ -19,7 +19,7 @@ public final class LostBlockException extends DeltaForgeException {
     ifItRecurs = refusal;
   }
 
-  /** Says that the audit refused a run whose blocks may have vanished without an error. */
+  /** Says that a run failed whose blocks may have vanished, or been mixed, without an error. */
   public static LostBlockException suspected(DeltaForgeException refusal) {
     return new LostBlockException(refusal);
   }

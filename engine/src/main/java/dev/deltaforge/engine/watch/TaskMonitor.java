@@ -4,9 +4,12 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -54,6 +57,8 @@ public final class TaskMonitor implements AutoCloseable {
   private volatile JobClasses classes;
   private volatile DeltaForgeException stall;
   private volatile JvmDefaults defaults;
+  private final List<BooleanSupplier> reasonsToRepeat = new ArrayList<>();
+  private boolean mayRepeat;
   private boolean resultStands;
   private Runnable release;
 
@@ -160,6 +165,29 @@ public final class TaskMonitor implements AutoCloseable {
     place = next;
     stepsBeforeKey = ++steps;
     return before;
+  }
+
+  /** Returns whether the task may take a short cut, and ask to be repeated if that was wrong. */
+  public boolean mayRepeat() {
+    return mayRepeat;
+  }
+
+  /** Has the task repeated without short cuts, if the condition holds when it ends in any way. */
+  public void repeatIf(BooleanSupplier condition) {
+    reasonsToRepeat.add(condition);
+  }
+
+  void allowRepeat() {
+    mayRepeat = true;
+  }
+
+  /** They hold on to rows, and a cancelled watchdog may hold on to this monitor. */
+  void forgetReasonsToRepeat() {
+    reasonsToRepeat.clear();
+  }
+
+  boolean mustRepeat() {
+    return reasonsToRepeat.stream().anyMatch(BooleanSupplier::getAsBoolean);
   }
 
   /** Returns whether no other task runs in this process. */

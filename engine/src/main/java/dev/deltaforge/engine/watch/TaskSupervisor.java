@@ -98,7 +98,25 @@ public record TaskSupervisor(
   }
 
   private <R> R watched(Supplier<R> attempt, boolean isolated, Runnable release) {
-    TaskMonitor monitor = TaskMonitor.start(this, isolated, release);
+    TaskMonitor first = TaskMonitor.start(this, isolated, release);
+    first.allowRepeat();
+    try {
+      R result = watched(attempt, first);
+      if (!first.mustRepeat()) {
+        return result;
+      }
+    } catch (DeltaForgeException e) {
+      if (first.stall() != null || !first.mustRepeat()) {
+        throw e;
+      }
+    } finally {
+      first.forgetReasonsToRepeat();
+    }
+    return watched(attempt, TaskMonitor.start(this, isolated, release));
+  }
+
+  private <R> R watched(Supplier<R> attempt, TaskMonitor monitor) {
+    boolean isolated = monitor.isIsolated();
     R result;
     try (monitor) {
       monitor.check();

@@ -13,6 +13,7 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.lifecycle.backfill.CostlyFunctions;
 import dev.deltaforge.lifecycle.backfill.DriftDetector;
 import dev.deltaforge.lifecycle.costly.SavedAnswers;
+import dev.deltaforge.lifecycle.quarantine.AutoQuarantine;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
@@ -72,7 +73,7 @@ final class ShadowBuild implements AutoCloseable {
         compute(
             new NextVersion(branch.draft(reached), store.state(reached.number())),
             runner,
-            pending,
+            pending.stream().map(AutoQuarantine::seenByOthers).toList(),
             ModeChoice.before(reached, pending, job, mode));
   }
 
@@ -85,8 +86,10 @@ final class ShadowBuild implements AutoCloseable {
     if (versionsBehind(head) == 0) {
       return;
     }
-    // Even on the same input, the old job may have published other answers for a costly map.
+    // Even on the same batches, the old job may have quarantined records, or published other
+    // answers for a costly map.
     if (head.inputVersion() != reached.inputVersion() + batches.size()
+        || batches.stream().anyMatch(AutoQuarantine::isAutomatic)
         || !AnswerSets.in(store.state(head.number())).isEmpty()) {
       long start = System.nanoTime();
       Batch forward = Batch.of("", "", "", Instant.EPOCH, new Operation.Rollback(head.number()));

@@ -16,14 +16,13 @@ import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.WeakHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -38,8 +37,9 @@ import org.slf4j.LoggerFactory;
  * run that fails quarantines nothing, and as the limits are read from the state, no retry, restart
  * or change of leader can get around them.
  *
- * <p>Such a batch counts only in the version that its run was to make. If that version is made
- * without it, or by another job, the batch does nothing.
+ * <p>Such a batch counts only in the version that its own run publishes. In any other it does
+ * nothing. If other batches got into the log before it, the run takes them in too, and its last
+ * batch also stands for the poison records that it finds there. So no stream can outrun it.
  */
 public final class AutoQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(AutoQuarantine.class);
@@ -48,17 +48,14 @@ public final class AutoQuarantine {
   /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
   private static final String FOR_VERSION = Batch.Kind.QUARANTINE + "-for-version-";
 
-  /** How often a run takes in later batches, to reach its own quarantines in the log. */
-  private static final int MOST_CATCH_UPS = 4;
-
-  /** The stores whose runs hold back uploads from their start, until one meets no poison record. */
-  private static final Set<Store> UNDER_A_STREAM =
-      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
-
   private final Store store;
   private final Version head;
   private final PoisonPolicy policy;
   private final Start start;
+
+  /** The ids of the batches that this run has had accepted. */
+  private final Set<String> own = new HashSet<>();
+
   private final Function<Start, RunResult> rest;
 
   public AutoQuarantine(Start start, PoisonPolicy policy, Function<Start, RunResult> rest) {
@@ -76,25 +73,10 @@ public final class AutoQuarantine {
    * before them.
    */
   public RunResult run() {
-    if (policy.quarantines() && UNDER_A_STREAM.contains(store)) {
-      store.acceptanceGate().hold();
-    }
-    try {
-      return run(start.batches(), start.choice(), 0);
-    } finally {
-      store.acceptanceGate().release();
-    }
-  }
-
-  private RunResult run(List<Batch> batches, ModeChoice requested, int catchUps) {
-    List<Batch> pending = batches.stream().map(this::voidedIfOvertaken).toList();
-    Attempts attempts = new Attempts(pending, requested);
+    Attempts attempts = new Attempts(start.batches(), start.choice(), null);
     RunResult outcome = attempts.withSecondChances();
     if (attempts.quarantines.isEmpty()) {
-      if (catchUps == 0) {
-        UNDER_A_STREAM.remove(store);
-      }
-      return reflecting(pending, outcome);
+      return reflecting(start.batches(), outcome);
     }
     attempts.checkLimits(outcome.state());
     if (store.head().number() != head.number()) {
@@ -102,53 +84,43 @@ public final class AutoQuarantine {
       throw new DeltaForgeException(
           ErrorCode.LOST_RACE, "Another run published first, so this one quarantined nothing.");
     }
-    if (catchUps > 0) {
-      // New poison records come faster than it finds them, so it would never reach its quarantines.
-      UNDER_A_STREAM.add(store);
-      store.acceptanceGate().hold();
-    }
     long last = 0;
     for (Batch quarantine : attempts.quarantines) {
+      own.add(quarantine.id());
       try (Upload upload = store.upload()) {
         last = upload.accept(quarantine).inputVersion();
       }
     }
+    List<Batch> all =
+        Stream.concat(start.batches().stream(), attempts.quarantines.stream()).toList();
+    if (last != head.inputVersion() + all.size()) {
+      // Other batches were accepted in between, and may have changed the very same keys.
+      all = store.batches(head.inputVersion(), last);
+      Attempts later = new Attempts(all, attempts.choice, all.get(all.size() - 1).id());
+      outcome = later.withSecondChances();
+      attempts.checkLimits(outcome.state());
+      later.checkLimits(outcome.state());
+      later.failed.values().forEach(AutoQuarantine::log);
+    }
     attempts.failed.values().forEach(AutoQuarantine::log);
-    if (last == head.inputVersion() + attempts.batches().size()) {
-      return reflecting(attempts.batches(), outcome);
-    }
-    if (catchUps == MOST_CATCH_UPS) {
-      throw new DeltaForgeException(
-          ErrorCode.USER_CODE,
-          """
-          New poison records arrive faster than a run can quarantine them. Nothing was published, \
-          and the batches stay pending. Deploy a job that can handle them, or pause the producers.""");
-    }
-    // Other batches were accepted in between, and may have changed the very same keys.
-    return run(store.batches(head.inputVersion(), last), attempts.choice, catchUps + 1);
+    return reflecting(all, outcome);
   }
 
-  private Batch voidedIfOvertaken(Batch batch) {
-    if (!(batch.operation() instanceof Operation.Quarantine quarantine)
-        || !batch.content().startsWith(FOR_VERSION)) {
-      return batch;
-    }
-    String[] meant = batch.content().substring(FOR_VERSION.length()).split(" ", 2);
-    long number = Long.parseLong(meant[0]);
-    boolean counts = number > head.number() && meant[1].equals(start.job().identity());
-    if (number > head.number() && number <= store.head().number()) {
-      // The build of a new job also takes in batches that the live job has published since.
-      Version made = store.version(number);
-      counts = made.job().equals(meant[1]) && made.batchIds().contains(batch.id());
-    }
-    return counts
-        ? batch
-        : Batch.of(
+  /** Returns whether a run had this batch accepted, and not an operator. */
+  public static boolean isAutomatic(Batch batch) {
+    return batch.kind() == Batch.Kind.QUARANTINE && batch.content().startsWith(FOR_VERSION);
+  }
+
+  /** Returns what a batch of the log is to any run but the one that had it accepted. */
+  public static Batch seenByOthers(Batch batch) {
+    return isAutomatic(batch)
+        ? Batch.of(
             batch.id(),
             batch.input(),
             batch.content(),
             batch.received(),
-            new Operation.Quarantine(List.of(), quarantine.reason()));
+            new Operation.Quarantine(List.of(), ""))
+        : batch;
   }
 
   private RunResult reflecting(List<Batch> all, RunResult outcome) {
@@ -167,9 +139,8 @@ public final class AutoQuarantine {
         : reason.substring(0, MAX_REASON_LENGTH) + "…";
   }
 
-  private Batch quarantineOf(FailedRecord record) {
+  private Batch quarantineOf(FailedRecord record, String id) {
     var revision = new Operation.Revision(record.keyHex(), record.fingerprint());
-    String id = "quarantine-" + UUID.randomUUID();
     return Batch.of(
         id,
         record.input(),
@@ -185,9 +156,19 @@ public final class AutoQuarantine {
     private final Map<List<String>, FailedRecord> failed = new LinkedHashMap<>();
     private ModeChoice choice;
 
-    Attempts(List<Batch> pending, ModeChoice choice) {
-      this.pending = pending;
+    /** The id of the batch that stands for the records that fail, or null if each gets its own. */
+    private final String carrier;
+
+    Attempts(List<Batch> logged, ModeChoice choice, String carrier) {
+      this.pending =
+          logged.stream().map(it -> own.contains(it.id()) ? it : seenByOthers(it)).toList();
       this.choice = choice;
+      this.carrier = carrier;
+    }
+
+    private void addQuarantine(FailedRecord record) {
+      quarantines.add(
+          quarantineOf(record, carrier == null ? "quarantine-" + UUID.randomUUID() : carrier));
     }
 
     List<Batch> batches() {
@@ -214,7 +195,7 @@ public final class AutoQuarantine {
         return outcome;
       }
       quarantines.clear();
-      failed.values().forEach(record -> quarantines.add(quarantineOf(record)));
+      failed.values().forEach(this::addQuarantine);
       while (true) {
         Optional<RunResult> better = attempt();
         if (better.isPresent()) {
@@ -296,7 +277,7 @@ public final class AutoQuarantine {
           || failed.putIfAbsent(List.of(record.input(), record.keyHex()), record) != null) {
         return false;
       }
-      quarantines.add(quarantineOf(record));
+      addQuarantine(record);
       return true;
     }
 

@@ -6,15 +6,21 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.nio.file.attribute.UserPrincipal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
@@ -27,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class CacheFolder {
   private static final Logger LOG = LoggerFactory.getLogger(CacheFolder.class);
   private static final String SUFFIX = ".copy";
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rwx------");
   private static final int MAX_OPEN = Descriptors.share(8, 2048);
 
   /** The cache leaves this much free for the shuffle and the store, or a tenth of a small disk. */
@@ -42,7 +50,17 @@ public final class CacheFolder {
   private final AtomicBoolean warned = new AtomicBoolean();
   private final Map<String, CachedCopy> open = new LinkedHashMap<>(16, 0.75f, true);
 
+  /** Whether anybody can guess the folder's name, and may have made it first. */
+  private final boolean mustBeOwn;
+
+  private UserPrincipal user;
+
   public CacheFolder(Path folder, long capacityBytes) {
+    this(folder, capacityBytes, false);
+  }
+
+  CacheFolder(Path folder, long capacityBytes, boolean mustBeOwn) {
+    this.mustBeOwn = mustBeOwn;
     this.folder = folder;
     this.capacityBytes = capacityBytes;
     slackBytes = capacityBytes / 16;
@@ -57,6 +75,9 @@ public final class CacheFolder {
     if (copy == null || !copy.isOpen() || !Files.exists(path)) {
       close(file);
       Files.createDirectories(folder);
+      if (mustBeOwn) {
+        makePrivate();
+      }
       copy = new CachedCopy(path);
       open.put(file, copy);
       if (open.size() > MAX_OPEN) {
@@ -65,6 +86,21 @@ public final class CacheFolder {
     }
     Files.setLastModifiedTime(path, FileTime.from(Instant.now()));
     return copy;
+  }
+
+  private void makePrivate() throws IOException {
+    if (user == null) {
+      // The user may have no name, as in a container.
+      Path probe = Files.createTempFile("deltaforge-", null);
+      user = Files.getOwner(probe);
+      Files.delete(probe);
+    }
+    var found = Files.readAttributes(folder, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    if (!found.owner().equals(user) || !Files.getOwner(folder).equals(user)) {
+      throw new IOException("it belongs to another user. Set DELTAFORGE_CACHE_DIR");
+    } else if (!found.permissions().equals(PRIVATE)) {
+      Files.setPosixFilePermissions(folder, PRIVATE);
+    }
   }
 
   /** Returns about how much the copy of that name holds. */

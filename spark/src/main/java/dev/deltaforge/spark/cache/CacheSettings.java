@@ -45,7 +45,7 @@ public record CacheSettings(
     if (chosenFolder.isEmpty() && !storage.location().contains("://")) {
       return storage;
     }
-    CacheFolder folder = new CacheFolder(folder(), capacityBytes);
+    CacheFolder folder = new CacheFolder(folder(), capacityBytes, chosenFolder.isEmpty());
     FileIO files = new PrefetchedFiles(storage, PREFETCH_BYTES, PREFETCH_TIMEOUT);
     return new CachedFiles(files, storeId, folder, CacheSettings::isWrittenByRuns);
   }

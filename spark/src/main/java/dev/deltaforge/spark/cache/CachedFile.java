@@ -5,6 +5,7 @@ import static dev.deltaforge.spark.cache.CachedCopy.PAGE_BYTES;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -41,6 +42,11 @@ final class CachedFile implements OpenFile {
     folder.drop(name);
     original().distrust();
     return true;
+  }
+
+  @Override
+  public Optional<OpenFile> behindCopy() {
+    return Optional.of(original());
   }
 
   @Override

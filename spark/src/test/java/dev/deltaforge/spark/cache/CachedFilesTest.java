@@ -2,21 +2,33 @@ package dev.deltaforge.spark.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.abort;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.blob.BlobDictionary;
+import dev.deltaforge.store.blob.BlobFile;
+import dev.deltaforge.store.blob.BlobReader;
+import dev.deltaforge.store.blob.BlobWriter;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.WatchedFiles;
+import dev.deltaforge.zset.SegmentFile;
+import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.io.FileIO;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,6 +74,71 @@ class CachedFilesTest {
 
     assertThat(remote.opened).hasSize(1);
     assertThat(remote.bytesRead).hasValue(2 * CachedCopy.PAGE_BYTES + 12_345);
+  }
+
+  @Test
+  void noOtherUserCanReadACopy() throws IOException {
+    Files.setPosixFilePermissions(cache, PosixFilePermissions.fromString("rwxr-xr-x"));
+
+    write(inTheDefaultFolder(), "a", CONTENT);
+
+    assertThat(Files.getPosixFilePermissions(cache))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    assertThat(Files.getPosixFilePermissions(copies().get(0)))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void aDefaultFolderThatAnotherUserMadeIsNotUsed() throws IOException {
+    assumeTrue(Files.getAttribute(cache, "unix:uid").equals(0), "only root can give a folder away");
+    try {
+      Files.setAttribute(cache, "unix:uid", 12_345);
+    } catch (IOException e) {
+      abort("this root cannot give a folder away");
+    }
+
+    write(inTheDefaultFolder(), "a", CONTENT);
+
+    assertThat(read(inTheDefaultFolder(), "a", 0, CONTENT.length)).isEqualTo(CONTENT);
+    assertThat(copies()).isEmpty();
+  }
+
+  @Test
+  void noNewRecordRestsOnABodyOrADictionaryThatOnlyTheCacheHas() throws IOException {
+    RowWriter record = new RowWriter();
+    record.writeBytes(CONTENT, 0, 5000);
+    RowWriter old = new RowWriter();
+    BlobFile blobs;
+    try (SegmentFile file = new SegmentFile(process(), "blobs")) {
+      BlobWriter writer = new BlobWriter(file, null);
+      writer.add(record, 6, old);
+      file.finish();
+      blobs = writer.written();
+    }
+    record.writeString("more");
+    BooleanSupplier patches =
+        () -> {
+          try (SegmentReader reader = new SegmentReader(process())) {
+            return new BlobReader(reader, List.of(blobs))
+                .tryPatch(old, record, 6, 100, new RowWriter());
+          }
+        };
+    assertThat(patches.getAsBoolean()).isTrue();
+
+    Files.write(folder.resolve("blobs"), new byte[10_000]);
+    assertThat(patches.getAsBoolean()).isFalse();
+    Files.delete(folder.resolve("blobs"));
+    assertThat(patches.getAsBoolean()).isFalse();
+
+    List<byte[]> pages =
+        IntStream.range(0, 2000)
+            .mapToObj(n -> ("<p>page " + n + "</p>").repeat(9).getBytes(StandardCharsets.UTF_8))
+            .toList();
+    BlobDictionary dictionary = BlobDictionary.train(pages, process(), "words").orElseThrow();
+    Files.delete(folder.resolve("words"));
+    assertThat(dictionary.load(process())).isNotNull();
+    assertThatThrownBy(() -> dictionary.loadOriginal(process()))
+        .isInstanceOf(DamagedFileException.class);
   }
 
   @Test
@@ -214,6 +291,10 @@ class CachedFilesTest {
   private CachedFiles process() {
     return new CachedFiles(
         remote, "store", new CacheFolder(cache, 100 * MIB), path -> !path.equals("batch"));
+  }
+
+  private CachedFiles inTheDefaultFolder() {
+    return new CachedFiles(remote, "store", new CacheFolder(cache, 100 * MIB, true), path -> true);
   }
 
   private List<Path> copies() throws IOException {

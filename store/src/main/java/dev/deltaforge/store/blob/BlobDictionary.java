@@ -55,18 +55,29 @@ public record BlobDictionary(String file, int size, int checksum) implements Ser
 
   /** Reads the first copy that passes its checksum. */
   public DictionaryCodec load(FileIO files) {
-    byte[] bytes = new byte[size];
     try (OpenFile in = files.open(file)) {
-      for (boolean retried = false; ; retried = true) {
-        for (int copy = 0; copy < COPIES; copy++) {
-          in.read((long) copy * size, bytes, 0, size);
-          if (checksumOf(bytes) == checksum) {
-            return new DictionaryCodec(this, bytes);
-          }
+      return read(in);
+    }
+  }
+
+  /** As {@link #load}, for new bodies, which must not rest on what only a cache still has. */
+  public DictionaryCodec loadOriginal(FileIO files) {
+    try (OpenFile in = files.open(file)) {
+      return read(in.behindCopy().orElse(in));
+    }
+  }
+
+  private DictionaryCodec read(OpenFile in) {
+    byte[] bytes = new byte[size];
+    for (boolean retried = false; ; retried = true) {
+      for (int copy = 0; copy < COPIES; copy++) {
+        in.read((long) copy * size, bytes, 0, size);
+        if (checksumOf(bytes) == checksum) {
+          return new DictionaryCodec(this, bytes);
         }
-        if (retried || !in.distrust()) {
-          throw new DamagedFileException(file, "the dictionary in it fails its checksum");
-        }
+      }
+      if (retried || !in.distrust()) {
+        throw new DamagedFileException(file, "the dictionary in it fails its checksum");
       }
     }
   }

@@ -9,10 +9,14 @@ import dev.deltaforge.zset.Compression;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Partitions;
 import dev.deltaforge.zset.SegmentReader;
+import dev.deltaforge.zset.io.OpenFile;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.slf4j.LoggerFactory;
@@ -28,6 +32,7 @@ public final class BlobReader {
   private final Map<Long, BlobFile> byId = new HashMap<>();
   private final Map<Long, ReadAhead> windows = new HashMap<>();
   private final Map<BlobDictionary, DictionaryCodec> codecs = new HashMap<>();
+  private final Set<BlobDictionary> inStore = new HashSet<>();
   private final Function<byte[], String> recordOf;
   private byte[] raw = {};
   private final BodyDiff diff = new BodyDiff();
@@ -81,13 +86,14 @@ public final class BlobReader {
     BlobPointer base = BlobPointer.in(old.bytes(), old.length());
     try {
       unpack(old.bytes(), old.length(), base);
+      row.truncate(0).writeBytes(record.bytes(), 0, headEnd);
+      if (!diff.tryWrite(raw, base.rawSize(), record, headEnd, mostBytes, row)) {
+        return false;
+      }
+      checkStoreHas(base);
     } catch (DamagedFileException e) {
       LoggerFactory.getLogger(BlobReader.class)
           .warn("Keeping the new body of a record whole: {}", e.getMessage());
-      return false;
-    }
-    row.truncate(0).writeBytes(record.bytes(), 0, headEnd);
-    if (!diff.tryWrite(raw, base.rawSize(), record, headEnd, mostBytes, row)) {
       return false;
     }
     var patch =
@@ -96,6 +102,23 @@ public final class BlobReader {
     new BlobPointer(hash, base.offset(), base.storedSize(), base.rawSize(), base.fileId(), patch)
         .appendTo(row);
     return true;
+  }
+
+  /** A new record must not rest on bytes that only a cache still has. */
+  private void checkStoreHas(BlobPointer base) {
+    Optional<OpenFile> original = reader.file(fileOf(base).file()).behindCopy();
+    if (original.isPresent()) {
+      byte[] stored = new byte[base.storedSize()];
+      original.get().read(base.offset(), stored, 0, stored.length);
+      if (baseChecksum(ByteBuffer.wrap(stored)) != unpackedChecksum) {
+        throw damaged(base, "fails its checksum");
+      }
+      BlobDictionary dictionary = fileOf(base).dictionary();
+      if (dictionary != null && !inStore.contains(dictionary)) {
+        dictionary.loadOriginal(reader.files());
+        inStore.add(dictionary);
+      }
+    }
   }
 
   /** Reads the row's body, unless it is inline or huge, only to bring it into the files' cache. */

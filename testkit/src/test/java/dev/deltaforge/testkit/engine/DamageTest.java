@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.local.ThreadRunner;
 import dev.deltaforge.engine.task.LostBlockException;
 import dev.deltaforge.engine.task.Runner;
@@ -152,6 +153,46 @@ class DamageTest {
 
       assertThat(driver.run().version()).isEqualTo(1);
       driver.checkAgainstRerun();
+    }
+  }
+
+  @Test
+  void theJobIsNotBlamedForWhatItDoesWithTheBlocksOfTwoAttempts() {
+    record Item(long id) {}
+    AtomicInteger workflows = new AtomicInteger();
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "items",
+                pipeline
+                    .input(Input.of("items", Item.class, "id"))
+                    .groupBy(Long.class, Item::id)
+                    .<Item>reduceWhole(
+                        "pairs",
+                        Item.class,
+                        (id, items, out) -> out.accept(new Item(id / (workflows.get() - 1)))));
+    store = Drivers.newStore(folder, 7);
+    ThreadRunner threads = new ThreadRunner(store.storage(), 2);
+    Runner runner =
+        new InterceptingRunner(
+            new BeforeEachWorkflow(threads, workflows::incrementAndGet),
+            new InterceptingRunner.Interceptor() {
+              @Override
+              public <R extends Serializable> R attempt(
+                  int stage, Task<R> task, TaskContext context) {
+                return task.run(context);
+              }
+
+              @Override
+              public boolean attemptsDiffered() {
+                return workflows.get() == 1;
+              }
+            });
+    try (threads;
+        JobDriver driver = new JobDriver(job, store, runner)) {
+      driver.submit("items", List.of(Change.upsert(new Item(1))));
+
+      assertThat(driver.run().version()).isEqualTo(1);
     }
   }
 

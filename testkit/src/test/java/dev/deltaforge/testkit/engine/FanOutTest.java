@@ -109,6 +109,22 @@ class FanOutTest {
     assertThat(report.changedRecords()).isEqualTo(DAYS);
   }
 
+  @Test
+  void soItDoesInAJobThatHasOnlyGrownBySmallBatches() {
+    start(rates -> rates);
+    changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
+    for (long from = 0; from < SALES; from += 1000) {
+      long first = from;
+      driver.submit("sales", upserts(1000, id -> new Sale(first + id, (first + id) % DAYS)));
+      driver.run(Mode.INCREMENTAL);
+    }
+
+    assertThat(changeRates(Mode.AUTO, FanOutTest::everyFourthChanged).mode())
+        .isEqualTo(Mode.INCREMENTAL);
+    assertThat(changeRates(Mode.AUTO, day -> new Rate(day, 3, 8, "")).reason())
+        .endsWith("which cost more than a full run");
+  }
+
   @ParameterizedTest
   @CsvSource({"table, FULL", "sales, INCREMENTAL"})
   void whatAFullRunCostsIsForgottenOnlyIfADeploymentMapsTheInputAgain(String edit, Mode then)
@@ -305,6 +321,12 @@ class FanOutTest {
   }
 
   private void build(LongFunction<Long> dayOfSale, UnaryOperator<Rows<Rate>> onRates) {
+    start(onRates);
+    driver.submit("sales", upserts(SALES, id -> new Sale(id, dayOfSale.apply(id))));
+    changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
+  }
+
+  private void start(UnaryOperator<Rows<Rate>> onRates) {
     store = Drivers.newStore(folder, 32);
     Thresholds.FanOut usual = Thresholds.FanOut.DEFAULT;
     Thresholds early =
@@ -316,8 +338,6 @@ class FanOutTest {
     driver =
         new JobDriver(
             new Rates(onRates), store, new WithThresholds(wrap.apply(shards), () -> early));
-    driver.submit("sales", upserts(SALES, id -> new Sale(id, dayOfSale.apply(id))));
-    changeRates(Mode.FULL, day -> new Rate(day, 1, 1, ""));
   }
 
   private JobCode deploy(Map<String, String> parameters) throws IOException {

@@ -162,6 +162,39 @@ class HotJoinTest {
   }
 
   @Test
+  void aSideOfOneRowIsTheSmallOneHoweverOftenThatIsRepeated() {
+    Job job =
+        pipeline ->
+            pipeline.output(
+                "inner",
+                pipeline
+                    .input(Input.of("left", Row.class, "id"))
+                    .map(Row.class, row -> new Row(0, row.key))
+                    .groupBy(String.class, Row::key)
+                    .join(
+                        "inner",
+                        pipeline
+                            .input(Input.of("right", Row.class, "id"))
+                            .groupBy(String.class, Row::key),
+                        Long.class,
+                        (l, r) -> r.id)
+                    .groupBy(Long.class, id -> id)
+                    .totals("totals", Both.class),
+                "left");
+    Store store = Drivers.newStore(folder, 16);
+    try (JobDriver driver =
+        new JobDriver(job, store, new ThreadRunner(store.storage(), 1, TASK_MEMORY))) {
+      driver.submit("left", rows(0, 300));
+      driver.submit("right", rows(0, 200));
+      assertThat(step(publish(driver, Mode.FULL), "inner (hot keys)").rowsIn()).isLessThan(400);
+
+      driver.submit("left", rows(300, 600));
+      assertThat(step(publish(driver, Mode.INCREMENTAL), "inner (hot keys)").rowsIn())
+          .isLessThan(100);
+    }
+  }
+
+  @Test
   void oneChangedRowOfTheSmallSideIsPairedInManyTasks() {
     Store store = Drivers.newStore(folder, 16);
     Runner runner =

@@ -25,11 +25,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A job that breaks a rule gives the rows that its author meant, or none; and the checks say so.
@@ -89,6 +92,94 @@ class JobMistakesTest {
                   return byItem.join("pairs", byItem, Note.class, (a, b) -> raise(a.code()));
                 }))
         .containsExactly("2", "2", "2", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 5, 11})
+  void aLargeArrayThatIsChangedForOneOfManyRowsIsWholeForTheOthers(int culprit) {
+    record Image(byte[] pixels, long use) {}
+    Function<Image, Note> mask =
+        image -> {
+          image.pixels()[0] += (byte) (image.use() == culprit ? 1 : 0);
+          return new Note("" + image.pixels()[0]);
+        };
+    List<String> pairs =
+        notes(
+            12,
+            sales ->
+                sales
+                    .filter(sale -> sale.id() == 0)
+                    .map(Image.class, sale -> new Image(new byte[8192], 0))
+                    .groupAll()
+                    .join(
+                        "pairs",
+                        sales.groupAll(),
+                        Note.class,
+                        (image, sale) -> mask.apply(new Image(image.pixels(), sale.id()))));
+    List<String> branches =
+        notes(
+            3,
+            sales -> {
+              Rows<Image> uses =
+                  sales.flatMap(
+                      Image.class,
+                      (sale, out) -> {
+                        byte[] pixels = new byte[5 << 20];
+                        IntStream.range(0, 12).forEach(use -> out.accept(new Image(pixels, use)));
+                      });
+              return uses.map(Note.class, mask)
+                  .union(uses.map(Note.class, image -> new Note("" + image.pixels()[0])));
+            });
+
+    assertThat(pairs).hasSize(12).containsOnlyOnce("1");
+    assertThat(branches).hasSize(72).filteredOn(it -> !it.equals("0")).hasSize(3).containsOnly("1");
+  }
+
+  @Test
+  void aMapMayFillOneLargeArrayAgainForSomeOfItsRows() {
+    record Frame(byte[] buffer) {}
+
+    assertThat(
+            notes(
+                1,
+                sales -> {
+                  Rows<Frame> frames =
+                      sales.flatMap(
+                          Frame.class,
+                          (sale, out) -> {
+                            byte[] buffer = new byte[8192];
+                            for (int n = 0; n < 6; n++) {
+                              buffer[0] = (byte) (n / 5);
+                              out.accept(new Frame(buffer));
+                            }
+                          });
+                  Function<Frame, Note> first = frame -> new Note("" + frame.buffer()[0]);
+                  return frames.map(Note.class, first).union(frames.map(Note.class, first));
+                }))
+        .hasSize(12)
+        .filteredOn("1"::equals)
+        .hasSize(2);
+  }
+
+  @Test
+  void aMergeThatBreaksALawStopsTheRunOnceItsKeyIsHot() {
+    assertThat(mergeOfAHotKey(Math::max)).hasSize(1);
+    assertThatThrownBy(() -> mergeOfAHotKey(Double::sum))
+        .hasMessageContainingAll("'total", "merge(a, merge(b, c))");
+    assertThatThrownBy(() -> mergeOfAHotKey((a, b) -> a)).hasMessageContaining("merge(b, a)");
+  }
+
+  private static List<String> mergeOfAHotKey(BinaryOperator<Double> merge) {
+    return notes(
+        1,
+        sales ->
+            sales
+                .flatMap(
+                    Double.class,
+                    (sale, out) -> IntStream.range(1, 150_000).forEach(n -> out.accept(1.0 / n)))
+                .groupAll()
+                .reduce("total", Reducers.merging(Double.class, (Double x) -> x, merge))
+                .map(Note.class, (all, total) -> new Note("" + total)));
   }
 
   @Test

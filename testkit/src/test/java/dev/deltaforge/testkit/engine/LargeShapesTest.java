@@ -1,6 +1,7 @@
 package dev.deltaforge.testkit.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Rows;
@@ -48,6 +49,20 @@ class LargeShapesTest {
 
       driver.checkAgainstRerun();
     }
+  }
+
+  @Test
+  void aChainThatNoStackWouldHoldIsRefusedInDefine() {
+    Job job =
+        pipeline -> {
+          Rows<Item> items = pipeline.input(ITEMS);
+          for (int i = 0; i < 20_000; i++) {
+            items = items.filter(item -> true).union(items);
+          }
+          pipeline.output("items", items, "id");
+        };
+
+    assertThatThrownBy(() -> JobDriver.of(job).close()).hasMessageContaining("750 steps");
   }
 
   @Test

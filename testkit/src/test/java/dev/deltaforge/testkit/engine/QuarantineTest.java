@@ -14,9 +14,11 @@ import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.lifecycle.Lifecycle;
+import dev.deltaforge.lifecycle.deploy.Cutover;
 import dev.deltaforge.lifecycle.quarantine.PoisonPolicy;
 import dev.deltaforge.lifecycle.quarantine.Quarantines;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.QuarantineList;
 import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.protocol.RunReport;
@@ -354,7 +356,7 @@ class QuarantineTest {
   }
 
   @Test
-  void aRunFailsIfAnotherProcessKeepsSendingPoisonRecordsFasterThanThat() {
+  void soHasOneWhoseAttemptsAreFollowedByThoseOfAnotherProcess() {
     upsert(20, 21, BAD);
     Store other = Store.open(new LocalStorage(folder.resolve("store")));
     try (JobDriver producer =
@@ -367,11 +369,46 @@ class QuarantineTest {
             return item;
           };
 
-      assertThatThrownBy(() -> runWithLimit(1)).hasMessageContaining("faster than a run");
-    }
+      for (long version = 2; version < 5; version++) {
+        RunReport report = runWithLimit(1);
 
-    onMap = item -> item;
-    assertThat(runWithLimit(1).quarantinedRecords()).isEqualTo(1);
+        assertThat(report.version()).isEqualTo(version);
+        assertThat(report.quarantinedRecords()).isEqualTo(1);
+        assertThat(store.version(version).batchIds()).last().asString().startsWith("quarantine-");
+        assertThat(driver.engine().verify(driver.job(), version).ok()).isTrue();
+      }
+    }
+    assertThat(sum()).isEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRunThatFailsAfterItsBatchWasAcceptedQuarantinesNothing(boolean isDeployed) {
+    upsert(20, 21, BAD);
+    AtomicBoolean sent = new AtomicBoolean();
+    onMap =
+        item -> {
+          if (!sent.getAndSet(true)) {
+            upsert(21, 23, BAD);
+          }
+          return item;
+        };
+    assertThatThrownBy(() -> runWithLimit(2)).hasMessageContaining("No record was quarantined");
+    assertThat(store.batches(3, 4).get(0).kind()).isEqualTo(Batch.Kind.QUARANTINE);
+
+    onMap = item -> new Item(item.id(), Math.abs(item.value()));
+    RunReport report =
+        isDeployed
+            ? new Cutover(store, driver.engine(), runner, runner)
+                .to(
+                    new Cutover.Request(
+                        JobCode.of("fixed", this::define), Mode.AUTO, true, () -> {}),
+                    Progress.IGNORED)
+            : runWithLimit(2);
+
+    assertThat(report.inputVersion()).isEqualTo(4);
+    assertThat(report.quarantinedRecords()).isZero();
+    assertThat(report.records()).isEqualTo(23);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.deltaforge.zset.io;
 
+import java.util.Optional;
+
 /** A finished file. Thread-safe. */
 public interface OpenFile extends AutoCloseable {
   /** Reads exactly {@code length} bytes from {@code position}. */
@@ -12,6 +14,11 @@ public interface OpenFile extends AutoCloseable {
    */
   default boolean distrust() {
     return false;
+  }
+
+  /** If reads may come from a copy, returns the file itself, which is closed with this one. */
+  default Optional<OpenFile> behindCopy() {
+    return Optional.empty();
   }
 
   @Override

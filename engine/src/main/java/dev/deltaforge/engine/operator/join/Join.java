@@ -67,7 +67,7 @@ public record Join<T>(
 
   private final class Pass {
     /** The statistics of a key that is hot, but has nothing in the buckets yet. */
-    private static final HotKeyStats EMPTY_BUCKETS = new HotKeyStats(JoinTags.LEFT, 0, 0);
+    private static final HotKeyStats EMPTY_BUCKETS = new HotKeyStats(JoinTags.LEFT, 0, 0, 0, 0);
 
     private final GroupCursor group;
     private final OperatorContext context;
@@ -162,16 +162,26 @@ public record Join<T>(
 
     /**
      * Returns by how many rows a side grows in the buckets: those here, and those sent to the
-     * bucket routers.
+     * bucket routers. Only the former show how many are equal, and so stand for the others.
      */
-    private long growth(int side, HotKeyStats before) {
-      long growth = noticed(JoinTags.notice(side, true)) - noticed(JoinTags.notice(side, false));
+    private HotKeyStats.Growth growth(int side, HotKeyStats before) {
+      long addedElsewhere = noticed(JoinTags.notice(side, true));
+      long removed = noticed(JoinTags.notice(side, false));
+      long added = 0;
+      long repeats = 0;
       for (Cursor rows : rowsHere(matcher.sides().get(side), before)) {
         while (rows.next()) {
-          growth = Weights.plus(growth, rows.weight());
+          if (rows.weight() > 0) {
+            added = Weights.plus(added, rows.weight());
+            repeats += rows.weight() - 1;
+          } else {
+            removed = Weights.plus(removed, -rows.weight());
+          }
         }
       }
-      return growth;
+      double share = (double) repeats / Math.max(1, added);
+      return new HotKeyStats.Growth(
+          Weights.plus(added, addedElsewhere), removed, repeats + (long) (share * addedElsewhere));
     }
 
     private long noticed(int tag) {

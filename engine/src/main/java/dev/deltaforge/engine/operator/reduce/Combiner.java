@@ -47,6 +47,11 @@ public interface Combiner<V, R> {
   /** Starts one task's pass over the keys of {@code group}. */
   Pass<V> open(OperatorContext context, String set, GroupCursor group);
 
+  /** As {@link #open}, for pieces of keys, whose bounds depend on the order of changes. */
+  default Pass<V> openForPieces(OperatorContext context, String set, GroupCursor group) {
+    return open(context, set, group);
+  }
+
   /** Applies changes key by key. */
   interface Pass<V> {
     /**

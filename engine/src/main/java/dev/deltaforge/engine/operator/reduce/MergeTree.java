@@ -81,7 +81,12 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
 
   @Override
   public Pass<V> open(OperatorContext context, String set, GroupCursor group) {
-    return new Update<>(reducer, context, set, group);
+    return new Update<>(reducer, context, set, group, null);
+  }
+
+  @Override
+  public Pass<V> openForPieces(OperatorContext context, String set, GroupCursor group) {
+    return new Update<>(reducer, context, set, group, new MergeLaws<>(reducer));
   }
 
   static String nodesOf(String set) {
@@ -98,6 +103,10 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
 
     private final Reducer.Mergeable<?, V, ?> reducer;
     private final BinaryOperator<V> merge;
+
+    /** Null where the order of merging follows from the values alone. */
+    private final MergeLaws<V> laws;
+
     private final GroupCursor group;
     private final int leafValues;
     private final ZSetCursor values;
@@ -117,13 +126,19 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
         new ArrayList<>(Collections.nCopies(DEPTH + 1, none));
 
     /** How many different values lie below a path, and their merge, which is null if none do. */
-    private record Summary<V>(long count, V merged) {}
+    private record Summary<V>(long count, V merged, MergeLaws.Operands madeOf) {
+      Summary(long count, V merged) {
+        this(count, merged, null);
+      }
+    }
 
     Update(
         Reducer.Mergeable<?, V, ?> reducer,
         OperatorContext context,
         String set,
-        GroupCursor group) {
+        GroupCursor group,
+        MergeLaws<V> laws) {
+      this.laws = laws;
       this.reducer = reducer;
       this.group = group;
       merge = Repeat.onCopies(reducer.values(), reducer::merge);
@@ -220,8 +235,12 @@ public record MergeTree<V, R>(Reducer.Mergeable<?, V, R> reducer) implements Com
       if (a.count() == 0 || b.count() == 0) {
         return a.count() == 0 ? b : a;
       }
+      MergeLaws.Operands operands =
+          laws == null ? null : laws.check(a.merged(), a.madeOf(), b.merged());
       return new Summary<>(
-          a.count() + b.count(), ResultEmitter.given(merge.apply(a.merged(), b.merged())));
+          a.count() + b.count(),
+          ResultEmitter.given(merge.apply(a.merged(), b.merged())),
+          operands);
     }
 
     private RowWriter node(Summary<V> summary, RowWriter row) {

@@ -74,7 +74,7 @@ public record PartialAggregate<V>(String name, Shape key, Combiner<V, ?> combine
   @Override
   public void run(Cursor delta, OperatorContext context) {
     GroupCursor group = new GroupCursor(delta, key);
-    Combiner.Pass<V> pass = combiner.open(context, set(), group);
+    Combiner.Pass<V> pass = combiner.openForPieces(context, set(), group);
     Matched matched = new Matched(group, context);
     RowWriter row = new RowWriter();
     context.forEachKey(
