@@ -21,8 +21,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Jobs
 
-- Read: a model file that only the workers have is never compared.
-- Read: an input's checks have no time limit. A costly map's last failed attempt does not have the job loaded afresh.
+- Read: an input's checks have no time limit.
 - Not tried after a job is loaded afresh: MBeans, security providers and other registrations with the JVM; and any of that on Spark.
 
 ## Sending data

@@ -8,6 +8,7 @@ import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.Run;
 import dev.deltaforge.engine.run.RunPhase;
 import dev.deltaforge.engine.run.RunPhase.Start;
+import dev.deltaforge.engine.run.RunReads;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.task.LostBlockException;
@@ -128,6 +129,11 @@ public final class NextVersion implements AutoCloseable {
       return phases
           .around(start, NextVersion::run)
           .withOverdueCompactions(start.run().compactor(), state(), destination());
+    } catch (RunReads.Changed e) {
+      if (choice.isFull()) {
+        throw e.inFullRun();
+      }
+      return attempt(start.with(ModeChoice.full(e.getMessage())), phases);
     } catch (DamagedFileException e) {
       draft.checkNotOvertaken();
       if (choice.isFull() || !Folders.isDerived(e.path())) {

@@ -11,6 +11,7 @@ import dev.deltaforge.engine.watch.JobRewriter;
 import dev.deltaforge.engine.watch.JobSettings;
 import dev.deltaforge.engine.watch.JvmDefaults;
 import dev.deltaforge.engine.watch.JvmHooks;
+import dev.deltaforge.engine.watch.ReadHooks;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -157,6 +158,12 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   @Override
+  public boolean isOwn(Class<?> type) {
+    return ValueHasher.organizationOf(type.getName())
+        .equals(ValueHasher.organizationOf(definition.className()));
+  }
+
+  @Override
   public void taint() {
     tainted = true;
     settings.pools().noteTainted();
@@ -226,6 +233,8 @@ public final class JobLoader extends ClassLoader implements JobClasses {
       return JobHooks.class;
     } else if (name.equals(JvmHooks.class.getName())) {
       return JvmHooks.class;
+    } else if (name.equals(ReadHooks.class.getName())) {
+      return ReadHooks.class;
     }
     URL resource = findResource(classFile(name));
     if (resource == null) {

@@ -122,7 +122,7 @@ public final class ValueHasher extends ObjectWalker {
   }
 
   /** For a job {@code com.example.jobs.Count}, its own classes are those in {@code com.example}. */
-  private static String organizationOf(String className) {
+  static String organizationOf(String className) {
     List<String> names = List.of(className.split("\\."));
     return String.join(".", names.subList(0, Math.min(2, names.size() - 1)));
   }

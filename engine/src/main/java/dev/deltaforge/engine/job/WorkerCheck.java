@@ -10,6 +10,14 @@ public interface WorkerCheck extends Serializable {
   /** Names something that has another value in this process than in the driver's, if any. */
   Optional<String> differenceIn(JobCode job);
 
+  /**
+   * Returns whether {@code define} may leave a value that cannot be compared. The files and
+   * settings that it has read are then compared in its place.
+   */
+  default boolean needsReadsOfDefine() {
+    return false;
+  }
+
   /** The check of work that no row of a table comes from. */
   enum Nothing implements WorkerCheck {
     INSTANCE;

@@ -150,8 +150,9 @@ public record Run(
             destination,
             base,
             full);
+    RunReads reads = new RunReads(base, job.onWorkers().needsReadsOfDefine());
     return new StageScheduler(
-        tasks, source, runner.slots(), runner.open(job, shards.count()), tracker);
+        tasks, source, runner.slots(), runner.open(job, shards.count()), tracker, reads);
   }
 
   /**

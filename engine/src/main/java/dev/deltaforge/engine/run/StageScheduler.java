@@ -33,6 +33,7 @@ final class StageScheduler implements AutoCloseable {
   private final ProgressTracker tracker;
   private final SourceCoordinator<?, ?> source;
   private final ResultAccumulator totals;
+  private final RunReads reads;
 
   /** What external stages have saved. A run that started again would repeat their effects. */
   private final List<Addition> externalWrites = new ArrayList<>();
@@ -54,7 +55,9 @@ final class StageScheduler implements AutoCloseable {
       SourceCoordinator<?, ?> source,
       int slots,
       Workflow workflow,
-      ProgressTracker tracker) {
+      ProgressTracker tracker,
+      RunReads reads) {
+    this.reads = reads;
     this.slots = slots;
     this.plan = tasks.plan();
     this.tasks = tasks;
@@ -96,7 +99,7 @@ final class StageScheduler implements AutoCloseable {
     State start = choice.isFull() ? StateEdit.inputOf(tasks.base()) : tasks.base();
     State next = totals.applyTo(start, tasks.coordinators());
     Audit.checkState(plan, totals, start, next);
-    State measured = guard.recordCosts(next, choice, totals);
+    State measured = guard.recordCosts(reads.savedIn(next, choice.isFull()), choice, totals);
     if (!choice.isFull()) {
       measured = Parallelism.recordForecast(measured, pending, source.found().work.mappedBytes());
     }
@@ -111,7 +114,7 @@ final class StageScheduler implements AutoCloseable {
     State next = totals.applyTo(start, tasks.coordinators());
     Audit.checkReplays(plan, totals, needed);
     Audit.checkState(plan, totals, start, next);
-    return new RunResult(start, next, choice, totals, workflow.counts());
+    return new RunResult(start, reads.savedIn(next, false), choice, totals, workflow.counts());
   }
 
   /** Returns what the stages so far have cost, for a run that starts again without them. */
@@ -198,8 +201,16 @@ final class StageScheduler implements AutoCloseable {
   }
 
   private List<TaskResult> runAtOnce(int stage, List<StageTask> busy) {
-    List<TaskResult> results =
-        runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), busy));
+    boolean afresh = tasks.full() && replays == null;
+    RunReads.Check check = reads.check(afresh);
+    List<StageTask> checked = busy.stream().map(task -> task.checking(check)).toList();
+    List<TaskResult> results;
+    try {
+      results = runTracked(new Stage<>(stage, plan.nameOf(stage), sendsTo(stage), checked));
+      results.forEach(result -> reads.enter(result.reads()));
+    } catch (RunReads.Changed e) {
+      throw afresh ? e.inFullRun() : e;
+    }
     Audit.checkOneResultEach(busy, results);
     tasks.coordinators().acceptAndCheck(results);
     return results;

@@ -12,6 +12,9 @@ public interface JobClasses {
 
   JobSettings settings();
 
+  /** Returns whether one of its classes is of the job's organization, and so no library's. */
+  boolean isOwn(Class<?> type);
+
   static boolean areTainted(ClassLoader loader) {
     return loader instanceof JobClasses classes && classes.isTainted();
   }

@@ -20,7 +20,8 @@ import org.objectweb.asm.Opcodes;
  * Runtime.exit} and {@code Runtime.halt} throw instead of ending the process. {@code catch
  * (Throwable)} no longer swallows that error, or the one by which a task is stopped. And code that
  * allocates leaves the {@link Headroom} to other threads. Settings of the JVM, and look-ups of
- * plug-ins, go through {@link JvmHooks}.
+ * plug-ins, go through {@link JvmHooks}, and reads of files and settings are noted by {@link
+ * ReadHooks}.
  *
  * <p>This guards against careless code. It is no sandbox: reflection gets past it.
  */
@@ -76,7 +77,8 @@ public final class JobRewriter {
     public MethodVisitor visitMethod(
         int access, String name, String descriptor, String signature, String[] exceptions) {
       MethodVisitor next =
-          new JvmCalls(super.visitMethod(access, name, descriptor, signature, exceptions));
+          new ReadNotes(
+              new JvmCalls(super.visitMethod(access, name, descriptor, signature, exceptions)));
       return new MethodRewriter(
           new PoolNotes(tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next)));
     }

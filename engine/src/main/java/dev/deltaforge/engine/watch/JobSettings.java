@@ -32,6 +32,7 @@ public final class JobSettings {
 
   private final NativeLibraries nativeLibraries = new NativeLibraries();
   private final JobPools pools = new JobPools();
+  private final JobReads reads = new JobReads();
   private volatile boolean hasDrivers;
   private Properties copied;
   private volatile Properties own;
@@ -48,6 +49,7 @@ public final class JobSettings {
 
   /** Says that the job's {@code define} has ended. */
   public synchronized void noteDefined() {
+    reads.noteDefined();
     if (own != null) {
       Properties changed = new Properties();
       changedKeys().forEach(key -> changed.put(key, own.getProperty(key, "(cleared)")));
@@ -66,6 +68,10 @@ public final class JobSettings {
             the same value for every process with DELTAFORGE_JAVA_OPTS and \
             spark.executor.extraJavaOptions."""
                 ::formatted);
+  }
+
+  public JobReads reads() {
+    return reads;
   }
 
   public JobPools pools() {

@@ -8,15 +8,18 @@ import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.WorkerCheck;
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.RunPhase.Start;
+import dev.deltaforge.engine.run.RunReads;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.backfill.Readings.Reading;
+import dev.deltaforge.lifecycle.codehash.ExternalRead;
 import dev.deltaforge.store.model.State;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Sees to it that all rows of a version are made with the same static fields, settings and files.
@@ -31,7 +34,7 @@ import java.util.function.Function;
  */
 public final class DriftDetector {
   private static final Note<List<Reading>> NOTE =
-      new Note<>("readings 2", Codec.of(Reading.class).list());
+      new Note<>("readings 3", Codec.of(Reading.class).list());
 
   /** How often the job is loaded again to get one that agrees with its own inspection. */
   private static final int RELOADS = 2;
@@ -84,8 +87,13 @@ public final class DriftDetector {
       choice = change.map(why -> new ModeChoice(start.choice().mode(), why, true)).orElse(choice);
     }
     List<Reading> binding = settled.readings.stream().filter(Reading::binding).toList();
-    JobCode running = settled.job.borrowing(job.graph().borrowed()).requiring(Same.as(binding));
-    RunResult outcome = rest.apply(start.with(start.run().with(running)).with(choice));
+    JobCode running =
+        settled
+            .job
+            .borrowing(job.graph().borrowed())
+            .requiring(Same.as(binding, hasClosedValue(settled.readings)));
+    State state = choice.jobChanged() ? forBackfill(start.state(), running) : start.state();
+    RunResult outcome = rest.apply(start.with(start.run().with(running)).with(state).with(choice));
     List<Reading> changed = Readings.lackedBy(running, binding);
     if (!changed.isEmpty()) {
       throw new DeltaForgeException(
@@ -96,6 +104,31 @@ public final class DriftDetector {
     return outcome.withState(NOTE.savedIn(outcome.state(), settled.readings));
   }
 
+  /** Nothing is known of a job that cannot be inspected. */
+  private static boolean hasClosedValue(List<Reading> readings) {
+    return readings.isEmpty()
+        || readings.stream().anyMatch(it -> it.read().equals(ExternalRead.CLOSED));
+  }
+
+  /** A backfill knows which steps name a file or a setting, and so spares the others. */
+  private static State forBackfill(State state, JobCode job) {
+    return RunReads.forBackfill(
+        state,
+        job,
+        NOTE.readFrom(state).orElse(List.of()).stream()
+            .map(Reading::read)
+            .filter(it -> !it.isInJob())
+            .map(ExternalRead::name)
+            .collect(Collectors.toSet()));
+  }
+
+  /** Returns whether a loaded job has these values, and nothing that it has read has changed. */
+  private static boolean has(JobCode job, List<Reading> readings) {
+    return Readings.lackedBy(job, readings).isEmpty()
+        && !(job.graph().loader() instanceof JobLoader loader
+            && loader.settings().reads().stale().isPresent());
+  }
+
   /**
    * Prefers a job that has the saved values. Otherwise it takes one that has those which a worker
    * would get now. The loaded job does not if a file was edited since, or if it has filled a cache.
@@ -103,13 +136,13 @@ public final class DriftDetector {
   private static Settled settle(JobCode job, Optional<List<Reading>> saved) {
     JobCode candidate = Readings.standInFor(job);
     for (JobCode loaded : List.of(job, candidate)) {
-      if (saved.isPresent() && Readings.lackedBy(loaded, saved.get()).isEmpty()) {
+      if (saved.isPresent() && has(loaded, saved.get())) {
         return new Settled(loaded, saved.get());
       }
     }
     for (int reloads = 0; ; reloads++) {
       List<Reading> found = Signatures.of(candidate).readings();
-      if (Readings.lackedBy(candidate, found).isEmpty()) {
+      if (has(candidate, found)) {
         return new Settled(
             candidate, found.isEmpty() ? asIn(candidate, saved.orElse(found)) : found);
       }
@@ -147,18 +180,25 @@ public final class DriftDetector {
     private static final long serialVersionUID = 1;
 
     private final byte[] encoded;
+    private final boolean hasClosedValue;
 
     /** A task may ask for its job many times. */
     private transient volatile JobCode passed;
 
-    private Same(byte[] encoded) {
+    private Same(byte[] encoded, boolean hasClosedValue) {
+      this.hasClosedValue = hasClosedValue;
       this.encoded = encoded;
     }
 
-    static Same as(List<Reading> readings) {
+    static Same as(List<Reading> readings, boolean hasClosedValue) {
       RowWriter out = new RowWriter();
       NOTE.codec().write(out, readings);
-      return new Same(out.toArray());
+      return new Same(out.toArray(), hasClosedValue);
+    }
+
+    @Override
+    public boolean needsReadsOfDefine() {
+      return hasClosedValue;
     }
 
     @Override

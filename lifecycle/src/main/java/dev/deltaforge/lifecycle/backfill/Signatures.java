@@ -168,6 +168,11 @@ public final class Signatures {
         if (!common.equals(Hashes.UNKNOWN)) {
           stable.add(new Reading(it.read(), common, it.step(), it.binding()));
         }
+        if (common.deep() == 0
+            && !it.read().isNumberIn(job.graph().loader())
+            && stable.stream().noneMatch(other -> other.read().equals(ExternalRead.CLOSED))) {
+          stable.add(new Reading(ExternalRead.CLOSED, Hashes.UNKNOWN, it.step(), false));
+        }
       }
       return stable;
     }

@@ -38,6 +38,7 @@ public final class CodeHasher {
   private final Set<String> initializedByDefine = new HashSet<>();
   private final Jars jars;
   private final Initializers initializers;
+  private final MachineSized machineSized;
   private Boolean readsOutside;
 
   /**
@@ -75,6 +76,7 @@ public final class CodeHasher {
     }
     jars = new Jars(job.jars(), job.className());
     initializers = new Initializers(jars);
+    machineSized = new MachineSized(job.className(), loader);
   }
 
   /** Returns a hash for each list of objects, such as the functions and codecs of each step. */
@@ -112,6 +114,16 @@ public final class CodeHasher {
       readsOutside = defineCalls().stream().anyMatch(JdkCalls::mayLeadOutside);
     }
     return readsOutside;
+  }
+
+  /** Workers do not compare a transient field, and nobody those of a machine-sized class. */
+  private boolean isComparedInPart(Member field) {
+    try {
+      return loadedByDefine.contains(field.owner())
+          && (isTransient(field) || machineSized.test(fieldOf(field, loader).getDeclaringClass()));
+    } catch (ReflectiveOperationException | LinkageError e) {
+      return true;
+    }
   }
 
   private boolean isTransient(Member field) {
@@ -281,7 +293,7 @@ public final class CodeHasher {
         boolean isOwn = jars.isOwn(field.owner());
         // Reflection alone is no reason to run a class's initializer early in the running job.
         boolean isSet = initializedByDefine.contains(field.owner());
-        if (Libraries.reflectsOnlyOnItself(field.owner()) || isTransient(field)) {
+        if (Libraries.reflectsOnlyOnItself(field.owner())) {
           continue;
         } else if (!reachable.staticsRead().contains(field)) {
           if (isOwn && isSet && reachable.reflection().isPresent()) {
@@ -289,8 +301,13 @@ public final class CodeHasher {
           }
         } else if (reachable.staticsUsed().contains(field)
             && (isSet || !writes.isChangedBySteps(field))) {
-          (defineMayReadOutside() ? reads : mayRead).add(readOf(field));
+          (defineMayReadOutside() && !isTransient(field) ? reads : mayRead).add(readOf(field));
         }
+      }
+      if (reachable.reflection().isPresent()
+          || objects.metClosedObjectOr(machineSized)
+          || reachable.staticsUsed().stream().anyMatch(CodeHasher.this::isComparedInPart)) {
+        mayRead.add(ExternalRead.CLOSED);
       }
       reachable.settingsRead().stream()
           .sorted(Comparator.comparing(ExternalRead::toString))

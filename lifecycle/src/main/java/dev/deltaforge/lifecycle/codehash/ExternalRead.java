@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.codehash;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.ValueHasher;
+import dev.deltaforge.engine.watch.FileHashes;
 import dev.deltaforge.engine.watch.JobSettings;
 import java.nio.charset.Charset;
 import java.util.Collections;
@@ -21,6 +22,8 @@ import java.util.function.ToLongFunction;
  * @param name that of the field, the setting, the file or the step; otherwise empty
  */
 public record ExternalRead(Kind kind, String owner, String name) {
+  public static final ExternalRead CLOSED = new ExternalRead(Kind.CLOSED, "", "");
+
   /** What is read. */
   public enum Kind {
     FIELD,
@@ -32,7 +35,9 @@ public record ExternalRead(Kind kind, String owner, String name) {
     /** A file that a step's own code names, and may read. */
     FILE,
     /** All that {@code define} gave a step's functions. */
-    HELD
+    HELD,
+    /** Has no value. It says that the job holds one that cannot be compared whole. */
+    CLOSED
   }
 
   /**
@@ -67,6 +72,16 @@ public record ExternalRead(Kind kind, String owner, String name) {
     return kind == Kind.FIELD || kind == Kind.HELD;
   }
 
+  /** Returns whether it is a static field that holds a single number. */
+  public boolean isNumberIn(ClassLoader job) {
+    try {
+      return kind == Kind.FIELD
+          && job.loadClass(owner).getDeclaredField(name).getType().isPrimitive();
+    } catch (ReflectiveOperationException | LinkageError e) {
+      return false;
+    }
+  }
+
   /** Hashes its present value. {@code parts} gives the functions and codecs of a step. */
   public Hashes hash(String jobClass, ClassLoader job, Function<String, List<Object>> parts)
       throws ReflectiveOperationException {
@@ -76,7 +91,8 @@ public record ExternalRead(Kind kind, String owner, String name) {
               ? Hashes.UNKNOWN
               : hash(Collections.singletonList(valueIn(job)), jobClass, job);
       case HELD -> hash(parts.apply(name), jobClass, job);
-      case FILE -> new Hashes(NamedFiles.hashOf(name), 0, 0, 0);
+      case CLOSED -> Hashes.UNKNOWN;
+      case FILE -> new Hashes(FileHashes.of(name), 0, 0, 0);
       case SETTING -> hash(setting(name, job));
       case TIME_ZONE -> hash(TimeZone.getDefault().getID());
       case LOCALE -> hash(Locale.getDefault() + " " + Locale.getDefault(Locale.Category.FORMAT));
@@ -122,6 +138,7 @@ public record ExternalRead(Kind kind, String owner, String name) {
       case LOCALE -> "default locale";
       case CHARSET -> "default character set";
       case FILE -> "file " + name;
+      case CLOSED -> "data that cannot be compared";
       case HELD -> "data that define() gives the functions";
     };
   }

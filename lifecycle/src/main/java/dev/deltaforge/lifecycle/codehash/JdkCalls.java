@@ -1,5 +1,6 @@
 package dev.deltaforge.lifecycle.codehash;
 
+import dev.deltaforge.engine.watch.JobReads;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -109,11 +110,6 @@ final class JdkCalls {
           "java/util/(\\w*(List|Set|Map|Collections?|Iterator|Deque|Queue)|Map\\$Entry|Arrays)\\."
               + "(add|put|set|remove|retain|clear|compute|merge|replace|sort|reverse\\(|shuffle|swap|rotate|fill|poll)");
 
-  private static final Pattern OF_THIS_PROCESS =
-      Pattern.compile(
-          "user\\.(dir|home|name)|java\\.(io\\.tmpdir|home|(class|library)\\.path|(runtime\\.|vm\\.)?version)"
-              + "|sun\\.java\\.command|os\\.version|HOME|HOSTNAME|PATH|PWD|TMPDIR|USER");
-
   /** After such a call, any code may read another system property. */
   static final Pattern SETS_PROPERTY =
       Pattern.compile("java/lang/System\\.(setProperty|clearProperty|[gs]etProperties)");
@@ -208,7 +204,7 @@ final class JdkCalls {
 
   /** Returns whether a setting says where or as whom a process runs, which differs between them. */
   static boolean namesThisProcess(String setting) {
-    return OF_THIS_PROCESS.matcher(setting).matches();
+    return JobReads.namesThisProcess(setting);
   }
 
   private static boolean matches(Pattern calls, Member method) {

@@ -6,6 +6,7 @@ import dev.deltaforge.api.graph.Node;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.Lambdas;
 import dev.deltaforge.engine.job.ObjectWalker;
+import dev.deltaforge.engine.watch.FileHashes;
 import java.io.File;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleInfo;
@@ -64,6 +65,8 @@ final class ObjectWalk extends ObjectWalker {
   private final HashStream64 out = Hashing.xxh3_64().hashStream();
   private final Map<Object, Integer> numbers = new IdentityHashMap<>();
   private final Deque<Object> unread = new ArrayDeque<>();
+
+  /** Has the class of every object that it has read. */
   private final Map<Class<?>, Boolean> logging = new IdentityHashMap<>();
 
   private final Map<Class<?>, Long> foreign = new IdentityHashMap<>();
@@ -72,6 +75,7 @@ final class ObjectWalk extends ObjectWalker {
   private Field origin;
 
   private boolean metClosedFunction;
+  private boolean metClosedObject;
   private long strings;
   private final HashStream64 plain = Hashing.xxh3_64().hashStream();
 
@@ -121,6 +125,11 @@ final class ObjectWalk extends ObjectWalker {
    */
   boolean metClosedFunction() {
     return metClosedFunction;
+  }
+
+  /** Returns whether it has met an object that it cannot look into, or one of these classes. */
+  boolean metClosedObjectOr(Predicate<Class<?>> classes) {
+    return metClosedObject || logging.keySet().stream().anyMatch(classes);
   }
 
   void add(Object root) {
@@ -268,8 +277,7 @@ final class ObjectWalk extends ObjectWalker {
     String path =
         URLDecoder.decode(
             source.getLocation().getPath().replace("+", "%2B"), StandardCharsets.UTF_8);
-    return NamedFiles.hashOf(
-        path.endsWith("/") ? path + Type.getInternalName(type) + ".class" : path);
+    return FileHashes.of(path.endsWith("/") ? path + Type.getInternalName(type) + ".class" : path);
   }
 
   @Override
@@ -336,6 +344,7 @@ final class ObjectWalk extends ObjectWalker {
   }
 
   private void unknownDependency(Class<?> type) {
+    metClosedObject = true;
     // What a static field holds is made by an initializer, which a caller can follow instead.
     metClosedFunction |= type.isHidden() || origin == null;
     String holder =

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TimeZone;
 import java.util.concurrent.CompletableFuture;
@@ -283,7 +284,16 @@ class RedeployTest {
                 + held.formatted("Model", "new Model()")),
         Arguments.of(
             "Lazy.LIST",
-            "static class Lazy { static final String LIST = read(Path.of(\"FOLDER\", \"conf\", \"words\")); }"));
+            "static class Lazy { static final String LIST = read(Path.of(\"FOLDER\", \"conf\", \"words\")); }"),
+        Arguments.of("HELD", held.formatted("transient String", "load()")),
+        Arguments.of(
+            "HELD.getTextContent()",
+            "static org.w3c.dom.Node text(String text) { try { return javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().newDocument().createTextNode(text); } catch (Exception e) { throw new IllegalStateException(e); } }"
+                + held.formatted("org.w3c.dom.Node", "text(load())")),
+        Arguments.of(
+            "HELD.limit",
+            "static class Model { long limit = load().charAt(0), loaded = System.nanoTime(); }"
+                + held.formatted("Model", "new Model()")));
   }
 
   @ParameterizedTest
@@ -299,6 +309,116 @@ class RedeployTest {
     words.tick();
 
     assertThat(words.words()).contains("\"count\":2");
+  }
+
+  /** FILE is a path that no literal names. */
+  static List<String> aFileThatAStepIsSeenToReadMixesNoRows() {
+    return List.of(
+        "return Files.readString(FILE);",
+        "if (CACHE.isEmpty()) CACHE.add(Files.readString(FILE)); return CACHE.iterator().next();",
+        "try (var in = new java.io.RandomAccessFile(FILE.toString(), \"r\")) { return in.readLine(); }",
+        "try (var in = new java.io.RandomAccessFile(FILE.toFile(), \"rw\")) { return in.readLine(); }",
+        "try (var in = java.nio.channels.FileChannel.open(FILE, Set.of(StandardOpenOption.READ))) { return new Scanner(in).next(); }",
+        "try (var in = FILE.toUri().toURL().openStream()) { return new String(in.readAllBytes()); }",
+        "Files.writeString(Path.of(FILE + \".out\"), \"\" + UUID.randomUUID()); return Files.readString(FILE);",
+        "Path copy = Files.createTempFile(FILE.getParent(), \"\", \"\"); Files.copy(FILE, copy, StandardCopyOption.REPLACE_EXISTING); return Files.readString(copy);",
+        "Path more = Path.of(FILE + \".new\"); return Files.exists(more) ? \"new\" + Files.readString(more) : \"old\";",
+        "return FILE.toFile().getParentFile().list().length > 1 ? \"new\" : \"old\";",
+        "return System.getProperty(\"%s\".toLowerCase(Locale.ROOT), \"old\");"
+            .formatted(SETTING.toUpperCase(Locale.ROOT)));
+  }
+
+  @ParameterizedTest
+  @MethodSource
+  void aFileThatAStepIsSeenToReadMixesNoRows(String body) throws IOException {
+    Path list = buildReading(body);
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    restart();
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    Files.writeString(list, "new");
+    Files.writeString(Path.of(list + ".new"), "");
+    System.setProperty(SETTING, "new");
+    if (body.contains("\"rw\"")) {
+      // To the process that has opened it, such an edit looks like its own.
+      restart();
+    }
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":4}]");
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void norDoesOneThatIsEditedDuringARun() throws IOException {
+    Path list =
+        buildReading(
+            """
+            try (var in = java.nio.channels.FileChannel.open(FILE)) {
+              String word = new Scanner(in).next();
+              Path next = Path.of(FILE + ".new");
+              // Reflection stands for another process.
+              if (word.equals("old")) java.io.File.class.getMethod("renameTo", java.io.File.class).invoke(next.toFile(), FILE.toFile());
+              return word;
+            }""");
+    Files.writeString(Path.of(list + ".new"), "new");
+    words.submit("notes", "fox");
+
+    assertThatThrownBy(() -> words.publish(Mode.FULL)).hasMessageContaining("During the run");
+    words.publish(Mode.INCREMENTAL);
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void aFileThatIsOnlyASignalMayComeAndGo() throws IOException {
+    Path list =
+        buildReading("return Files.exists(Path.of(FILE + \".pause\")) ? \"same\" : \"same\";");
+    Files.createFile(Path.of(list + ".pause"));
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
+  void aJobThatReadsTooManyFilesToCompareGetsFullRuns() throws IOException {
+    buildReading("for (int i = 0; i < 5000; i++) System.getenv(\"V\" + i); return \"same\";");
+
+    assertThat(words.tick().reason()).contains("too many files");
+  }
+
+  @Test
+  void aModelOfALibraryThatCountsProcessorsMixesNoRows() throws IOException {
+    String library =
+        "package org.library; public class Model { public String word; int threads = Runtime.getRuntime().availableProcessors(); }";
+    String job =
+        SOURCE
+            .formatted("model.word")
+            .replace(
+                "LISTED.add(prefix);", "var model = new org.library.Model(); model.word = prefix;");
+    jar =
+        JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Model.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
+    restart();
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    write("new");
+    assertThat(words.tick().mode()).as("in the same process").isEqualTo(Mode.INCREMENTAL);
+    restart();
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":4}]");
+  }
+
+  private Path buildReading(String body) throws IOException {
+    Path list =
+        Files.writeString(Files.createDirectory(folder.resolve("conf")).resolve("words"), "old");
+    String file = "Path.of(\"%s\", \"CONF/WORDS\".toLowerCase(Locale.ROOT))".formatted(folder);
+    build(
+        "word()",
+        "static String word() { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }"
+            .formatted(body.replace("FILE", file)));
+    return list;
   }
 
   @Test
@@ -367,6 +487,28 @@ class RedeployTest {
         "rule()",
         "public static class Rule { public String toString() { return System.getProperty(\"%s\"); } } static Object rule() { try { return Class.forName(\"Mine$Rule\").getConstructor().newInstance(); } catch (Exception e) { throw new IllegalStateException(e); } }"
             .formatted(SETTING));
+    System.setProperty(SETTING, "new");
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void norOneOfALibraryThatOnlyReflectionLeadsTo() throws IOException {
+    System.setProperty(SETTING, "old");
+    String library =
+        "package org.library; public class Rule { public String toString() { return System.getProperty(\"%s\"); } }"
+            .formatted(SETTING);
+    String job =
+        SOURCE
+            .formatted("rule()")
+            .replace(
+                "public void define",
+                "static Object rule() { try { return Class.forName(\"org.library.Rule\").getConstructor().newInstance(); } catch (Exception e) { throw new IllegalStateException(e); } } public void define");
+    jar = JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Rule.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
     System.setProperty(SETTING, "new");
 
     words.tick();

@@ -37,15 +37,17 @@ class SpoiledCostlyMapTest {
           if (new java.io.File(id).mkdir()) {
             spoiled = true;
             if (id.endsWith("error")) throw new AssertionError();
+            if (id.endsWith("retries")) throw new IllegalStateException();
             if (id.endsWith("exception")) throw new IllegalStateException();
             new java.io.File(id, "waits").mkdir();
             while (!Thread.interrupted()) java.util.concurrent.locks.LockSupport.park();
           }
+          if (id.endsWith("retries") && new java.io.File(id, "again").mkdir()) throw new IllegalStateException();
           return spoiled ? "wrong" : "right";
         }
 
         public void define(Pipeline job) {
-          var map = dev.deltaforge.api.costly.CostlyMap.of("ask", String.class, String.class, Mine::ask).version("1").attempts(1);
+          var map = dev.deltaforge.api.costly.CostlyMap.of("ask", String.class, String.class, Mine::ask).version("1").attempts(%d);
           job.output("right", job.input(Input.of("notes", Note.class, "id"))
               .costlyMap(map, Note::id, Note.class, (note, answer) -> new Note(answer))
               .filter(note -> note.id().equals("right")), "id");
@@ -55,12 +57,13 @@ class SpoiledCostlyMapTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"cancellation", "error", "exception"})
+  @ValueSource(strings = {"cancellation", "error", "exception", "retries"})
   void after(String end) throws IOException {
     Path key = folder.resolve(end);
+    String source = SOURCE.formatted(end.equals("retries") ? 2 : 1);
     try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1);
         ThreadRunner runner = new ThreadRunner(store.storage(), 1)) {
-      Jobs.deploy(store, "Mine", List.of(JobJars.build(folder, folder.resolve("a.jar"), SOURCE)));
+      Jobs.deploy(store, "Mine", List.of(JobJars.build(folder, folder.resolve("a.jar"), source)));
       try (Ingest ingest = Jobs.ingest(store, 1)) {
         Path batch = Files.writeString(folder.resolve("a.jsonl"), "{\"id\": \"" + key + "\"}");
         ingest.submit(Submission.fresh(), List.of(batch));

@@ -6,6 +6,7 @@ import dev.deltaforge.engine.operator.GroupCursor;
 import dev.deltaforge.engine.operator.OperatorContext;
 import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.state.SetWriter;
+import dev.deltaforge.engine.watch.JobReads;
 import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -141,7 +142,14 @@ final class CallBatcher<V, A> implements AutoCloseable {
 
   /** The thread inherits the job's class loader from the task's. */
   private Thread newThread(Runnable work) {
-    Thread thread = new Thread(work, "deltaforge-call-" + map.name());
+    Thread thread =
+        new Thread(
+            () -> {
+              // Saved answers count as input, whatever the function has read.
+              JobReads.ignoreThisThread();
+              work.run();
+            },
+            "deltaforge-call-" + map.name());
     thread.setDaemon(true);
     return thread;
   }

@@ -44,7 +44,7 @@ final class RetryingCaller<V, A> {
     long pauseMillis = FIRST_PAUSE_MILLIS;
     for (int attempt = 1; stopped.getCount() > 0; attempt++) {
       try {
-        return callOnce(values);
+        return callOnce(values, attempt == map.limits().attempts());
       } catch (OutOfMemoryError e) {
         throw e;
       } catch (Error e) {
@@ -84,7 +84,7 @@ final class RetryingCaller<V, A> {
     return metTaint;
   }
 
-  private List<byte[]> callOnce(List<V> values) throws Exception {
+  private List<byte[]> callOnce(List<V> values, boolean isLast) throws Exception {
     underWay.incrementAndGet();
     try {
       if (stopped.getCount() == 0) {
@@ -100,7 +100,7 @@ final class RetryingCaller<V, A> {
       return List.of();
     } catch (Throwable e) {
       // A function that is retried has to expect its own exceptions.
-      if (e instanceof Error || map.limits().attempts() == 1) {
+      if (e instanceof Error || isLast) {
         task.taint();
       }
       throw e;

@@ -1,0 +1,86 @@
+package dev.deltaforge.engine.watch;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.File;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Something outside its jars that a job's code was seen to read. Part of the store's format.
+ *
+ * @param name a path as the job gave it, or the name of a setting
+ * @param byDefine whether {@code define} read it. A loaded job goes on with that value
+ */
+public record JobRead(Kind kind, String name, boolean byDefine) implements Serializable {
+  /** Stands for all reads beyond those that are kept. It never has the same value again. */
+  public static final JobRead TOO_MANY = new JobRead(Kind.TOO_MANY, "", false);
+
+  /** What is read. */
+  public enum Kind {
+    FILE,
+    /** A file that is open for writing too, as a database's is. */
+    WRITABLE_FILE,
+    /**
+     * A file that was looked for in vain. That counts only once the job reads the file, since one
+     * that it never opens is as a rule a signal to wait or to log.
+     */
+    ABSENCE,
+    /** The names in a folder. */
+    LISTING,
+    /** A system property or an environment variable. */
+    SETTING,
+    /** One that {@code define} reads, or a library by a literal name, perhaps only to log it. */
+    POSSIBLE_SETTING,
+    TOO_MANY
+  }
+
+  /** Returns whether a sound job's workers may have different values. */
+  public boolean mayVary() {
+    return kind == Kind.WRITABLE_FILE || kind == Kind.POSSIBLE_SETTING;
+  }
+
+  /** Returns a file that these values have both as absent and with a content. */
+  public static Optional<JobRead> appearedIn(Map<JobRead, Long> hashes) {
+    return hashes.keySet().stream()
+        .filter(it -> it.kind == Kind.ABSENCE)
+        .map(it -> new JobRead(Kind.FILE, it.name, it.byDefine))
+        .filter(it -> hashes.getOrDefault(it, FileHashes.MISSING) != FileHashes.MISSING)
+        .findFirst();
+  }
+
+  boolean isOfContent() {
+    return kind == Kind.FILE || kind == Kind.WRITABLE_FILE;
+  }
+
+  /** Hashes its present value in this process. */
+  long hash() {
+    return switch (kind) {
+      case FILE, WRITABLE_FILE -> FileHashes.of(name);
+      case LISTING -> {
+        String[] names = new File(name).list();
+        yield names == null
+            ? FileHashes.MISSING
+            : Arrays.stream(names).mapToLong(JobRead::hash).sum() + hash("folder");
+      }
+      case SETTING, POSSIBLE_SETTING ->
+          31 * hash(System.getProperty(name)) + hash(System.getenv(name));
+      case ABSENCE, TOO_MANY -> FileHashes.MISSING;
+    };
+  }
+
+  private static long hash(String text) {
+    return text == null ? FileHashes.MISSING : Hashing.xxh3_64().hashCharsToLong(text);
+  }
+
+  @Override
+  public String toString() {
+    return switch (kind) {
+      case FILE, WRITABLE_FILE, ABSENCE -> "the file " + name;
+      case LISTING -> "the folder " + name;
+      case SETTING, POSSIBLE_SETTING -> "the system property or environment variable " + name;
+      case TOO_MANY -> "one of over %d files and settings".formatted(JobReads.MOST);
+    };
+  }
+}

@@ -1,0 +1,224 @@
+package dev.deltaforge.engine.watch;
+
+import dev.deltaforge.engine.watch.FileHashes.Stamp;
+import dev.deltaforge.engine.watch.JobRead.Kind;
+import java.io.File;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The files and settings that one load of a job has read, each with the value that it had then. The
+ * job may have kept that value, so the load is stale once one has changed. Thread-safe.
+ *
+ * <p>Bytecode cannot tell which file a step means if it computes the name, so {@link JobRewriter}
+ * has each such call noted here. A file that the job writes is its own, and is left out.
+ */
+public final class JobReads {
+  /** How many reads are kept, here and in a version's state. */
+  public static final int MOST = 4_096;
+
+  private static final Pattern OF_THIS_MACHINE =
+      Pattern.compile(
+          "/(proc|sys|dev|run|var/run)(/.*)?|/etc/(host\\w*|resolv\\.conf|machine-id|[\\w-]+-release)");
+
+  private static final Pattern OF_THIS_PROCESS =
+      Pattern.compile(
+          "user\\.(dir|home|name)|java\\.(io\\.tmpdir|home|(class|library)\\.path|(runtime\\.|vm\\.)?version)"
+              + "|sun\\.java\\.command|os\\.version|HOME|HOSTNAME|PATH|PWD|TMPDIR|USER");
+
+  private static final InheritableThreadLocal<Boolean> UNWATCHED = new InheritableThreadLocal<>();
+
+  /** The files that jobs in this process have last written, as absolute paths. */
+  private static final Set<String> WRITTEN = new LinkedHashSet<>();
+
+  /** The temporary files and folders that they have last made. */
+  private static final Set<String> TEMPORARY = new LinkedHashSet<>();
+
+  private final Map<JobRead, Seen> known = new ConcurrentHashMap<>();
+  private volatile int ofDefine;
+  private volatile boolean isDefined;
+  private volatile long firstProgramMillis = Long.MAX_VALUE;
+
+  /**
+   * One value, as first read. A large file is hashed after the task, and so on no record's time.
+   */
+  private static final class Seen {
+    private final JobRead read;
+    private final Stamp stamp;
+    private Long hash;
+    private boolean hasChanged;
+
+    Seen(JobRead read, Stamp stamp) {
+      this.read = read;
+      this.stamp = stamp;
+      hash = read.isOfContent() && !read.byDefine() && stamp.showsEdits() ? null : read.hash();
+    }
+
+    synchronized boolean hasChanged() {
+      if (hash == null) {
+        // Not a file that was written since: to close one gives up this process's lock on it.
+        hash = isTouched() ? FileHashes.MISSING : read.hash();
+        hasChanged = isTouched();
+      } else if (!hasChanged) {
+        hasChanged = read.kind() == Kind.WRITABLE_FILE ? isTouched() : read.hash() != hash;
+      }
+      return hasChanged;
+    }
+
+    synchronized long hash() {
+      if (hash == null) {
+        var unused = hasChanged();
+      }
+      return hash;
+    }
+
+    boolean isTouched() {
+      return read.isOfContent() && !stamp.equals(Stamp.of(read.name()));
+    }
+  }
+
+  /** Says that no row depends on what this thread reads, nor the threads that it starts. */
+  public static void ignoreThisThread() {
+    UNWATCHED.set(true);
+  }
+
+  /** Returns whether a setting says where or as whom a process runs, which differs between them. */
+  public static boolean namesThisProcess(String setting) {
+    return OF_THIS_PROCESS.matcher(setting).matches();
+  }
+
+  /** Returns something that has changed since a step read it. */
+  public Optional<JobRead> stale() {
+    for (Seen seen : known.values()) {
+      if (!seen.read.byDefine() && seen.hasChanged()) {
+        if (seen.read.kind() == Kind.WRITABLE_FILE) {
+          noteWritten(seen.read.name());
+        }
+        if (!isOwn(seen.read)) {
+          return Optional.of(seen.read);
+        }
+      }
+    }
+    return JobRead.appearedIn(hashes(false));
+  }
+
+  /** Returns the hash of each value that it has read. */
+  public Map<JobRead, Long> hashes(boolean withDefine) {
+    Map<JobRead, Long> hashes = new HashMap<>();
+    known.values().stream()
+        .filter(seen -> (withDefine || !seen.read.byDefine()) && !isOwn(seen.read))
+        .forEach(seen -> hashes.put(seen.read, seen.hash()));
+    return hashes;
+  }
+
+  /** Returns whether this load has that value, or would get it. */
+  public boolean has(JobRead read, long hash) {
+    Seen seen = known.get(read);
+    return read.kind() != Kind.TOO_MANY
+        && (isOwn(read) || (seen == null ? read.hash() : seen.hash()) == hash);
+  }
+
+  /** Returns whether a new load would get a value that this one lacks. */
+  public boolean isBehind(JobRead read, long hash) {
+    return read.kind() != Kind.TOO_MANY && !has(read, hash) && read.hash() == hash;
+  }
+
+  void noteDefined() {
+    ofDefine = known.size();
+    isDefined = true;
+  }
+
+  /** Other programs write files unseen, so from now on a new file may be the job's own. */
+  void noteProgram() {
+    firstProgramMillis = Math.min(firstProgramMillis, System.currentTimeMillis() - 20);
+  }
+
+  /** The bytecode shows which literal names the job's own steps read, and which they only log. */
+  void noteSetting(String name, boolean isLiteral, boolean inOwnCode) {
+    if (!name.isEmpty() && !(isLiteral && inOwnCode && isDefined) && !namesThisProcess(name)) {
+      Kind kind = isDefined && !isLiteral ? Kind.SETTING : Kind.POSSIBLE_SETTING;
+      note(new JobRead(kind, name, !isDefined));
+    }
+  }
+
+  /** {@code mayStayOpen} says that steps may go on to read a file that {@code define} opens. */
+  void noteFile(Kind kind, String name, boolean mayStayOpen) {
+    if (kind == Kind.ABSENCE && (known.size() >= MOST / 2 || new File(name).exists())) {
+      return;
+    }
+    if (kind == Kind.WRITABLE_FILE && !new File(name).isFile()) {
+      noteWritten(name);
+    } else if (!OF_THIS_MACHINE.matcher(name).matches()) {
+      note(new JobRead(kind, name, !isDefined && !mayStayOpen));
+    }
+  }
+
+  void noteWritten(String name) {
+    remember(WRITTEN, name);
+    for (Kind kind : List.of(Kind.FILE, Kind.WRITABLE_FILE, Kind.ABSENCE)) {
+      known.remove(new JobRead(kind, name, true));
+      known.remove(new JobRead(kind, name, false));
+    }
+  }
+
+  static void noteTemporary(String name) {
+    remember(TEMPORARY, name);
+  }
+
+  private void note(JobRead read) {
+    // The threads of a fork-join pool work for anybody, whoever started them.
+    if (UNWATCHED.get() != null && !(Thread.currentThread() instanceof ForkJoinWorkerThread)) {
+      return;
+    }
+    Seen seen = known.get(read);
+    if (seen != null) {
+      // The edit may be undone before the task ends.
+      var unused = seen.isTouched() && seen.hasChanged();
+    } else if (!isOwn(read)) {
+      Stamp stamp = read.isOfContent() ? Stamp.of(read.name()) : Stamp.NONE;
+      if (stamp.changed().toMillis() >= firstProgramMillis) {
+        noteWritten(read.name());
+      } else {
+        JobRead kept =
+            known.size() - ofDefine < MOST ? read : new JobRead(Kind.TOO_MANY, "", read.byDefine());
+        known.putIfAbsent(kept, new Seen(kept, stamp));
+      }
+    }
+  }
+
+  private static boolean isOwn(JobRead read) {
+    if (!read.isOfContent() && read.kind() != Kind.ABSENCE && read.kind() != Kind.LISTING) {
+      return false;
+    }
+    String path = new File(read.name()).getAbsolutePath();
+    synchronized (JobReads.class) {
+      for (File file = new File(path); file != null; file = file.getParentFile()) {
+        if (TEMPORARY.contains(file.getPath())) {
+          return true;
+        }
+      }
+      return WRITTEN.contains(path)
+          || (read.kind() == Kind.LISTING
+              && Stream.concat(WRITTEN.stream(), TEMPORARY.stream())
+                  .anyMatch(
+                      it -> it.startsWith(path + "/") && it.lastIndexOf('/') == path.length()));
+    }
+  }
+
+  private static synchronized void remember(Set<String> latest, String name) {
+    String path = new File(name).getAbsolutePath();
+    latest.remove(path);
+    latest.add(path);
+    if (latest.size() > MOST) {
+      latest.remove(latest.iterator().next());
+    }
+  }
+}
