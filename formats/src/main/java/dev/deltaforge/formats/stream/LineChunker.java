@@ -54,6 +54,9 @@ public final class LineChunker extends Chunker<InputStream> {
       System.arraycopy(carried, 0, loan.bytes, 0, carried.length);
       length = carried.length;
       Chunk chunk = new Chunk.Lines(loan, position, fill(loan));
+      if (loan.hasOutgrown()) {
+        loan.hold(chunk.length(), borrower);
+      }
       position += chunk.length();
       return chunk;
     } catch (RuntimeException | Error e) {
@@ -110,8 +113,7 @@ public final class LineChunker extends Chunker<InputStream> {
       // Few and uneven steps, as the old array and the new must fit the heap together.
       int size =
           Math.min(longest, length < 1 << 24 ? 20 << 20 : length < 1 << 26 ? 100 << 20 : longest);
-      // The array is only one of the copies. The others are charged as the record is encoded.
-      loan.hold(Math.max(length, size / 3), borrower);
+      loan.hold(Math.max(length, size / 2), borrower);
       loan.bytes = Arrays.copyOf(loan.bytes, size);
     }
     int count = source().read(loan.bytes, length, Math.min(most, room(loan)));

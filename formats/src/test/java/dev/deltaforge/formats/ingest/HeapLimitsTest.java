@@ -148,20 +148,23 @@ class HeapLimitsTest extends SiteTest {
   @Test
   void aHugeLineAndLargePagesExcludeEachOther() throws Exception {
     String line = "x".repeat(7 << 20) + "\n";
-    var chunker = new LineChunker(() -> stream(line), buffers, BufferPool.Borrower.UPLOAD);
     Runnable pages = buffers.reserveForReader(10 << 20, true);
-    chunker.next(2).close();
-    try (var chunk = chunker.next(2)) {
-      assertThatThrownBy(() -> chunker.hold(chunk, line.length()))
-          .hasMessageStartingWith("Too many batches");
-      pages.run();
-      chunker.hold(chunk, line.length());
+    assertThatThrownBy(() -> uploadedChunk(line)).hasMessageStartingWith("Too many batches");
+    pages.run();
 
+    try (var unused = uploadedChunk(line)) {
       assertThatThrownBy(() -> buffers.reserveForReader(10 << 20, true))
           .hasMessageStartingWith("Too many batches");
       buffers.reserveForReader(1 << 20, true).run();
     }
     buffers.reserveForReader(20 << 20, true).run();
+  }
+
+  private Chunker.Chunk uploadedChunk(String longLine) {
+    var chunker = new LineChunker(() -> stream(longLine), buffers, BufferPool.Borrower.UPLOAD);
+    // This only finds that the line is long.
+    chunker.next(2).close();
+    return chunker.next(2);
   }
 
   record Vectors(String url, List<Double> a, Optional<Vector> b) {}
