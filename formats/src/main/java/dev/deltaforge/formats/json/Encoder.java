@@ -17,6 +17,9 @@ interface Encoder {
   /** An exact sum has a digit for each power of ten between its terms. */
   int WIDEST_SCALE = 1000;
 
+  /** An element of a set or a map has a node and a slot in a table besides. */
+  int ENTRY_OBJECTS = 3;
+
   int BASE64_PIECE = 64 << 10;
 
   /** The doubles that JSON has no number for, which are written as strings. */
@@ -91,7 +94,7 @@ interface Encoder {
   private static Encoder list(Encoder element) {
     return (in, out) -> {
       require(in.take('['), "a list");
-      elements(element, ']', in, out);
+      elements(element, ']', in, out, 1);
       out.writeBoolean(false);
     };
   }
@@ -101,20 +104,23 @@ interface Encoder {
     return (in, out) -> {
       int start = out.length();
       require(in.take('['), "a list");
-      elements(element, ']', in, out);
+      elements(element, ']', in, out, ENTRY_OBJECTS);
       Entries.endSet(set, out, start);
     };
   }
 
-  /** Appends true and an element for each one before {@code closer}, and moves past that. */
-  static void elements(Encoder element, char closer, JsonScanner in, RowWriter out) {
+  /**
+   * Appends true and an element for each one before {@code closer}, and moves past that. Each would
+   * be decoded to so many {@code objects}.
+   */
+  static void elements(Encoder element, char closer, JsonScanner in, RowWriter out, int objects) {
     for (boolean more = !in.take(closer); more; more = in.more(closer)) {
       out.writeBoolean(true);
       element.encode(in, out);
       if (out.length() > RecordReader.LARGEST_RECORD) {
         throw RecordReader.tooLarge();
       }
-      in.elements++;
+      in.objects += objects;
       in.charge(out.length());
     }
   }

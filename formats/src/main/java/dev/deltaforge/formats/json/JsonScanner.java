@@ -31,8 +31,8 @@ class JsonScanner {
   /** How many bytes of the line's record are encoded, besides those of the current field. */
   long encoded;
 
-  /** How many elements the line's lists, sets and maps have had so far. */
-  long elements;
+  /** About how many objects the line so far would be decoded to. */
+  long objects;
 
   RecordMemory memory = RecordMemory.UNLIMITED;
 
@@ -42,7 +42,7 @@ class JsonScanner {
 
   /** Accounts for the record so far, of which the current field has so many bytes. */
   void charge(int fieldBytes) {
-    memory.charge(encoded + fieldBytes, elements);
+    memory.charge(encoded + fieldBytes, objects);
   }
 
   /** Skips white space, and returns the byte after it. */

@@ -62,7 +62,7 @@ public final class LineReader extends RecordReader {
         throw new BadLineException("is not a JSON object");
       }
       in.encoded = 0;
-      in.elements = 0;
+      in.objects = 0;
       object.read(in);
       if (!in.take('\n')) {
         throw in.expected("the end of the line");

@@ -42,11 +42,11 @@ final class MapEncoder implements Encoder {
   public void encode(JsonScanner in, RowWriter out) {
     int start = out.length();
     if (map.hasSimpleKeys() && in.take('{')) {
-      Encoder.elements(this::field, '}', in, out);
+      Encoder.elements(this::field, '}', in, out, ENTRY_OBJECTS);
     } else {
       Encoder.require(
           in.take('['), map.hasSimpleKeys() ? "an object" : "a list of keys and values");
-      Encoder.elements(entry, ']', in, out);
+      Encoder.elements(entry, ']', in, out, ENTRY_OBJECTS);
     }
     Entries.endMap(map, out, start);
   }

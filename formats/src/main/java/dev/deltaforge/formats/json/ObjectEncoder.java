@@ -161,6 +161,7 @@ final class ObjectEncoder implements Encoder {
         in.skipValue();
       }
       in.encoded = others + value.length();
+      in.objects++;
       in.charge(0);
     }
 

@@ -8,18 +8,18 @@ import java.util.function.LongConsumer;
  *
  * @param large up to this size, a record asks nobody
  * @param largest beyond this size, it is refused
- * @param isDecoded whether the job's checks will make an object of each element
+ * @param isDecoded whether the job's checks will make objects of it
  * @param hold waits until the heap has room for a record of a size
  */
 public record RecordMemory(long large, long largest, boolean isDecoded, LongConsumer hold) {
   static final RecordMemory UNLIMITED =
       new RecordMemory(Long.MAX_VALUE, Long.MAX_VALUE, false, size -> {});
 
-  /** A fifth of what an element takes as objects. */
-  private static final int ELEMENT_BYTES = 8;
+  /** A fifth of what a small object takes. */
+  private static final int OBJECT_BYTES = 8;
 
-  void charge(long encodedBytes, long elements) {
-    long size = isDecoded ? encodedBytes + ELEMENT_BYTES * elements : encodedBytes;
+  void charge(long encodedBytes, long objects) {
+    long size = isDecoded ? encodedBytes + OBJECT_BYTES * objects : encodedBytes;
     if (size > large) {
       if (size > largest) {
         throw new BadLineException(
