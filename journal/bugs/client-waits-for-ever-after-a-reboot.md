@@ -6,7 +6,7 @@
 
 **Cause.** The client took an answer to `/healthz`, on another connection, as proof that its request was alive.
 
-**Fix.** That answer now says which process gave it, and how old that is. The client repeats its request if the process is younger than the request, or has appeared meanwhile. A firewall that silently forgets one connection to a living server is still not noticed.
+**Fix.** That answer now says which process gave it, and how old that is. The client repeats its request if the process is younger than the request, or has appeared meanwhile. A firewall that silently forgets one connection to a living server is [another bug](client-waits-for-ever-on-a-dropped-connection.md).
 
 **Test.** `ClientTest.requestIsRepeatedOnceAnotherProcessAnswers` and `RequestHeadersTest.aHealthCheckNamesItsProcess`.
 

@@ -27,10 +27,12 @@ import java.util.regex.Pattern;
  * Instead, while a response is late, the server must keep showing that it is alive.
  *
  * <p>It shows that on another connection. A machine that loses power closes none, so the process
- * that answers may be a later one, which never had the request. Each says who it is, and how old.
+ * that answers may be a later one, which never had the request. Each says who it is, and how old. A
+ * connection may also be lost alone, which {@link Delivery} finds out.
  */
 final class Endpoint {
   private static final long CHECK_EVERY_MILLIS = 500;
+  private static final Duration QUIET = Duration.ofSeconds(5);
   private static final Pattern PROCESS = Pattern.compile("([\\w-]{1,64}); age_ms=(\\d{1,12})");
   private static final SlowStart FIRST_READS = new SlowStart();
   private static final SlowStart FIRST_WRITES = new SlowStart();
@@ -38,6 +40,7 @@ final class Endpoint {
   private final HttpClient http;
   private final URI url;
   private final String token;
+  private final Duration quiet;
 
   /**
    * The latest health check. It is shared by all waiting requests, so that a thousand uploads ask
@@ -65,6 +68,12 @@ final class Endpoint {
   }
 
   Endpoint(HttpClient http, URI url, String token) {
+    this(http, url, token, QUIET);
+  }
+
+  /** It asks after a request each time that its connection has been silent for {@code quiet}. */
+  Endpoint(HttpClient http, URI url, String token, Duration quiet) {
+    this.quiet = quiet;
     this.http = http;
     this.url = url;
     this.token = token;
@@ -98,7 +107,8 @@ final class Endpoint {
 
   private <T> T sendOnce(Request request, BodyHandler<T> success, Duration silence)
       throws IOException, InterruptedException {
-    HttpRequest.Builder addressed = request.to(url);
+    Delivery delivery = new Delivery(quiet);
+    HttpRequest.Builder addressed = delivery.named(request.to(url, delivery::watch));
     if (token != null) {
       addressed.header("Authorization", "Bearer " + token);
     }
@@ -113,14 +123,16 @@ final class Endpoint {
                       error.set(ErrorResponseException.of(response, body));
                       return null;
                     });
-    T body = await(http.sendAsync(addressed.build(), handler), silence).body();
+    BodyHandler<T> watched = response -> delivery.watch(handler.apply(response));
+    T body = await(http.sendAsync(addressed.build(), watched), delivery, silence).body();
     if (error.get() != null) {
       throw error.get();
     }
     return body;
   }
 
-  private <T> HttpResponse<T> await(CompletableFuture<HttpResponse<T>> response, Duration silence)
+  private <T> HttpResponse<T> await(
+      CompletableFuture<HttpResponse<T>> response, Delivery delivery, Duration silence)
       throws IOException, InterruptedException {
     long sentNanos = System.nanoTime();
     try {
@@ -136,6 +148,14 @@ final class Endpoint {
             && (life.startedAfter(sentNanos) || (life.isNew && check != first))) {
           throw new IOException("another process has taken its place");
         }
+        if (!response.isDone() && delivery.isLost()) {
+          throw new IOException(
+              "the connection was lost, and the server no longer has the request");
+        }
+        if (delivery.takeQuestion()) {
+          http.sendAsync(delivery.named(probe()).build(), BodyHandlers.discarding())
+              .thenAccept(delivery::noteAnswer);
+        }
       }
       return response.get();
     } catch (ExecutionException e) {
@@ -149,17 +169,19 @@ final class Endpoint {
   private synchronized CompletableFuture<Life> healthCheck() {
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - healthCheckedNanos);
     if (ageMillis >= CHECK_EVERY_MILLIS) {
-      HttpRequest probe =
-          new Request("GET", "/healthz").to(url).timeout(Duration.ofMinutes(1)).build();
       // A probe that fails says nothing: a server that is stopping still finishes its requests.
       var answered = new CompletableFuture<Life>();
       long askedNanos = System.nanoTime();
-      http.sendAsync(probe, BodyHandlers.discarding())
+      http.sendAsync(probe().build(), BodyHandlers.discarding())
           .thenAccept(answer -> answered.complete(lifeIn(answer, askedNanos)));
       healthCheck = answered;
       healthCheckedNanos = System.nanoTime();
     }
     return healthCheck;
+  }
+
+  private HttpRequest.Builder probe() {
+    return new Request("GET", "/healthz").to(url).timeout(Duration.ofMinutes(1));
   }
 
   private Life lifeIn(HttpResponse<?> answer, long askedNanos) {

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.UnaryOperator;
 
 /** A request that is not yet addressed, and can be sent to any server any number of times. */
 final class Request {
@@ -58,7 +59,12 @@ final class Request {
   }
 
   HttpRequest.Builder to(URI server) {
-    var request = HttpRequest.newBuilder(URI.create(server + path + query)).method(method, body);
+    return to(server, UnaryOperator.identity());
+  }
+
+  HttpRequest.Builder to(URI server, UnaryOperator<BodyPublisher> watch) {
+    var request =
+        HttpRequest.newBuilder(URI.create(server + path + query)).method(method, watch.apply(body));
     headers.forEach(request::header);
     return request;
   }

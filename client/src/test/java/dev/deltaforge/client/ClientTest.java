@@ -16,11 +16,13 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -151,6 +153,46 @@ class ClientTest {
             });
 
     assertThat(client(rebooted).status().version()).isEqualTo(4);
+  }
+
+  /** A process that has said that it holds the request is believed, whatever others say. */
+  @ParameterizedTest
+  @CsvSource({"'a true,a false', 2", "a false, 2", "'a true,b false', 1"})
+  @Timeout(60)
+  void requestIsRepeatedOnceTheServerNoLongerHoldsIt(String answers, int tries) throws IOException {
+    String[] script = answers.split(",", -1);
+    var questions = new AtomicInteger();
+    var waiting = new AtomicReference<HttpExchange>();
+    URI url =
+        serve(
+            call -> {
+              if (!call.getRequestURI().getPath().equals("/healthz")) {
+                if (!waiting.compareAndSet(null, call)) {
+                  reply(call, 200, "{}");
+                }
+                return;
+              }
+              String id = call.getRequestHeaders().getFirst("DeltaForge-Request");
+              HttpExchange first = waiting.get();
+              if (first != null
+                  && id != null
+                  && id.equals(first.getRequestHeaders().getFirst("DeltaForge-Request"))) {
+                String[] answer =
+                    script[Math.min(questions.getAndIncrement(), script.length - 1)].split(" ", -1);
+                call.getResponseHeaders().add("DeltaForge-Process", answer[0]);
+                call.getResponseHeaders().add("DeltaForge-Holds", answer[1]);
+                if (tries == 1 && questions.get() == 7) {
+                  reply(first, 200, "{}");
+                }
+              }
+              reply(call, 200, "{}");
+            });
+    var server = new Endpoint(HttpClient.newHttpClient(), url, null, Duration.ZERO);
+
+    new Failover(List.of(server), Duration.ofMinutes(1))
+        .ask(new Request("POST", "/v1/runs"), Map.class);
+
+    assertThat(requests).hasSize(tries);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.net.SocketException;
 import java.net.URI;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** What a request may make a server hold before its token is seen. */
 class RequestHeadersTest extends ServerCase {
@@ -86,6 +87,31 @@ class RequestHeadersTest extends ServerCase {
   void aHealthCheckNamesItsProcess() throws IOException {
     assertThat(Rig.raw(rig.start(), "GET /healthz").toString())
         .containsPattern("DeltaForge-Process: [\\w-]+; age_ms=\\d+");
+  }
+
+  @Test
+  @Timeout(60)
+  void aHealthCheckSaysWhetherARequestIsHeld() throws IOException {
+    Server server = rig.start();
+    URI url = URI.create(server.url());
+    String id = "DeltaForge-Request: 1";
+    String head =
+        "PUT /v1/inputs/documents/batches/a HTTP/1.1\r\nHost: localhost\r\n%s\r\nContent-Length: 9\r\n\r\n";
+
+    try (var socket = new Socket(url.getHost(), url.getPort())) {
+      socket.getOutputStream().write((head.formatted(id) + "\n").getBytes(UTF_8));
+      awaitHolds(server, id, true);
+      awaitHolds(server, "DeltaForge-Request: 2", false);
+    }
+    awaitHolds(server, id, false);
+  }
+
+  private static void awaitHolds(Server server, String id, boolean holds) throws IOException {
+    String answer;
+    do {
+      answer = Rig.raw(server, "GET /healthz", id).toString();
+      assertThat(answer).contains("DeltaForge-Holds: ");
+    } while (!answer.contains("DeltaForge-Holds: " + holds));
   }
 
   private static int statusWith(Server server, int copies, String field) throws IOException {

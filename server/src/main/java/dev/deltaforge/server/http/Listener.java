@@ -51,6 +51,7 @@ public final class Listener implements AutoCloseable {
   private final AccessCheck access;
   private final Metrics metrics;
   private final GracefulHandler requests = new GracefulHandler();
+  private final HeldRequests held = new HeldRequests();
   private final Javalin javalin;
 
   public Listener(ListenAddress address, List<Route> routes, Metrics metrics) {
@@ -143,6 +144,7 @@ public final class Listener implements AutoCloseable {
     request.header("Content-Security-Policy", CONTENT_POLICY);
     request.header("X-Content-Type-Options", "nosniff");
     request.header("Cache-Control", "no-store");
+    Runnable forget = held.begin(route, request);
     try {
       route.limiter().await(slowStart);
       try {
@@ -157,6 +159,8 @@ public final class Listener implements AutoCloseable {
     } catch (Throwable failure) {
       // Javalin would answer an Error by ending the body, and half a stream would look whole.
       Problems.answer(failure, request);
+    } finally {
+      forget.run();
     }
     metrics.answered(
         route.method().name(), route.path(), request.statusCode(), System.nanoTime() - start);
