@@ -87,7 +87,7 @@ final class Registration {
    */
   private void endOtherApplications(RpcEndpointRef master, MasterStateResponse state) {
     for (ApplicationInfo other : state.activeApps()) {
-      if (other.desc().name().equals(spark.appName()) && !isOwn(other)) {
+      if (displaces(other) && !isOwn(other)) {
         LOG.info("Ending {}, another application of this store", other.id());
         master.send(new UnregisterApplication(other.id()));
       }
@@ -103,9 +103,12 @@ final class Registration {
         coresByHost.size() == alive.size()
             && !spark.conf().contains("spark.cores.max")
             && !spark.conf().contains("spark.executor.cores")
-            && Arrays.stream(state.activeApps())
-                .allMatch(application -> application.desc().name().equals(spark.appName()));
+            && Arrays.stream(state.activeApps()).allMatch(this::displaces);
     runner.expect(allWillCome ? coresByHost : Map.of());
+  }
+
+  private boolean displaces(ApplicationInfo other) {
+    return ClusterManager.displaces(spark.appName(), other.desc().name());
   }
 
   private boolean isOwn(ApplicationInfo application) {

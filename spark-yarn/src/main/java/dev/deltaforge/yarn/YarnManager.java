@@ -66,7 +66,7 @@ public final class YarnManager implements ClusterManager {
       yarn.init(settings);
       yarn.start();
       for (ApplicationReport other : yarn.getApplications(Set.of("SPARK"), LIVE)) {
-        if (other.getName().equals(conf.get("spark.app.name"))) {
+        if (ClusterManager.displaces(conf.get("spark.app.name"), other.getName())) {
           end(yarn, other);
         }
       }

@@ -28,6 +28,7 @@ import dev.deltaforge.zset.BlockCache;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,21 +45,30 @@ public final class CommandService extends LocalService {
   private final Store store;
   private final boolean hasCluster;
 
+  /** Only a command that runs takes the cluster from the store's leading server. */
+  private final AtomicBoolean publishes;
+
   /** Opens a store. Tasks run on the Spark cluster if one is given, and otherwise on threads. */
   public CommandService(
       String location,
       Optional<String> sparkUrl,
       Optional<Duration> recordBudget,
       PoisonPolicy poison) {
-    this(Store.open(Storage.at(location)), sparkUrl, recordBudget, poison);
+    this(Store.open(Storage.at(location)), sparkUrl, recordBudget, poison, new AtomicBoolean());
   }
 
   private CommandService(
       Store store,
       Optional<String> sparkUrl,
       Optional<Duration> recordBudget,
-      PoisonPolicy poison) {
-    super(store, () -> Jobs.current(store), () -> runner(store, sparkUrl, recordBudget), poison);
+      PoisonPolicy poison,
+      AtomicBoolean publishes) {
+    super(
+        store,
+        () -> Jobs.current(store),
+        () -> runner(store, sparkUrl, recordBudget, publishes.get()),
+        poison);
+    this.publishes = publishes;
     this.store = store;
     hasCluster = sparkUrl.isPresent();
   }
@@ -73,6 +83,7 @@ public final class CommandService extends LocalService {
   /** Also builds a newly deployed job, which servers do beside their runs. */
   @Override
   public RunReport run(Mode mode, Progress progress) {
+    publishes.set(true);
     Jobs.followUpgrade(store);
     try {
       return buildAndRun(mode, progress);
@@ -156,9 +167,13 @@ public final class CommandService extends LocalService {
   }
 
   private static Runner runner(
-      Store store, Optional<String> sparkUrl, Optional<Duration> recordBudget) {
+      Store store, Optional<String> sparkUrl, Optional<Duration> recordBudget, boolean publishes) {
     return sparkUrl
-        .map(url -> RunnerProvider.find().connect(url, store, recordBudget))
+        .map(
+            url ->
+                publishes
+                    ? RunnerProvider.find().connect(url, store, recordBudget)
+                    : RunnerProvider.find().connectAsGuest(url, store, recordBudget))
         .orElseGet(
             () ->
                 // A command makes one run, so there is no later one to keep lookups warm for.

@@ -18,6 +18,9 @@ public interface RunnerProvider {
    */
   Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget);
 
+  /** Returns a runner that takes the cluster from nobody, and loses it to a new leader. */
+  Runner connectAsGuest(String masterUrl, Store store, Optional<Duration> recordBudget);
+
   /** Returns the store's files through this machine's disk cache, unless they are local anyway. */
   FileIO cached(Store store);
 

@@ -14,11 +14,19 @@ import org.apache.spark.SparkConf;
 public final class SparkProvider implements RunnerProvider {
   @Override
   public Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget) {
+    return new SparkRunner(masterUrl, store, settings(recordBudget));
+  }
 
+  @Override
+  public Runner connectAsGuest(String masterUrl, Store store, Optional<Duration> recordBudget) {
+    return SparkRunner.asGuest(masterUrl, store, settings(recordBudget));
+  }
+
+  private static SparkConf settings(Optional<Duration> recordBudget) {
     SparkConf settings = Settings.load();
     recordBudget.ifPresent(
         time -> settings.set(WorkerPlugin.RECORD_BUDGET, time.toMillis() + "ms"));
-    return new SparkRunner(masterUrl, store, settings);
+    return settings;
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.spark.placement.FileToCache;
 import dev.deltaforge.spark.placement.PreferredWorkerCount;
 import dev.deltaforge.spark.placement.ReadLocality;
+import dev.deltaforge.spark.spi.ClusterManager;
 import dev.deltaforge.spark.worker.Reads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
@@ -31,7 +32,18 @@ final class SparkRunner implements Runner {
   private boolean closed;
 
   SparkRunner(String masterUrl, Store store, SparkConf settings) {
-    conf = Settings.forApplication(settings, masterUrl, store);
+    this(Settings.forApplication(settings, masterUrl, store), store);
+  }
+
+  /** Returns one whose application ends no other. */
+  static SparkRunner asGuest(String masterUrl, Store store, SparkConf settings) {
+    SparkConf conf = Settings.forApplication(settings, masterUrl, store);
+    return new SparkRunner(
+        conf.setAppName(ClusterManager.guestOf(conf.get("spark.app.name"))), store);
+  }
+
+  private SparkRunner(SparkConf conf, Store store) {
+    this.conf = conf;
     storage = store.storage();
     preferredCount = Settings.preferredCount(conf);
     preferredWorkers = preferredCount.workersFor(store.atHead(head -> store.state(head.number())));

@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.spi;
 
 import java.util.Map;
+import java.util.UUID;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 
@@ -29,8 +30,23 @@ public interface ClusterManager {
 
   /**
    * Is called once the application has started, and must not block. Until that stops, the adapter
-   * ends other applications of the same name, which are earlier leaders', and stops this one if the
-   * cluster has forgotten it.
+   * ends the other applications that this one {@linkplain #displaces displaces}, and stops this one
+   * if the cluster has forgotten it.
    */
   void watch(SparkContext spark, Listener listener);
+
+  /**
+   * Returns a name for an application that is to end no other, given that of the store's leader.
+   */
+  static String guestOf(String leader) {
+    return leader + "-guest-" + UUID.randomUUID();
+  }
+
+  /**
+   * Returns, by their names, whether one application ends another: an earlier leader's, or a
+   * guest's.
+   */
+  static boolean displaces(String own, String other) {
+    return other.equals(own) || other.startsWith(own + "-guest-");
+  }
 }

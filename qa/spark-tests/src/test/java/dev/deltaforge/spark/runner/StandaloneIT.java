@@ -172,6 +172,24 @@ class StandaloneIT {
   }
 
   @Test
+  void aGuestLeavesTheLeaderItsCores() throws Exception {
+    Path leading = folder.resolve("leading");
+    Process leader =
+        cluster.launch(OldLeader.class, cluster.url(), store.storage().location(), leading + "");
+    while (!Files.exists(leading)) {
+      assertThat(leader.isAlive()).isTrue();
+      Thread.sleep(50);
+    }
+
+    assertThatThrownBy(
+            () -> runner = SparkRunner.asGuest(cluster.url(), store, cluster.applicationSettings()))
+        .hasMessageContaining("gives no executor");
+
+    connect();
+    leader.destroyForcibly().waitFor();
+  }
+
+  @Test
   void anApplicationThatTheMasterForgotIsReplacedWithoutAFailedRun() throws Exception {
     connect();
     SparkContext forgotten = SparkContext.getOrCreate();
