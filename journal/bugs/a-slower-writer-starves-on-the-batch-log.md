@@ -6,8 +6,8 @@
 
 **Cause.** Nothing ordered the writers, and a winner paused only if it had a queue itself.
 
-**Fix.** After 12 lost races a writer leaves the file `slow-writer`. The others look for it before every 16th commit, and wait while it is there, for up to 5 s (`RightOfWay`).
+**Fix.** After 12 lost races a writer leaves the file `slow-writer`. The others look for it before every 16th commit, and wait while it is there, for up to 5 s (`RightOfWay`). That still starved a writer whose one commit takes longer, as a reading of the code showed. So the marker now asks for three times as long as the last try took.
 
-**Test.** `SlowWriterTest`.
+**Test.** `SlowWriterTest` and `RightOfWayTest`.
 
-**Cost.** One more call to the storage in 16 commits, and a pause of 5 s after a writer dies while it asks. A writer that needs over 5 s for one commit can still starve. Not measured.
+**Cost.** One more call to the storage in 16 commits, and a pause of 5 s after a writer dies while it asks. After a very slow writer, that pause is up to five minutes, and one that needs longer than that for one commit can still starve. Not measured.

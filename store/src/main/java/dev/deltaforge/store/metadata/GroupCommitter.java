@@ -10,6 +10,7 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
 import dev.deltaforge.store.metadata.BatchLog.BatchTail;
 import dev.deltaforge.store.model.Batch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -98,7 +99,7 @@ final class GroupCommitter {
         rightOfWay.won();
         return receipts.get();
       }
-      rightOfWay.lost();
+      rightOfWay.lost(Duration.ofNanos(System.nanoTime() - start));
     }
   }
 

@@ -2,8 +2,11 @@ package dev.deltaforge.store.metadata;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.Storage;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -11,8 +14,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A writer that keeps losing leaves a marker until it has won. The others look for that now and
  * then, and wait while it is there. If it stays too long its writer may be dead, so they delete it;
- * a living one makes it again. It decides only who waits, and never what is committed. For one
- * thread at a time.
+ * a living one makes it again. A very slow writer asks for more time, by a byte in the marker for
+ * each second. It decides only who waits, and never what is committed. For one thread at a time.
  */
 final class RightOfWay {
   static final String MARKER = "slow-writer";
@@ -20,32 +23,47 @@ final class RightOfWay {
   private static final int LOSSES_TO_ASK = 12;
   private static final int COMMITS_PER_LOOK = 16;
   private static final long LOOK_NANOS = 20_000_000;
-  private static final int MOST_LOOKS = 250;
+  private static final int LOOKS_PER_SECOND = 50;
+  private static final int USUAL_SECONDS = 5;
+  private static final int MOST_EXTRA_SECONDS = 300;
+
+  /** The try under way as the others begin to wait may be lost, and the next may be slower. */
+  private static final int TRIES_TO_WAIT_FOR = 3;
 
   private final Storage storage;
+  private final LongConsumer pause;
   private long commits;
   private long losses;
 
   RightOfWay(Storage storage) {
+    this(storage, LockSupport::parkNanos);
+  }
+
+  RightOfWay(Storage storage, LongConsumer pause) {
+    this.pause = pause;
     this.storage = storage;
   }
 
   void beforeCommit() {
     losses = 0;
     if (++commits % COMMITS_PER_LOOK == 0) {
-      for (int look = 1; storage.stamp(MARKER).isPresent(); look++) {
-        if (look == MOST_LOOKS) {
+      OptionalLong extra;
+      for (int look = 1; (extra = storage.size(MARKER)).isPresent(); look++) {
+        long seconds = USUAL_SECONDS + Math.min(MOST_EXTRA_SECONDS, extra.getAsLong());
+        if (look >= seconds * LOOKS_PER_SECOND) {
           remove();
           return;
         }
-        LockSupport.parkNanos(LOOK_NANOS);
+        pause.accept(LOOK_NANOS);
       }
     }
   }
 
-  void lost() {
+  /** Notes a race that was lost, in a try that took so long. */
+  void lost(Duration took) {
     if (++losses >= LOSSES_TO_ASK && storage.stamp(MARKER).isEmpty()) {
-      storage.putIfAbsent(MARKER, new byte[0]);
+      long extra = took.multipliedBy(TRIES_TO_WAIT_FOR).toSeconds() - USUAL_SECONDS;
+      storage.putIfAbsent(MARKER, new byte[(int) Math.max(0, Math.min(MOST_EXTRA_SECONDS, extra))]);
     }
   }
 

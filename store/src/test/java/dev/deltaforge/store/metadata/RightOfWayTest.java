@@ -1,0 +1,30 @@
+package dev.deltaforge.store.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.io.LocalStorage;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RightOfWayTest {
+  @ParameterizedTest
+  @CsvSource({"1, 5", "8, 24", "3600, 305"})
+  void othersWaitForAsLongAsTheSlowWriterNeeds(int took, int waited, @TempDir Path folder) {
+    var storage = new LocalStorage(folder);
+    var paused = new AtomicLong();
+    var slow = new RightOfWay(storage);
+    var fast = new RightOfWay(storage, paused::addAndGet);
+
+    for (int i = 0; i < 16; i++) {
+      slow.lost(Duration.ofSeconds(took));
+      fast.beforeCommit();
+    }
+
+    assertThat(Math.round(paused.get() / 1e9)).isEqualTo(waited);
+    assertThat(storage.stamp(RightOfWay.MARKER)).isEmpty();
+  }
+}
