@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.deltaforge.server.election.Activity;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.election.Leader;
 import dev.deltaforge.server.election.LeaderRequest;
@@ -114,6 +115,30 @@ class ElectionPlaceTest {
     assertThat(leaderOf(asking)).isEqualTo("leader");
     assertThat(leaderOf(asking)).isEqualTo("leader");
     assertThat(executed).containsOnly(new LeaderRequest.Explain());
+  }
+
+  @Test
+  void aStrangerWhoMadeTheFolderCanNeitherForgeNorReadTheStatus() throws Exception {
+    String node = "/deltaforge-test/news/activity";
+    byte[] forged = WIRE.write(warningOf("forged"));
+    stranger.create().creatingParentsIfNeeded().forPath(node, forged);
+    var secret = Optional.of("secret");
+    Election leading = open(new ZooKeeperElection(zookeeper.getConnectString(), "test", secret));
+    Election asking = open(new ZooKeeperElection(zookeeper.getConnectString(), "test", secret));
+    leading.join("http://" + zookeeper.getConnectString(), () -> new NamedLeader("leader"));
+    assertThat(leaderOf(asking)).isEqualTo("leader");
+    assertThat(asking.activity()).isEqualTo(Activity.NONE);
+
+    leading.announce(warningOf("private"));
+
+    while (!asking.activity().equals(warningOf("private"))) {
+      Thread.sleep(1);
+    }
+    assertThat(stranger.getData().forPath(node)).asString().doesNotContain("private");
+  }
+
+  private static Activity warningOf(String text) {
+    return new Activity(null, null, List.of(), null, null, List.of(text));
   }
 
   private List<String> elections() throws Exception {

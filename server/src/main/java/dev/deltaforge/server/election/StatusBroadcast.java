@@ -2,6 +2,8 @@ package dev.deltaforge.server.election;
 
 import static dev.deltaforge.protocol.json.Json.WIRE;
 
+import java.io.IOException;
+import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.recipes.cache.CuratorCache;
 import org.slf4j.Logger;
@@ -10,6 +12,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Broadcasts the leader's activity and the upload counts to every server through ZooKeeper.
  * Delivery is best effort: a lost update only delays a run, or leaves a display out of date.
+ *
+ * <p>The activity is encrypted, since a stranger may have made its node, and a failure may quote a
+ * record.
  */
 final class StatusBroadcast implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StatusBroadcast.class);
@@ -18,7 +23,10 @@ final class StatusBroadcast implements AutoCloseable {
   private static final String UPLOADS = FOLDER + "/uploads-";
   private static final String QUEUED = FOLDER + "/queued-";
 
+  private record Envelope(byte[] encrypted) {}
+
   private final CuratorFramework zookeeper;
+  private final Signer signer;
   private final CuratorCache nodes;
   private final Runnable listener;
   private final UploadCounts uploads;
@@ -27,7 +35,8 @@ final class StatusBroadcast implements AutoCloseable {
   /** What this server last announced; null unless it leads. */
   private volatile Activity own;
 
-  StatusBroadcast(CuratorFramework zookeeper, Runnable listener) {
+  StatusBroadcast(CuratorFramework zookeeper, Signer signer, Runnable listener) {
+    this.signer = signer;
     this.zookeeper = zookeeper;
     this.listener = listener;
     nodes = CuratorCache.build(zookeeper, FOLDER);
@@ -57,7 +66,7 @@ final class StatusBroadcast implements AutoCloseable {
 
   synchronized void announce(Activity activity) {
     own = activity;
-    post(ACTIVITY, WIRE.write(activity));
+    post(ACTIVITY, WIRE.write(new Envelope(signer.encrypt(ACTIVITY, WIRE.write(activity)))));
   }
 
   /** Stops announcing, so that the next leader can. */
@@ -107,8 +116,17 @@ final class StatusBroadcast implements AutoCloseable {
   private Activity posted() {
     return nodes
         .get(ACTIVITY)
-        .map(node -> WIRE.read(node.getData(), Activity.class))
+        .flatMap(node -> open(node.getData()))
+        .map(json -> WIRE.read(json, Activity.class))
         .orElse(Activity.NONE);
+  }
+
+  private Optional<byte[]> open(byte[] data) {
+    try {
+      return signer.decrypt(ACTIVITY, WIRE.mapper().readValue(data, Envelope.class).encrypted());
+    } catch (IOException | RuntimeException notAnEnvelope) {
+      return Optional.empty();
+    }
   }
 
   private void post(String path, byte[] data) {

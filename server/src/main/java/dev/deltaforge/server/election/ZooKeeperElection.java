@@ -112,10 +112,9 @@ public final class ZooKeeperElection implements Election {
                 .aclProvider(new SecretHoldersAcl("/" + namespace)));
     zookeeper = builder.build();
     zookeeper.start();
-    forwarder =
-        new RequestForwarder(
-            zookeeper, new Signer((namespace + secret.orElse("")).getBytes(UTF_8)));
-    broadcast = new StatusBroadcast(zookeeper, () -> listener.run());
+    Signer signer = new Signer((namespace + secret.orElse("")).getBytes(UTF_8));
+    forwarder = new RequestForwarder(zookeeper, signer);
+    broadcast = new StatusBroadcast(zookeeper, signer, () -> listener.run());
     selector = new LeaderSelector(zookeeper, ELECTION, selectorThread, new LeadershipListener());
     watcher = new ElectionWatcher(zookeeper, ELECTION);
     crashDetector =
