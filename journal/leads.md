@@ -16,7 +16,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - `verify` and `export` on a folder can lose a race with a bare `clean`. A killed server's compaction keeps its files until the next version.
 - A server on a store that a restore has replaced can answer reads for about a second. A write to HDFS counts a lost DataNode's replicas for a minute.
 - A plain upload does not look at what an earlier try under its id took from the inbox.
-- A writer whose one commit takes over 5 s can still be starved.
 - The console's link for the optional key "null" leads to the absent key.
 
 ## Jobs
@@ -58,8 +57,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - Read: an inbox name that is used again may be read by an executor from a deposed NameNode. It held in four tries.
 - Read: a store whose folder inherits an erasure-coding policy.
-- Read: a server that is elected again while its last term still starts Spark may leak a `SparkContext`.
-- Read: the servers' status in ZooKeeper is not signed, and a stranger who made the election's folder first could hold the lead.
 - Read: `bytes_written` may let a writer read kept input piece by piece.
 
 ## Unexplained

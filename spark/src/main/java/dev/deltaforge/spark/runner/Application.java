@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.ServiceLoader;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -24,6 +26,15 @@ final class Application implements AutoCloseable {
   /** Each check assigns the shards again, and holds up the executors that arrive meanwhile. */
   private static final Duration BETWEEN_COVERAGE_CHECKS = Duration.ofMillis(200);
 
+  private static final Duration LONGEST_WAIT_FOR_THE_LAST = Duration.ofMinutes(2);
+
+  /**
+   * Held from before an application starts until it has stopped. Spark keeps its state in static
+   * fields, and two that start at once, as for a leader that is elected again, wreck each other.
+   */
+  private static final Semaphore ONLY_ONE = new Semaphore(1, true);
+
+  private final AtomicBoolean hasPermit = new AtomicBoolean(true);
   private final SparkContext spark;
   private final SparkConf conf;
   private final SparkEnv environment = SparkEnv.get();
@@ -52,10 +63,49 @@ final class Application implements AutoCloseable {
             .map(ServiceLoader.Provider::get)
             .filter(adapter -> adapter.manages(conf.get("spark.master")))
             .findFirst();
-    SparkContext spark;
+    awaitTheLast();
+    SparkContext spark = null;
+    Application application = null;
+    try {
+      spark = connect(conf, manager);
+      application = new Application(spark, preferredWorkers);
+      ClusterOffer offer = new ClusterOffer(application.registry);
+      if (manager.isPresent()) {
+        manager.get().watch(spark, offer);
+      }
+      application.awaitExecutors(offer);
+      return application;
+    } catch (Throwable failure) {
+      if (application != null) {
+        application.close();
+      } else {
+        try {
+          Optional.ofNullable(spark).ifPresent(SparkContext::stop);
+        } finally {
+          ONLY_ONE.release();
+        }
+      }
+      throw failure;
+    }
+  }
+
+  private static void awaitTheLast() {
+    try {
+      if (ONLY_ONE.tryAcquire(LONGEST_WAIT_FOR_THE_LAST.toSeconds(), TimeUnit.SECONDS)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new DeltaForgeException(
+        ErrorCode.UNAVAILABLE,
+        "This process's last application on Spark has not ended yet. Nothing was published; run again.");
+  }
+
+  private static SparkContext connect(SparkConf conf, Optional<ClusterManager> manager) {
     try {
       manager.ifPresent(adapter -> adapter.prepare(conf));
-      spark = new SparkContext(conf);
+      return new SparkContext(conf);
     } catch (Exception e) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE,
@@ -63,11 +113,6 @@ final class Application implements AutoCloseable {
               .formatted(conf.get("spark.master"), e.getMessage()),
           e);
     }
-    Application application = new Application(spark, preferredWorkers);
-    ClusterOffer offer = new ClusterOffer(application.registry);
-    manager.ifPresent(adapter -> adapter.watch(spark, offer));
-    application.awaitExecutors(offer);
-    return application;
   }
 
   SparkContext spark() {
@@ -109,7 +154,16 @@ final class Application implements AutoCloseable {
   /** Waits also if another thread began to stop it, since a process can have only one. */
   @Override
   public void close() {
+    try {
+      stop();
+    } finally {
+      if (hasPermit.getAndSet(false)) {
+        ONLY_ONE.release();
+      }
+    }
+  }
 
+  private void stop() {
     spark.stop();
     long deadline = System.nanoTime() + LONGEST_STOP.toNanos();
     while (SparkEnv.get() == environment && System.nanoTime() - deadline < 0) {

@@ -28,6 +28,7 @@ import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
@@ -36,6 +37,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -478,6 +480,23 @@ class SparkRunnerTest {
 
     assertThat(bytesRead.get(0)).isPositive();
     assertThat(bytesRead.get(2)).isEqualTo(warm ? 0 : bytesRead.get(0));
+  }
+
+  @Test
+  void theNextTermsApplicationWaitsForTheLast() throws Exception {
+    start();
+    var settings = Standalone.settings().set("spark.local.dir", folder.resolve("next") + "");
+    var next = new FutureTask<>(() -> new SparkRunner("local[1]", store, settings));
+    Thread term = new Thread(next);
+    term.start();
+    while (!next.isDone() && !Arrays.toString(term.getStackTrace()).contains("awaitTheLast")) {
+      Thread.sleep(1);
+    }
+
+    runner.close();
+
+    runner = next.get();
+    assertThat(runner.workers()).isNotEmpty();
   }
 
   private void start(String... settings) {
