@@ -49,7 +49,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Read: the runbook's restore serves the copy before the lost batches are sent again, so a producer that is still running can get a newer batch in before them.
 - Read: to copy a damaged file from a backup is unsafe for an entry of a log, since a backup has entries of its own.
 - Seen: a backup to a slow disk does not end under five rollbacks a second.
-- Read: with no old job to continue, a new job that fails is never marked `failed`.
 - Read: a pin through a server whose clock is slow lapses at once.
 - Not tried: a quarantine without a fingerprint over a long backlog; a costly map whose service always refuses one value; a run without the shuffle plug-in on very slow links.
 

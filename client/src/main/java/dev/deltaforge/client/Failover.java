@@ -15,6 +15,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -134,7 +135,7 @@ final class Failover {
           pauseMillis = Math.max(pauseMillis, error.retryAfter().toMillis());
           problems.append("\n  %s: %s".formatted(server, error.getMessage()));
         } catch (ConnectException | SSLHandshakeException e) {
-          isWorthWaitingFor |= e instanceof ConnectException;
+          isWorthWaitingFor |= !isOfACertificate(e);
           problems.append("\n  %s: cannot connect (%s)".formatted(server, e));
         } catch (IOException e) {
           isWorthWaitingFor = true;
@@ -159,5 +160,11 @@ final class Failover {
       }
       Thread.sleep(pauseMillis + ThreadLocalRandom.current().nextLong(pauseMillis / 2));
     }
+  }
+
+  /** A handshake also fails if a forwarder closes it, because its server is away. */
+  private static boolean isOfACertificate(Throwable failure) {
+    return failure instanceof CertificateException
+        || (failure.getCause() != null && isOfACertificate(failure.getCause()));
   }
 }

@@ -15,6 +15,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -205,6 +206,32 @@ class ClientTest {
 
     // A slow machine can only make this longer.
     assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(timeout);
+  }
+
+  @Test
+  void soDoesOneWhoseForwarderClosesEachHandshake() throws Exception {
+    try (ServerSocket forwarder = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Thread closing =
+          new Thread(
+              () -> {
+                while (!forwarder.isClosed()) {
+                  try (Socket connection = forwarder.accept()) {
+                    var unused = connection.getInputStream().read(new byte[1 << 16]);
+                  } catch (IOException e) {
+                    // The loop's condition tells whether the test is over.
+                  }
+                }
+              });
+      closing.start();
+      Duration timeout = Duration.ofSeconds(12);
+      URI url = URI.create("https://127.0.0.1:" + forwarder.getLocalPort());
+      long start = System.nanoTime();
+
+      assertThatThrownBy(new Client(List.of(url), null, timeout)::status)
+          .hasMessageContaining("No server could answer");
+
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(timeout);
+    }
   }
 
   @Test

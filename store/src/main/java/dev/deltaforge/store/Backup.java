@@ -3,6 +3,7 @@ package dev.deltaforge.store;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.store.clean.ReservedSpace;
 import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.io.FileStatus;
 import dev.deltaforge.store.io.FileStatus.Kind;
@@ -148,6 +149,7 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
           "Something else has written to %s meanwhile, so it holds no backup. Empty it, and try again."
               .formatted(target.location()));
     }
+    new ReservedSpace(target).refill();
   }
 
   /**

@@ -72,6 +72,13 @@ class FullDiskTest {
   }
 
   @Test
+  void aRestoredStoreHasAReserveBeforeItsFirstCleanUp(@TempDir Path copy) {
+    store.backupTo(new LocalStorage(copy)).make();
+
+    assertThat(copy.resolve("logs/reserve")).isNotEmptyFile();
+  }
+
+  @Test
   void aDeadRunsFilesGoThoughItsMarkerHasNoRoom() {
     store.clean(3);
     Draft dead = store.draft(store.head());

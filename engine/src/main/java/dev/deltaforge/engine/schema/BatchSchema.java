@@ -2,6 +2,8 @@ package dev.deltaforge.engine.schema;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.store.Store;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Finds the schema for a new batch. Once the last deployed job has published a version, no older
@@ -14,7 +16,7 @@ public record BatchSchema(Store store, String job, Input<?> input) {
   /** Returns the schema without saving anything, so it is not yet fit to write records in. */
   public InputSchema preview() {
     InputSchema schema = Schemas.in(store).of(input);
-    return hasCutOver(schema) ? schema.afterCutover() : schema;
+    return change(schema).map(it -> it.apply(schema)).orElse(schema);
   }
 
   /**
@@ -23,7 +25,8 @@ public record BatchSchema(Store store, String job, Input<?> input) {
    */
   public InputSchema save() {
     InputSchema schema = Schemas.parse(store.knownSchemas()).of(input);
-    if (!hasCutOver(schema)) {
+    Optional<UnaryOperator<InputSchema>> change = change(schema);
+    if (change.isEmpty()) {
       return schema;
     }
     return Schemas.update(
@@ -32,9 +35,20 @@ public record BatchSchema(Store store, String job, Input<?> input) {
               InputSchema saved = now.of(input);
               boolean isSame =
                   saved.number() == schema.number() && saved.deployed().equals(schema.deployed());
-              return isSame ? now.with(input.name(), saved.afterCutover()) : now;
+              return isSame ? now.with(input.name(), change.get().apply(saved)) : now;
             })
         .of(input);
+  }
+
+  private Optional<UnaryOperator<InputSchema>> change(InputSchema schema) {
+    if (hasCutOver(schema)) {
+      return Optional.of(InputSchema::afterCutover);
+    }
+    // An earlier release kept the float until the cutover of a job that widens it.
+    boolean rounds =
+        schema.deployed().equals(input.shape())
+            && !SchemaEvolution.keepsAllOf(schema.current(), schema.deployed());
+    return rounds ? Optional.of(it -> it.alsoFor(it.deployed())) : Optional.empty();
   }
 
   private boolean hasCutOver(InputSchema schema) {

@@ -15,7 +15,8 @@ public record Staging(String location, String id, long version, Format format)
   /** Has the form of a table's folder, so that earlier releases take it away too. */
   private static final String GATE = "-old-.gate";
 
-  private static final Pattern FILE = Pattern.compile("v(\\d{1,18})-\\d+-[0-9a-f]{8}\\.\\w+");
+  private static final Pattern FILE =
+      Pattern.compile("v(\\d{1,18})-\\d+-[0-9a-f]{8}\\.(jsonl|parquet)");
 
   /** What a table's hidden folder holds. */
   enum Phase {

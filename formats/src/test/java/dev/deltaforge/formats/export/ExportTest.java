@@ -201,6 +201,18 @@ class ExportTest {
     assertThat(notes).exists();
   }
 
+  @Test
+  void aConvertedCopyOfAnExportedFileIsNotTheExports() throws Exception {
+    publish(10, "1");
+    export(1, Format.JSONL);
+    Path sales = folder.resolve("out/sales");
+    Path copy = Files.createFile(sales.resolve("v1-0-0123abcd.csv"));
+
+    assertThatThrownBy(() -> export(1, Format.JSONL))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_USAGE);
+    assertThat(copy).exists();
+  }
+
   private static Sale sale(Seed seed) {
     int id = seed.id;
     return new Sale(

@@ -115,6 +115,7 @@ public final class DeploymentRunner {
     }
     return deployments
         .toBuild()
+        .or(() -> deployments.toBuildAlone().filter(it -> deployments.hasLiveJob()))
         .flatMap(it -> build(it, mode, !hasBatchesUnknownTo(it.job()), progress));
   }
 

@@ -295,6 +295,11 @@ public record Deployments(Store store) {
         : makerOfHead(newest).map(Loaded::job).or(() -> live.flatMap(this::jobOf));
   }
 
+  /** Returns whether a job would go on if the newest deployment failed. */
+  boolean hasLiveJob() {
+    return Deployment.of(store).flatMap(this::liveJob).isPresent();
+  }
+
   Optional<JobCode> jobOf(Deployment deployment) {
     return tryLoad(deployment).map(Loaded::job);
   }

@@ -90,6 +90,23 @@ class LiveJobTest {
   }
 
   @Test
+  void aNewJobThatFailsAfterAnUpgradeLeavesTheOldOneLive() {
+    try (WordStore one = create()) {
+      one.submit("notes", "second");
+      JobCode old = Jobs.current(one.store);
+      String onOlderJava = old.identity().replaceFirst(" java\\d+", " java11");
+      one.publishWithoutPhases(new JobCode(onOlderJava, old.graph(), old.className(), old.jars()));
+      one.deploy(second);
+      one.submit("notes", "fox");
+
+      assertThatThrownBy(one::run).hasMessageContaining("not that word");
+
+      assertThat(one.states()).containsExactly("failed", "live");
+      assertThat(one.words()).contains("first-fox");
+    }
+  }
+
+  @Test
   void aCancelEitherStopsTheCutoverOrSaysThatItCameTooLate() {
     AtomicBoolean cancelled = new AtomicBoolean();
     Set<Boolean> outcomes = new HashSet<>();

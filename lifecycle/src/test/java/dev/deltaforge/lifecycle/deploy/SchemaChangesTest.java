@@ -1,9 +1,12 @@
 package dev.deltaforge.lifecycle.deploy;
 
+import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -135,6 +138,25 @@ class SchemaChangesTest {
     site.run();
     assertThat(site.table()).containsExactly(line, "{'id':'b','sizes':[1.0E39]}");
     assertThatThrownBy(() -> site.deploy(narrow)).hasMessageContaining("may have it as double");
+  }
+
+  @Test
+  void aDoubleIsKeptThoughAnEarlierReleaseDeployedItsJob() {
+    start("public record Row(String id, float size) {}", "{'id':'a','size':1}");
+    site.deploy("public record Row(String id, double size) {}");
+    site.store.updateSchemas(
+        saved -> {
+          ObjectNode all = WIRE.read(saved.orElseThrow(), ObjectNode.class);
+          ObjectNode input = (ObjectNode) all.get("changed").elements().next();
+          ((ArrayNode) input.get("versions")).remove(1);
+          input.remove("limits");
+          return Optional.of(WIRE.write(all));
+        });
+
+    site.submit("{'id':'a','size':1234567.891}");
+    site.run();
+
+    assertThat(site.table()).containsExactly("{'id':'a','size':1234567.891}");
   }
 
   @Test

@@ -460,6 +460,22 @@ class QuarantineTest {
     assertThat(quarantines.quarantine(request).duplicate()).isTrue();
   }
 
+  @Test
+  void aRecordOutlastsARollbackASnapshotAndItsReleaseInOneRun() {
+    quarantine("3");
+    driver.run();
+    upsert(3, 4, 5);
+    driver.run();
+    store.rollBack("back", 2, true);
+    driver.submitSnapshot("items", items(0, 20, 1));
+    new Quarantines(store, driver.job()).release(QuarantineRequest.of("items", List.of("3")));
+
+    assertThat(driver.run().records()).isEqualTo(20);
+
+    assertThat(sum()).isEqualTo(20);
+    assertThat(listed()).isEmpty();
+  }
+
   private void define(Pipeline pipeline) {
     Rows<Item> sum =
         pipeline

@@ -89,10 +89,12 @@ final class QuarantineChangeDetector {
       if (lines.length() == keyEnd) {
         continue;
       }
-      if (expectsRollbacksDelete) {
-        expectsRollbacksDelete = false;
+      lastLine.truncate(0).writeBytes(lines.row(), keyEnd, lines.length());
+      boolean isTheRollbacks = expectsRollbacksDelete && !isFromTheLastSnapshotOn(lastLine);
+      expectsRollbacksDelete = false;
+      if (isTheRollbacks) {
+        lastLine.truncate(0);
       } else {
-        lastLine.truncate(0).writeBytes(lines.row(), keyEnd, lines.length());
         boolean isDelete = lastLine.length() == PendingScan.PLACE;
         history.line(
             PendingScan.partOf(lastLine),
@@ -101,6 +103,12 @@ final class QuarantineChangeDetector {
     }
     history.finish();
     return history;
+  }
+
+  /** The parts before a snapshot, the rollback's among them, are not always read. */
+  private boolean isFromTheLastSnapshotOn(RowWriter line) {
+    return !operations.snapshots().isEmpty()
+        && PendingScan.partOf(line) >= operations.supersededParts();
   }
 
   /** A record that is left at the end is that of the last line, or else the one that was kept. */
