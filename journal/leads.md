@@ -46,7 +46,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Read: the runbook's restore serves the copy before the lost batches are sent again, so a producer that is still running can get a newer batch in before them.
 - Read: to copy a damaged file from a backup is unsafe for an entry of a log, since a backup has entries of its own.
 - Seen: a backup to a slow disk does not end under five rollbacks a second.
 - Read: a pin through a server whose clock is slow lapses at once.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing said which store owns the folder behind a link.
 
-**Fix.** At its first change, a process marks each linked top folder with the store's path (`Ownership`). Another store refuses to change anything while the marked one still links there; a store that was moved takes the mark over. Still open: a copy that is used before its original has written once under this release gets the mark, and so does one on a machine that cannot see the original. Without extended attributes `state/` gets no mark.
+**Fix.** At its first change, a process marks each linked top folder with the store's path (`Ownership`). Another store refuses to change anything while the marked one still links there; a store that was moved takes the mark over. [A later fix](a-plain-copy-deletes-the-input-of-a-renamed-original.md) added the inode. Without extended attributes `state/` gets no mark.
 
 **Test.** `PlainCopyTest.aCopyThatSharesALinkedFolderChangesNothingUntilItsOriginalIsGone`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `BackupTest.aRestoredStoreNeverUsesItsOriginalsVersionNumbers` in `cli`, and two tests of the jump in `store`'s `BackupTest`. `aRestoredStoreHasTheJobThePendingBatchesAndTheirIds` asserted that the next version is 2, and now takes the number from the run.
 
-**Cost.** Version numbers of 16 digits after a restore, and format 4 of log entries. Input versions are still used again. A plain copy of the files, or a backup on which an earlier release publishes, does not jump.
+**Cost.** Version numbers of 16 digits after a restore, and format 4 of log entries. Input versions are still used again. A backup on which an earlier release publishes does not jump. [A plain copy now does](a-restored-plain-copy-uses-version-numbers-again.md).

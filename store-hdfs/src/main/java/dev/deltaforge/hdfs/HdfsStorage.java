@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,8 @@ import org.apache.hadoop.util.Daemon;
 
 /** A directory on HDFS. A file or a rename is in the journal when its call returns. */
 final class HdfsStorage implements Storage {
+  private static final String MARK = "original-";
+
   private final Hdfs hdfs;
   private final Configuration settings;
 
@@ -45,6 +48,7 @@ final class HdfsStorage implements Storage {
   private final ParallelCalls calls = new ParallelCalls(threads);
   private final HedgedReads reads;
   private final HedgedWrites hedged;
+  private final Set<String> marked = ConcurrentHashMap.newKeySet();
 
   HdfsStorage(String location, Configuration settings) {
     this(location, settings, null);
@@ -111,6 +115,42 @@ final class HdfsStorage implements Storage {
   @Override
   public boolean move(String from, String to) {
     return hdfs.call("rename", from, false, () -> rename(from, to));
+  }
+
+  @Override
+  public void replace(String path, byte[] content) {
+    try {
+      String staged =
+          hedged
+              .write(SpeculativeWrite.stagingName(path), content, content.length, Then.FINISH)
+              .path();
+      hdfs.rename(staged, path, Options.Rename.OVERWRITE);
+    } catch (IOException e) {
+      throw hdfs.failure("replace", path, e);
+    }
+  }
+
+  /** The mark is an empty folder that is named after its parent's id. */
+  @Override
+  public void markAsOriginal(String folder) {
+    try {
+      if (!marked.contains(folder)) {
+        makeFolder(folder + "/" + markOf(folder));
+        marked.add(folder);
+      }
+    } catch (DeltaForgeException e) {
+      // The next call tries again.
+    }
+  }
+
+  @Override
+  public boolean isCopy(String folder) {
+    List<String> marks = list(folder).stream().filter(it -> it.startsWith(MARK)).toList();
+    return !marks.isEmpty() && !marks.contains(markOf(folder));
+  }
+
+  private String markOf(String folder) {
+    return MARK + hdfs.call("look for", folder, 0L, () -> hdfs.status(folder).getFileId());
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.cache.SharedFiles;
 import dev.deltaforge.store.clean.TakenFiles;
 import dev.deltaforge.store.io.FilePosition;
+import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.io.StorageContract;
 import dev.deltaforge.store.read.ResumingCursor;
@@ -68,6 +69,26 @@ class HdfsStorageIT extends StorageContract {
       assertThat(storage.secure("coded/ours")).isTrue();
     }
     assertThat(files.getErasureCodingPolicy(new org.apache.hadoop.fs.Path(coded, "ours"))).isNull();
+  }
+
+  @Test
+  void aCopiedFolderIsToldFromARenamedOne() {
+    try (Storage storage = connect()) {
+      storage.makeRoot();
+      storage.makeFolder("first");
+      storage.putIfAbsent("first/file", new byte[1]);
+      storage.markAsOriginal("first");
+      new FolderCopier(storage, storage, path -> false).update("first", "copy");
+      storage.move("first", "renamed");
+
+      assertThat(storage.isCopy("renamed")).isFalse();
+      assertThat(storage.isCopy("copy")).isTrue();
+
+      storage.replace("copy/file", new byte[2]);
+      storage.markAsOriginal("copy");
+      assertThat(storage.size("copy/file")).hasValue(2);
+      assertThat(storage.isCopy("copy")).isFalse();
+    }
   }
 
   @Test

@@ -44,9 +44,6 @@ import java.util.function.Consumer;
 record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer<Store> check) {
   private static final int ATTEMPTS = 1000;
 
-  /** Matters only if the clock has gone back since an earlier restore. */
-  private static final long LEAST_JUMP = 1_000_000;
-
   private static final String STAGED_LOGS = ".new-" + Folders.LOGS;
   private static final List<String> FILES_OF_VERSIONS =
       List.of(Folders.JOBS, Folders.INPUT, Folders.STATE);
@@ -142,7 +139,7 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
     try (BatchLog unused = copied.batches()) {
       check.accept(new Store(target, copied, clock));
     }
-    StoreLogs.sealCopy(target, STAGED_LOGS, firstOwnNumber(head));
+    StoreLogs.sealCopy(target, STAGED_LOGS, clock.instant());
     if (!target.move(STAGED_LOGS, Folders.LOGS)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
@@ -150,14 +147,6 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
               .formatted(target.location()));
     }
     new ReservedSpace(target).refill();
-  }
-
-  /**
-   * Returns a number that neither the original nor an earlier copy will reach. It is the time in
-   * microseconds, which outruns any store, and which a JSON number holds exactly.
-   */
-  private long firstOwnNumber(Version head) {
-    return Math.max(clock.millis() * 1000, head.number() + LEAST_JUMP);
   }
 
   /**

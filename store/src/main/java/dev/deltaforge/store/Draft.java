@@ -131,6 +131,10 @@ public final class Draft implements AutoCloseable {
     if (offered) {
       throw new IllegalStateException("A draft is committed only once.");
     }
+    if (version.number() != number() && versions.isSuperseded(base.number())) {
+      // The winner chose another number for a copy's first version.
+      throw lostRace();
+    }
     if (version.number() != number() || version.inputVersion() < base.inputVersion()) {
       throw new IllegalArgumentException(
           "Version %d of input %d cannot follow version %d of input %d."

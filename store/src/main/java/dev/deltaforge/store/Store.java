@@ -314,6 +314,7 @@ public final class Store implements AutoCloseable {
 
   /** Starts an attempt at the version after {@code base}. */
   public Draft draft(Version base) {
+    logs.versions().prepareToPublish(clock.instant());
     String name = Folders.uniqueName(numberAfter(base.number()));
     return new Draft(new DraftFolders(storage, drafts, name), logs.versions(), base, null);
   }
@@ -325,6 +326,7 @@ public final class Store implements AutoCloseable {
 
   /** Starts a state that grows from the newest version, while later ones are published. */
   public Branch branch() {
+    logs.versions().prepareToPublish(clock.instant());
     return new Branch(storage, logs, drafts, clock);
   }
 

@@ -1,15 +1,19 @@
 package dev.deltaforge.store;
 
 import static dev.deltaforge.store.Fixtures.advance;
+import static dev.deltaforge.store.Fixtures.assertFails;
 import static dev.deltaforge.store.Fixtures.wordsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.model.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +42,86 @@ class PlainCopyTest {
   }
 
   @Test
+  void aCopyTakesALinkedFolderFromARenamedOriginalOnlyOnRequest() throws Exception {
+    Path original = storeWithLinkedInput();
+    advance(open(original), "monday", 1);
+    Path copy = copy(original, "copy");
+    advance(open(original), "tuesday", 1);
+    Path aside = Files.move(original, folder.resolve("aside"));
+
+    assertThatThrownBy(() -> open(copy).clean(1)).hasMessageContaining("take-over-links");
+    Files.move(copy, original);
+    assertThatThrownBy(() -> open(original).clean(1)).hasMessageContaining("take-over-links");
+    assertThat(wordsOf(open(aside), 2)).hasSize(2);
+
+    Path request = Files.createFile(original.resolve("take-over-links"));
+    advance(open(original), "wednesday", 1);
+    assertThat(request).doesNotExist();
+    advance(open(original), "thursday", 1);
+    assertThatThrownBy(() -> open(aside).clean(1)).hasMessageContaining("cp -aL");
+  }
+
+  @Test
+  void aCopyDoesNotTakeALinkedFolderThatHasNoMarkYet() throws Exception {
+    Path original = storeWithLinkedInput();
+    run("touch", "-h", "-t", "202001010000", original.resolve("input"));
+    Path copy = copy(original, "copy");
+
+    assertThatThrownBy(() -> open(copy).clean(1)).hasMessageContaining("cp -aL");
+  }
+
+  @Test
+  void aCopyNeverUsesItsOriginalsVersionNumbersAndARenamedStoreCountsOn() throws Exception {
+    Path original = folder.resolve("original");
+    advance(Store.create(new LocalStorage(original), 1), "monday", 1);
+    Path copy = copy(original, "copy");
+    Path renamed = Files.move(original, folder.resolve("renamed"));
+    advance(open(renamed), "tuesday", 1);
+    assertThat(open(renamed).head().number()).isEqualTo(2);
+
+    Store reader = open(copy);
+    assertThat(reader.head().number()).isEqualTo(1);
+    advance(open(copy), "trial", 1);
+    long first = open(copy).head().number();
+    advance(open(copy), "more", 1);
+
+    assertThat(first).isGreaterThan(1_000_000);
+    for (Store store : List.of(reader, open(copy))) {
+      assertThat(store.peekHead()).isEqualTo(first + 1);
+      assertFails(ErrorCode.EXPIRED, () -> store.version(2));
+      assertThat(wordsOf(store, 1)).hasSize(1);
+      assertThat(wordsOf(store, first)).hasSize(2);
+      assertThat(store.lineage()).isEqualTo(open(renamed).lineage());
+    }
+  }
+
+  @Test
+  void aWriterFromBeforeTheJumpMayWinOrLoseTheVersion() throws Exception {
+    Path root = folder.resolve("store");
+    Store server = Store.create(new LocalStorage(root), 1);
+    advance(server, "monday", 1);
+
+    spoilMark(root);
+    Store command = open(root);
+    try (Draft loser = command.draft(command.head())) {
+      advance(server, "tuesday", 1);
+      assertThat(command.head().number()).isEqualTo(2);
+      assertFails(ErrorCode.LOST_RACE, loser::checkNotOvertaken);
+    }
+
+    spoilMark(root);
+    try (Draft loser = server.draft(server.head())) {
+      Version third = Fixtures.after(server.head(), List.of());
+      advance(open(root), "wednesday", 1);
+      assertThat(server.head().number()).isGreaterThan(1_000_000);
+      assertFails(ErrorCode.LOST_RACE, () -> loser.commit(third, server.state(2)));
+    }
+    advance(server, "thursday", 1);
+    assertThat(open(root).kept().history(9)).isEqualTo(server.kept().history(9)).hasSize(4);
+    assertThat(wordsOf(open(root), 2)).hasSize(2);
+  }
+
+  @Test
   void whatRootWritesToAnotherUsersStoreIsThatUsers() throws IOException {
     assumeTrue("root".equals(System.getProperty("user.name")), "Only root can give files away.");
     Store.create(new LocalStorage(folder), 1).close();
@@ -54,6 +138,29 @@ class PlainCopyTest {
         assertThat(Files.getAttribute(path, "unix:uid")).as("%s", path).isEqualTo(65534);
       }
     }
+  }
+
+  private Path storeWithLinkedInput() throws IOException {
+    Path store = folder.resolve("original");
+    Store.create(new LocalStorage(store), 1).close();
+    Path input = store.resolve("input");
+    Files.createSymbolicLink(input, Files.move(input, folder.resolve("large")));
+    return store;
+  }
+
+  private Path copy(Path store, String name) throws Exception {
+    run("cp", "-a", store, folder.resolve(name));
+    return folder.resolve(name);
+  }
+
+  /** Makes a store seem a copy, as `chown -R` does. */
+  private static void spoilMark(Path store) throws Exception {
+    run("sh", "-c", "for f in \"$0\"/logs/original-*.*; do mv \"$f\" \"$f\"0; done", store);
+  }
+
+  private static void run(Object... command) throws Exception {
+    List<String> words = Stream.of(command).map(Object::toString).toList();
+    assertThat(new ProcessBuilder(words).start().waitFor()).isZero();
   }
 
   private static Store open(Path store) {

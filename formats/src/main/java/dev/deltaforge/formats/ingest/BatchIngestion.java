@@ -40,6 +40,7 @@ import java.util.stream.Stream;
  *     of the commit
  * @param schema the one in which its lines are parsed
  * @param earlier the batch that had this id, of whichever input, when this one began
+ * @param lacksNewFields whether this repeats a batch whose schema kept less than is kept now
  */
 record BatchIngestion(
     Store store,
@@ -50,6 +51,7 @@ record BatchIngestion(
     Input<?> input,
     InputSchema schema,
     Optional<Receipt> earlier,
+    boolean lacksNewFields,
     Upload upload)
     implements AutoCloseable {
 
@@ -63,7 +65,7 @@ record BatchIngestion(
     Input<?> input = job.input(submission.input());
     InputSchema schema = new BatchSchema(store, job.identity(), input).save();
     return new BatchIngestion(
-        store, job, outgoing, later, submission, input, schema, earlier, store.upload());
+        store, job, outgoing, later, submission, input, schema, earlier, false, store.upload());
   }
 
   /** Begins a {@link Repeat} of the batch that has this receipt. */
@@ -86,6 +88,7 @@ record BatchIngestion(
         input,
         then,
         Optional.of(first),
+        !now.losesNothingIn(then.number()),
         store.upload());
   }
 

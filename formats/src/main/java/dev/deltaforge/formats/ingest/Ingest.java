@@ -161,7 +161,7 @@ public final class Ingest implements AutoCloseable {
       }
       Batch batch = ingestion.batch(staged);
       isRead = true;
-      return submitted(ingestion.accept(batch, inbox::takeOver), parsed);
+      return submitted(ingestion, ingestion.accept(batch, inbox::takeOver), parsed);
     } catch (DeltaForgeException e) {
       // A file that has just been moved away may also look like a failure of the storage.
       boolean mayBeMoot = blamesTheBatch(e) || (!isRead && e.code() == ErrorCode.UNAVAILABLE);
@@ -172,7 +172,7 @@ public final class Ingest implements AutoCloseable {
         throw e;
       }
       Receipt first = inbox.settled().filter(ingestion::mayRepeat).orElseThrow(() -> e);
-      return submitted(new Accepted(first.number(), true), List.of());
+      return submitted(ingestion, new Accepted(first.number(), true), List.of());
     }
   }
 
@@ -444,7 +444,7 @@ public final class Ingest implements AutoCloseable {
     Batch batch = ingestion.batch(files, file -> checks.run(file, ifRefused));
     Accepted accepted = ingestion.accept(batch, ingestion.upload()::accept);
     hasBatches = true;
-    return submitted(accepted, files.stream().map(StagedBatch::lines).toList());
+    return submitted(ingestion, accepted, files.stream().map(StagedBatch::lines).toList());
   }
 
   private Parser parser(BatchIngestion ingestion, ParseConfig config) {
@@ -452,10 +452,16 @@ public final class Ingest implements AutoCloseable {
     return new Parser(ingestion.input(), loader, config, store.storage(), buffers, helperThreads);
   }
 
-  private static Submitted submitted(Accepted accepted, List<ParsedFile> files) {
+  private static Submitted submitted(
+      BatchIngestion ingestion, Accepted accepted, List<ParsedFile> files) {
     long skipped = files.stream().mapToLong(ParsedFile::skipped).sum();
     long revisits = files.stream().mapToLong(file -> file.gaps().otherUrlRevisits()).sum();
-    return new Submitted(accepted.inputVersion(), accepted.duplicate(), skipped, revisits);
+    return new Submitted(
+        accepted.inputVersion(),
+        accepted.duplicate(),
+        skipped,
+        revisits,
+        ingestion.lacksNewFields());
   }
 
   /**

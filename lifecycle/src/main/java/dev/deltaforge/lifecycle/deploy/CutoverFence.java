@@ -27,9 +27,8 @@ final class CutoverFence {
     Long claimed = newest.rollout().claimed();
     return store.atHead(
         head ->
-            claimed != null && claimed == store.numberAfter(head.number())
-                ? repeat(store, head)
-                : head);
+            // On a plain copy, the claimant may know of a jump of numbers before this process does.
+            claimed != null && claimed > head.number() ? repeat(store, head) : head);
   }
 
   private static Version repeat(Store store, Version head) {

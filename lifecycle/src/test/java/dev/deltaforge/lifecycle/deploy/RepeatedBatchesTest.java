@@ -61,6 +61,19 @@ class RepeatedBatchesTest {
   }
 
   @Test
+  void aRepeatIsToldOfFieldsThatItsFirstTryCouldNotKeep() {
+    String coloured = "{'id':'b','size':1,'colour':'red'}";
+    site.submit(TUESDAY, coloured);
+    assertThat(site.submit(TUESDAY, coloured).lacksNewFields()).isFalse();
+    site.deploy("public record Row(String id, int size, java.util.Optional<String> colour) {}");
+    site.run();
+
+    assertThat(site.submit(TUESDAY, coloured)).isEqualTo(new Submitted(2, true, 0, 0, true));
+    site.submit(MONDAY.withId("again"), coloured);
+    assertThat(site.submit(MONDAY.withId("again"), coloured).lacksNewFields()).isFalse();
+  }
+
+  @Test
   void batchesOfADroppedInputAreStillDuplicates() throws IOException {
     QuarantineRequest quarantine = QuarantineRequest.of("rows", List.of("later banned"));
     site.quarantines().quarantine(quarantine);

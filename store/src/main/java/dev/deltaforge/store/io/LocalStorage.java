@@ -4,12 +4,14 @@ import static dev.deltaforge.store.io.LocalFiles.failure;
 import static dev.deltaforge.store.io.LocalFiles.syncFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -163,6 +165,34 @@ public final class LocalStorage implements Storage {
       return true;
     } catch (IOException e) {
       return !(e instanceof AtomicMoveNotSupportedException);
+    }
+  }
+
+  @Override
+  public void replace(String path, byte[] content) {
+    String staged = Folders.parentOf(path) + "/." + UUID.randomUUID();
+    if (!putIfAbsent(staged, content) || !move(staged, path)) {
+      delete(List.of(staged));
+      throw failure("replace", resolve(path), new IOException("it could not be renamed over"));
+    }
+  }
+
+  @Override
+  public void markAsOriginal(String folder) {
+    try {
+      ownership.claim();
+      new OriginalMark(resolve(folder), ownership).renew();
+    } catch (IOException | UncheckedIOException | DeltaForgeException e) {
+      // The mark before it stays, as on a full disk.
+    }
+  }
+
+  @Override
+  public boolean isCopy(String folder) {
+    try {
+      return new OriginalMark(resolve(folder), ownership).isCopied();
+    } catch (IOException e) {
+      throw failure("look at", resolve(folder), e);
     }
   }
 

@@ -14,17 +14,21 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * Keeps a local store's folders its own. Thread-safe.
  *
  * <p>A top folder may be a link, which a plain copy of the store then shares, and each would clean
- * up the other's files. So the folder behind a link is marked with its store's path, and another
- * store changes nothing while that one still links to it.
+ * up the other's files. So the folder behind a link is marked with the inode of its store's
+ * directory, which a rename keeps and a copy does not, and with its path. Another store changes
+ * nothing, unless the operator says that the marked one is gone.
  *
  * <p>What root makes in the store of another user is given to that user, whose server could
  * otherwise never write there again.
@@ -37,12 +41,21 @@ final class Ownership {
   /** Holds the mark where the file system has no extended attributes. */
   private static final String FILE = ".owner";
 
+  /** The operator's word that the linked folders are now this store's. */
+  private static final String TAKE_OVER = "take-over-links";
+
+  private static final Pattern MARK = Pattern.compile("(?:(-?[0-9]+) )?(/.*)", Pattern.DOTALL);
+  private static final long LINK_MADE_WITHIN_MILLIS = 100;
+
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
 
   private final Path root;
 
   /** The user and group to give new files to, which may be none. Null until the first change. */
   private volatile Map<String, Object> heir;
+
+  /** {@code inode} is null in the mark of an earlier build. */
+  private record Owner(Long inode, Path path) {}
 
   Ownership(Path root) {
     this.root = root;
@@ -65,11 +78,18 @@ final class Ownership {
               .filter(top -> Files.isSymbolicLink(root.resolve(top)))
               .filter(top -> Files.isDirectory(root.resolve(top)))
               .toList();
+      // Read before the marks, since a process that has taken over deletes it after them.
+      boolean takesOver = !linked.isEmpty() && Files.exists(root.resolve(TAKE_OVER));
+      Owner self = new Owner((Long) Files.getAttribute(root, "unix:ino"), root.toRealPath());
       for (String top : linked) {
-        refuseIfAnothers(top);
+        refuseIfAnothers(top, self, takesOver);
       }
+      boolean isMarked = true;
       for (String top : linked) {
-        mark(top, root.toRealPath());
+        isMarked &= mark(top, self);
+      }
+      if (takesOver && isMarked) {
+        Files.deleteIfExists(root.resolve(TAKE_OVER));
       }
       Map<String, Object> ids = IS_ROOT ? Files.readAttributes(logs, "unix:uid,gid") : Map.of();
       heir = ids.getOrDefault("uid", 0).equals(0) ? Map.of() : ids;
@@ -110,43 +130,77 @@ final class Ownership {
     }
   }
 
-  private void refuseIfAnothers(String top) throws IOException {
-    Optional<Path> owner = ownerOf(root.resolve(top));
-    if (owner.isPresent()
-        && Files.exists(owner.get().resolve(top))
-        && !Files.isSameFile(owner.get(), root)
-        && Files.isSameFile(owner.get().resolve(top), root.resolve(top))) {
+  private void refuseIfAnothers(String top, Owner self, boolean takesOver) throws IOException {
+    Path link = root.resolve(top);
+    Optional<Owner> owner = ownerOf(link);
+    Optional<Path> other = owner.map(Owner::path);
+    if (other.isPresent()
+        && Files.exists(other.get().resolve(top))
+        && !Files.isSameFile(other.get(), root)
+        && Files.isSameFile(other.get().resolve(top), link)) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,
           """
           %s is a link to a folder of the store %s, so nothing was changed. Copy that store with \
-          `backup` or `cp -aL`. If it is given up, delete its link. This one will then delete its files."""
-              .formatted(root.resolve(top), owner.get()));
+          `backup` or `cp -aL`. If it is given up, delete its link and run `touch %s`. This one \
+          will then delete its files."""
+              .formatted(link, other.get(), root.resolve(TAKE_OVER)));
+    }
+    Optional<Long> inode = owner.map(Owner::inode);
+    // Without extended attributes, the folder of derived files never gets a mark.
+    boolean isCopy =
+        inode.isPresent()
+            ? !inode.get().equals(self.inode)
+            : !top.equals(Folders.STATE) && seemsCopied(link);
+    if (!takesOver && isCopy) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          """
+          %s is a link, and this store seems to be a copy that shares that folder with its \
+          original%s, so nothing was changed. Copy a store with `backup` or `cp -aL`. If no other \
+          store needs that folder, as after a move to another disk, run `touch %s` and repeat."""
+              .formatted(
+                  link,
+                  other.map(" (last seen at %s)"::formatted).orElse(""),
+                  root.resolve(TAKE_OVER)));
     }
   }
 
-  private static Optional<Path> ownerOf(Path folder) throws IOException {
+  /** All there is to go by before the first mark: a copy of a link is given the original's time. */
+  private static boolean seemsCopied(Path link) throws IOException {
+    Map<String, Object> times =
+        Files.readAttributes(link, "unix:ctime,lastModifiedTime", NOFOLLOW_LINKS);
+    return ((FileTime) times.get("ctime")).toMillis()
+        > ((FileTime) times.get("lastModifiedTime")).toMillis() + LINK_MADE_WITHIN_MILLIS;
+  }
+
+  private static Optional<Owner> ownerOf(Path folder) throws IOException {
     byte[] mark;
     try {
       mark = (byte[]) Files.getAttribute(folder, ATTRIBUTE);
     } catch (IOException | IllegalArgumentException | UnsupportedOperationException none) {
       mark = Files.exists(folder.resolve(FILE)) ? Files.readAllBytes(folder.resolve(FILE)) : null;
     }
+    Matcher parts = MARK.matcher(mark == null ? "" : new String(mark, UTF_8));
     try {
-      return Optional.ofNullable(mark)
-          .map(it -> Path.of(new String(it, UTF_8)))
-          .filter(Path::isAbsolute);
-    } catch (InvalidPathException torn) {
+      return parts.matches()
+          ? Optional.of(
+              new Owner(
+                  parts.group(1) == null ? null : Long.valueOf(parts.group(1)),
+                  Path.of(parts.group(2))))
+          : Optional.empty();
+    } catch (InvalidPathException | NumberFormatException torn) {
       return Optional.empty();
     }
   }
 
-  private void mark(String top, Path owner) throws IOException {
+  /** Returns false if the mark could not be written. */
+  private boolean mark(String top, Owner owner) throws IOException {
     Path folder = root.resolve(top);
     if (ownerOf(folder).equals(Optional.of(owner))) {
-      return;
+      return true;
     }
-    byte[] mark = owner.toString().getBytes(UTF_8);
+    byte[] mark = (owner.inode + " " + owner.path).getBytes(UTF_8);
     try {
       try {
         Files.setAttribute(folder, ATTRIBUTE, mark);
@@ -156,8 +210,10 @@ final class Ownership {
           Files.write(folder.resolve(FILE), mark, CREATE, TRUNCATE_EXISTING, WRITE, NOFOLLOW_LINKS);
         }
       }
+      return true;
     } catch (IOException e) {
       // Clean-up must work on a full disk, and the next process tries again.
+      return false;
     }
   }
 }

@@ -95,6 +95,22 @@ public interface Storage extends FileIO, AutoCloseable {
     return at(url);
   }
 
+  /** Puts a whole file in the place of another, in one step. Needed only after {@link #isCopy}. */
+  default void replace(String path, byte[] content) {
+    throw new UnsupportedOperationException();
+  }
+
+  /** Marks a folder so that {@link #isCopy} can tell it from its copies. This never fails. */
+  default void markAsOriginal(String folder) {}
+
+  /**
+   * Returns whether a folder seems to be a copy of one that was {@linkplain #markAsOriginal
+   * marked}. A rename makes no copy. A change of its files' owner or permissions may seem to.
+   */
+  default boolean isCopy(String folder) {
+    return false;
+  }
+
   /** Returns a number that tells this file from any other of its name, or none if it is missing. */
   OptionalLong stamp(String path);
 

@@ -35,7 +35,7 @@ public record StoreLogs(
     Register<RetentionState> retentionState,
     Register<Deployment> deployment) {
   // These names are part of the format: /charter has the metadata, and /upkeep the retention log.
-  private static final String METADATA = "/charter";
+  static final String METADATA = "/charter";
   private static final String BATCHES = "/batches";
   private static final String VERSIONS = "/versions";
   private static final String RETENTION = "/upkeep";
@@ -66,16 +66,6 @@ public record StoreLogs(
     }
   }
 
-  /**
-   * What a backup knows of its making. It is the body of the metadata's file, which no store can
-   * lack, and which earlier releases do not read.
-   *
-   * @param heads the last entry that each log had
-   */
-  record Origin(Map<String, Long> heads, VersionNumbers numbers) {
-    static final Origin NEW = new Origin(Map.of(), VersionNumbers.PLAIN);
-  }
-
   /** Has {@code listener} hear when any process adds to the log of batches. */
   public static Watch watchBatches(Storage storage, Runnable listener) {
     return storage.watch(Folders.LOGS + BATCHES, listener);
@@ -102,6 +92,7 @@ public record StoreLogs(
     VersionLog.create(log(storage, logs + VERSIONS), now);
     Register.create(log(storage, logs + RETENTION), RetentionState.NEW);
     Register.create(log(storage, logs + DEPLOYMENT), new Deployment(null, null));
+    storage.markAsOriginal(logs);
     if (!storage.move(logs, Folders.LOGS)) {
       storage.delete(List.of(logs));
       throw alreadyThere(storage);
@@ -122,8 +113,7 @@ public record StoreLogs(
   /** Opens logs that were {@linkplain #copy copied} to a folder. */
   public static StoreLogs open(Storage storage, String logs) {
     try (EntryFile metadata = new EntryFile(storage, logs + METADATA, 0)) {
-      byte[] body = metadata.body();
-      Origin origin = body.length == 0 ? Origin.NEW : SavedJson.read(body, Origin.class);
+      Origin origin = Origin.in(metadata);
       Function<String, CommitLog> log =
           name -> log(storage, logs + name, origin.heads().getOrDefault(name, 0L));
       Register<RetentionState> retentionState =
@@ -135,7 +125,8 @@ public record StoreLogs(
           batches,
           new VersionLog(
               log.apply(VERSIONS),
-              origin.numbers(),
+              new Origin.Place(storage, logs),
+              origin,
               () -> raiseFormat(batches, retentionState, deployment)),
           retentionState,
           deployment);
@@ -176,16 +167,15 @@ public record StoreLogs(
   }
 
   /**
-   * Records, in logs that were copied to a folder, how long each is, and the number of their next
+   * Records, in logs that were copied to a folder, how long each is, and a number for their next
    * version. They refuse to open if they ever get shorter.
    */
-  public static void sealCopy(Storage storage, String folder, long nextVersion) {
+  public static void sealCopy(Storage storage, String folder, Instant now) {
     Map<String, Long> heads = new TreeMap<>();
     for (String name : List.of(RETENTION, VERSIONS, BATCHES, DEPLOYMENT)) {
       heads.put(name, log(storage, folder + name).head());
     }
-    Origin origin =
-        new Origin(heads, open(storage, folder).versions().numbersGoingOnAt(nextVersion));
+    Origin origin = new Origin(heads, open(storage, folder).versions().numbersOfCopy(now), null);
     byte[] sealed;
     try (EntryFile metadata = new EntryFile(storage, folder + METADATA, 0)) {
       sealed = metadata.withBody(0, SavedJson.write(origin));
@@ -194,6 +184,7 @@ public record StoreLogs(
     if (!storage.putIfAbsent(folder + METADATA, sealed)) {
       throw new DamagedFileException(folder + METADATA, "something else is writing to this copy");
     }
+    storage.markAsOriginal(folder);
   }
 
   /** Returns the retention state in logs that were copied to a folder. */

@@ -8,10 +8,10 @@ import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -21,24 +21,28 @@ public final class VersionLog {
   private static final int CACHED_STATES = 8;
   private static final int CACHED_DELTAS = 2 * FullVersions.MOST_DELTAS;
 
+  /** Matters only if the clock has gone back since an earlier restore. */
+  private static final long LEAST_JUMP = 1_000_000;
+
   private final CommitLog log;
   private final Runnable beforeAppend;
   private final Cache<Long, Version> versions;
   private final Cache<Long, State> states;
   private final Cache<Long, Optional<TableDelta>> deltas;
   private final String lineage;
+  private final Origin.Place place;
+  private final AtomicReference<Checked> checked;
+  private volatile boolean isReadyToPublish;
 
-  private volatile VersionNumbers numbers;
+  /** Numbers that the entry in {@code slot} has shown to be right up to there. */
+  private record Checked(VersionNumbers numbers, long slot) {}
 
-  /** Whether an entry has shown the last jump to be right. */
-  private volatile boolean isSettled;
-
-  VersionLog(CommitLog log, VersionNumbers numbers, Runnable beforeAppend) {
+  VersionLog(CommitLog log, Origin.Place place, Origin origin, Runnable beforeAppend) {
     this.beforeAppend = beforeAppend;
     this.log = log;
-    this.numbers = numbers;
-    lineage = new String(SavedJson.write(numbers), StandardCharsets.UTF_8);
-    isSettled = numbers.jumps().isEmpty();
+    this.place = place;
+    checked = new AtomicReference<>(new Checked(origin.numbers(), 0));
+    lineage = origin.lineageOrNumbers();
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
     states = Caffeine.newBuilder().maximumSize(CACHED_STATES).build();
     deltas = Caffeine.newBuilder().maximumSize(CACHED_DELTAS).build();
@@ -85,12 +89,13 @@ public final class VersionLog {
    * be.
    */
   public boolean has(long number) {
-    return number >= 0 && (number <= numberIn(log.knownHead()) || number <= numberIn(log.head()));
+    return number >= 0 && (isIn(number, log.knownHead()) || isIn(number, log.head()));
   }
 
   /** Returns whether this process knows of a later version. Costs nothing. */
   public boolean isSuperseded(long number) {
-    return number < numberIn(log.knownHead());
+    long head = log.knownHead();
+    return number < numbersUpTo(number).numberIn(head);
   }
 
   /** Returns the number of the version after this one. Only a restored store skips any. */
@@ -115,13 +120,44 @@ public final class VersionLog {
 
   /** Returns whether a restore skipped this number, so that no version here has it. */
   public boolean isSkipped(long number) {
-    return step(number, 0) != number;
+    VersionNumbers numbers = numbersUpTo(number);
+    return numbers.numberIn(numbers.slotAtOrBefore(number)) != number;
   }
 
-  /** Returns the numbers of a copy of this log, whose next version is to be {@code next}. */
-  VersionNumbers numbersGoingOnAt(long next) {
-    long slot = log.head() + 1;
-    return numbers().jumpingAt(slot, next);
+  /**
+   * Must come before a process asks which number it is to publish. A plain copy of a store skips
+   * numbers here, as a backup does when it is made.
+   */
+  public void prepareToPublish(Instant now) {
+    if (isReadyToPublish) {
+      return;
+    }
+    synchronized (this) {
+      if (isReadyToPublish) {
+        return;
+      }
+      if (place.isPlainCopy()) {
+        VersionNumbers ofCopy = numbersOfCopy(now);
+        // A rival marks the store before it publishes, so this never jumps after its version.
+        if (place.isPlainCopy()) {
+          place.save(ofCopy);
+        }
+      }
+      place.markAsOriginal();
+      checked.set(new Checked(place.numbers(), 0));
+      isReadyToPublish = true;
+    }
+  }
+
+  /**
+   * Returns numbers that go on with one that neither the original nor an earlier copy will reach.
+   * It is the time in microseconds, which outruns any store, and which a JSON number holds exactly.
+   */
+  VersionNumbers numbersOfCopy(Instant now) {
+    long head = log.head();
+    VersionNumbers numbers = numbers();
+    return numbers.jumpingAt(
+        head + 1, Math.max(now.toEpochMilli() * 1000, numbers.numberIn(head) + LEAST_JUMP));
   }
 
   /** Returns a published version, unless its entry is gone. */
@@ -149,6 +185,7 @@ public final class VersionLog {
       // Copies, which the caller cannot change, and which equal what any other process reads.
       versions.put(version.number(), SavedJson.read(summary, Version.class));
       states.put(version.number(), StateCodec.decode(body));
+      place.markAsOriginal();
     }
     return outcome;
   }
@@ -163,6 +200,11 @@ public final class VersionLog {
       return Optional.empty();
     }
     long slot = slotOf(number);
+    // The newest entry vouches only for the last jump.
+    if (!checked.get().numbers.jumps().isEmpty()
+        && numberFoundIn(slot, number).filter(found -> found != number).isPresent()) {
+      throw VersionNumbers.unknown(number);
+    }
     return Optional.ofNullable(cache.get(number, absent -> log.read(slot, reader).orElse(null)));
   }
 
@@ -171,29 +213,56 @@ public final class VersionLog {
   }
 
   private long slotOf(long number) {
-    return numbers().slotAtOrBefore(number);
+    return numbersUpTo(number).slotAtOrBefore(number);
+  }
+
+  private boolean isIn(long number, long lastSlot) {
+    return number <= numbersUpTo(number).numberIn(lastSlot);
+  }
+
+  /** As {@link #numbers}, but for a published version it reads that one's entry, if any. */
+  private VersionNumbers numbersUpTo(long number) {
+    Checked last = checked.get();
+    long slot = last.numbers.slotAtOrBefore(number);
+    boolean isRight =
+        last.numbers.numberIn(slot) == number
+            && slot <= log.knownHead()
+            && (slot <= last.slot || numberFoundIn(slot, number).equals(Optional.of(number)));
+    return isRight ? last.numbers : numbers();
+  }
+
+  /** Returns nothing if the entry is gone. */
+  private Optional<Long> numberFoundIn(long slot, long expected) {
+    if (versions.getIfPresent(expected) != null) {
+      return Optional.of(expected);
+    }
+    Optional<Version> found = log.read(slot, VersionLog::versionIn);
+    found.filter(it -> it.number() == expected).ifPresent(it -> versions.put(expected, it));
+    return found.map(Version::number);
   }
 
   /**
-   * An earlier release can open a backup, and publishes there without the jump. So once there is an
-   * entry at or after the last jump, that entry decides.
+   * Another process may have added a jump since this one read them, or may have published without
+   * knowing of one, as an earlier release does. So the newest entry decides.
    */
   private VersionNumbers numbers() {
-    if (isSettled) {
-      return numbers;
-    }
-    long jump = numbers.lastJumpSlot();
-    long slot = log.knownHead() < 0 ? log.head() : log.knownHead();
-    while (slot >= jump && !isSettled) {
-      Optional<Version> found = log.read(slot, VersionLog::versionIn);
-      if (found.isPresent()) {
-        numbers = numbers.jumpingAt(jump, found.get().number() - (slot - jump));
-        isSettled = true;
-      } else {
-        slot = log.head();
+    while (true) {
+      Checked last = checked.get();
+      boolean mustLook = log.knownHead() < 0 && !last.numbers.jumps().isEmpty();
+      long slot = mustLook ? log.head() : log.knownHead();
+      if (slot <= last.slot) {
+        return last.numbers;
       }
+      long expected = last.numbers.numberIn(slot);
+      Optional<Long> found = numberFoundIn(slot, expected);
+      if (found.isEmpty()) {
+        log.head();
+        continue;
+      }
+      VersionNumbers right =
+          found.get() == expected ? last.numbers : place.numbers().having(slot, found.get());
+      checked.compareAndSet(last, new Checked(right, slot));
     }
-    return numbers;
   }
 
   private static Version versionIn(EntryFile entry) {

@@ -1,11 +1,13 @@
 package dev.deltaforge.store.metadata;
 
+import dev.deltaforge.errors.DamagedFileException;
+import dev.deltaforge.store.io.Folders;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Says which version each entry of the log of versions holds. In a new store, entry n holds version
- * n. A backup skips far ahead after its last entry, since its original goes on publishing, and a
+ * n. A copy skips far ahead after its last entry, since its original goes on publishing, and a
  * number must never name two versions.
  *
  * <p>For example, a copy that was made at version 7 may have the jump (8, 1800000000000000). Its
@@ -44,9 +46,25 @@ record VersionNumbers(List<Jump> jumps) {
     return slot;
   }
 
-  /** Returns the slot of the last jump, or 0 if there is none. */
-  long lastJumpSlot() {
-    return jumps.isEmpty() ? 0 : jumps.get(jumps.size() - 1).slot;
+  /** Returns numbers whose last jump up to {@code slot} leads to the version that is there. */
+  VersionNumbers having(long slot, long number) {
+    if (numberIn(slot) == number) {
+      return this;
+    }
+    long jump =
+        jumps.stream()
+            .mapToLong(Jump::slot)
+            .filter(it -> it <= slot)
+            .max()
+            .orElseThrow(() -> unknown(number));
+    return jumpingAt(jump, number - (slot - jump));
+  }
+
+  static DamagedFileException unknown(long number) {
+    return new DamagedFileException(
+        Folders.LOGS + StoreLogs.METADATA,
+        "it disagrees with the log about version %d, so one of them is from another copy of the store"
+            .formatted(number));
   }
 
   /** Returns the same numbers before {@code slot}, and from there on those from {@code number}. */

@@ -73,6 +73,14 @@ public final class SubmitCommand extends WorkCommand {
             : " That includes "
                 + Words.count(accepted.otherUrlRevisits(), "revisit record")
                 + " that referred to another URL, so the kept pages may be out of date.";
+    if (accepted.lacksNewFields()) {
+      err()
+          .println(
+              """
+              Warning: the input has gained a field since this batch was accepted, so any values \
+              that its lines have for it were not kept. To add them, submit this batch and then \
+              each later one under a new id.""");
+    }
     return report(accepted, () -> text.formatted(accepted.inputVersion()) + skipped + revisits);
   }
 
