@@ -12,9 +12,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Under `tryMap`, a buffer that an exception left dirty can reach a later row.
 - A string that a job makes still gets U+FFFD for an unpaired surrogate.
 - Nothing limits how many rows a small Parquet or gzip file describes.
-- A restore uses input versions again. A backup by an earlier build, with damage in an older version's input, is refused by the restore.
-- `verify` and `export` on a folder can lose a race with a bare `clean`. A killed server's compaction keeps its files until the next version.
-- A server on a store that a restore has replaced can answer reads for about a second. A write to HDFS counts a lost DataNode's replicas for a minute.
+- A write to HDFS counts a lost DataNode's replicas for a minute.
 - A plain upload does not look at what an earlier try under its id took from the inbox.
 - The console's link for the optional key "null" leads to the absent key.
 
@@ -46,15 +44,11 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Read: to copy a damaged file from a backup is unsafe for an entry of a log, since a backup has entries of its own.
-- Seen: a backup to a slow disk does not end under five rollbacks a second.
-- Read: a pin through a server whose clock is slow lapses at once.
 - Not tried: a quarantine without a fingerprint over a long backlog; a costly map whose service always refuses one value; a run without the shuffle plug-in on very slow links.
 
 ## The cluster
 
 - Read: an inbox name that is used again may be read by an executor from a deposed NameNode. It held in four tries.
-- Read: a store whose folder inherits an erasure-coding policy.
 - Read: `bytes_written` may let a writer read kept input piece by piece.
 
 ## Unexplained
@@ -64,3 +58,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 ## Never tried
 
 YARN and a real Spark installation under faults; TLS; the console in a browser; the upgrade of a cluster.
+
+## Tried, and held
+
+- A store whose folder inherits an erasure-coding policy: its own files are replicated all the same (`HdfsStorageIT.anErasureCodedFileIsNotTakenForAReplicatedOne`).
+- A bare `clean` can expire an older version that `verify` or `export` is reading on a folder. They then fail with `EXPIRED`, as [documented](../docs/reference/cli.md#reading), and a pin beforehand would break the promise that they only read a store at rest.
+- A restore uses input versions again. They count batches, so the runbook's replay gives each batch its old one; no request reads rows by one, and ids say which batches a store has.

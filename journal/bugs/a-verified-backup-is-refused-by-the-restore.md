@@ -6,7 +6,7 @@
 
 **Cause.** [The check of a copy](backup-succeeds-on-damaged-data.md) reads more than `verify` does.
 
-**Fix.** When the source is a backup that has not published since, such damage is named in a warning, and the restore goes on. A backup of a store in use still fails on it. So does the restore of a backup that an earlier build made, which cannot be told from a store; `clean --keep 1` on a plain copy of it gets past that.
+**Fix.** When the source is a backup that has not published since, such damage is named in a warning, and the restore goes on. A backup of a store in use still fails on it. [An earlier release's backup](an-earlier-releases-backup-is-refused-by-the-restore.md) was fixed later.
 
 **Test.** `BackupTest.aBackupFailsOnABodyThatOnlyAnOlderVersionHas` in `cli`.
 

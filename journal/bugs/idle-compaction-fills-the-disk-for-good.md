@@ -6,7 +6,7 @@
 
 **Cause.** The draft was closed only by the next run.
 
-**Fix.** A compaction that fails, other than on damage, closes its draft at once. That was not enough, since a smaller one then fitted and left no room either. So on a local disk it may use only half of the free room. The files of one whose server is killed still stay until the next version.
+**Fix.** A compaction that fails, other than on damage, closes its draft at once. That was not enough, since a smaller one then fitted and left no room either. So on a local disk it may use only half of the free room. [A later fix](a-killed-servers-compaction-keeps-its-files.md) frees those of a killed server.
 
 **Test.** `BackgroundCompactionTest.aCompactionThatMeetsAFullDiskDeletesWhatItWrote` and `compactionLeavesHalfOfTheFreeRoomForBatches`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only each machine's own description said which store the cluster serves.
 
-**Fix.** `CurrentStore` keeps that in HDFS. A server starts only on the newest store that any has started on, by HDFS's inode numbers, so the order in which machines come back does not matter. Its start also sets a quota on the logs of the older stores, which fences servers and commands that still run there. `node` ends such a server within about a second, during which it can still answer reads. The status reports both a wrong description and a wrong server. A mistyped name no longer makes an empty store.
+**Fix.** `CurrentStore` keeps that in HDFS. A server starts only on the newest store that any has started on, by HDFS's inode numbers, so the order in which machines come back does not matter. Its start also sets a quota on the logs of the older stores, which fences servers and commands that still run there. `node` ends such a server within about a second, and [it answers no reads meanwhile](a-server-on-a-replaced-store-answers-reads.md). The status reports both a wrong description and a wrong server. A mistyped name no longer makes an empty store.
 
 **Test.** `ClusterIT.aRestoreShutsOutTheServersOfTheOldStore` in `dist/archive`.
 

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -100,7 +102,7 @@ class BackupTest {
   }
 
   @Test
-  void aBackupFailsOnABodyThatOnlyAnOlderVersionHas() throws IOException {
+  void aBackupFailsOnABodyThatOnlyAnOlderVersionHas() throws Exception {
     Notebook book = new Notebook(folder);
     Random random = new Random(1);
     book.publish(book.batch("a", new BigInteger(400_000, random).toString(36)));
@@ -120,7 +122,21 @@ class BackupTest {
     Files.write(folder.resolve("sound").resolve(book.store.relativize(old)), bytes);
     json("verify", folder.resolve("sound"));
     json("backup", folder.resolve("sound"), folder.resolve("restored"));
+    // A backup by an earlier release cannot be told from its store.
+    Path earlier = folder.resolve("earlier");
+    assertThat(new ProcessBuilder("cp", "-a", "" + book.store, "" + earlier).start().waitFor())
+        .isZero();
+    for (Path entry : Folders.files(earlier.resolve("logs/deployment"))) {
+      Files.write(entry, inFormatThree(Files.readAllBytes(entry)));
+    }
+    json("backup", earlier, folder.resolve("restored-earlier"));
     json("clean", book.store, "--keep", 1);
     json("backup", book.store, folder.resolve("later"));
+  }
+
+  private static byte[] inFormatThree(byte[] entry) {
+    CRC32C header = new CRC32C();
+    header.update(ByteBuffer.wrap(entry).putInt(4, 3).array(), 0, 32);
+    return ByteBuffer.wrap(entry).putInt(32, (int) header.getValue()).array();
   }
 }

@@ -117,6 +117,10 @@ public final class Engine {
         roomForBatches = freeBytes() / 2;
       }
       budget = Math.min(compactionBudget.getAndSet(0), roomForBatches);
+      // As for a large run: if this process is killed, no version may come to free the files.
+      if (budget >= LARGE_RUN_BYTES && !next.follows(lostAfter)) {
+        next.allowAbandoning();
+      }
     }
     runner.expect(store.state(store.head().number()));
     try {
@@ -269,7 +273,7 @@ public final class Engine {
   }
 
   private NextVersion nextAfter(Version head) {
-    if (prepared != null && !prepared.follows(head)) {
+    if (prepared != null && !prepared.follows(head.number())) {
       NextVersion overtaken = prepared;
       prepared = null;
       overtaken.claim().close();

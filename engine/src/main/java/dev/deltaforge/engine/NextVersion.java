@@ -60,8 +60,8 @@ public final class NextVersion implements AutoCloseable {
     this.draft = draft;
   }
 
-  boolean follows(Version head) {
-    return head.number() == base.number();
+  boolean follows(long version) {
+    return version == base.number();
   }
 
   /**

@@ -79,9 +79,7 @@ public final class BackupCheck {
     try {
       checkOlderInput(head.number());
     } catch (DamagedFileException e) {
-      // Only a backup that has not been used yet is about to skip numbers.
-      boolean isRestore = copy.numberAfter(head.number()) > head.number() + 1;
-      if (!isRestore) {
+      if (!copy.mayBeUnusedBackup()) {
         throw e;
       }
       LOG.warn(

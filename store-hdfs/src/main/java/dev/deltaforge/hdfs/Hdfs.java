@@ -19,6 +19,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
@@ -42,6 +43,9 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
   private static final char COLON = '\uF03A';
 
   private static final String FAILOVER = "dfs.client.failover.proxy.provider.";
+
+  private static final String SERVED_STORE = "deltaforge.hdfs.served-store";
+  private static final String SERVED = Folders.LOGS + "/served";
 
   interface Call<T> {
     T make() throws IOException;
@@ -118,7 +122,7 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
       long failovers = CountedFailovers.count();
       T seen = look.get();
       try {
-        client.setTimes(root, System.currentTimeMillis(), -1);
+        passBarrier();
       } catch (FileNotFoundException noStore) {
         return seen;
       } catch (IOException e) {
@@ -129,6 +133,32 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
         return seen;
       }
     }
+  }
+
+  /**
+   * The launcher shuts out the servers of a store that it has replaced by taking their folder away.
+   * Others write to the store's directory, and so can still read it.
+   */
+  private void passBarrier() throws IOException {
+    String served = client.getConf().get(SERVED_STORE);
+    if (served == null || !root.equals(new Path(served))) {
+      client.setTimes(root, System.currentTimeMillis(), -1);
+      return;
+    }
+    try {
+      touchServed();
+    } catch (FileNotFoundException first) {
+      client.mkdir(resolve(SERVED), FsPermission.getDirDefault());
+      // This is no missing store, and so must not pass for one.
+      if (!call("confirm the state of", "", false, this::touchServed)) {
+        throw new IOException("the store has just been replaced");
+      }
+    }
+  }
+
+  private boolean touchServed() throws IOException {
+    client.setTimes(resolve(SERVED), System.currentTimeMillis(), -1);
+    return true;
   }
 
   /**

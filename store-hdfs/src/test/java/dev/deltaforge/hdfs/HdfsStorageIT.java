@@ -92,6 +92,27 @@ class HdfsStorageIT extends StorageContract {
   }
 
   @Test
+  void onlyItsServersCannotReadAStoreThatTheLauncherHasReplaced() throws IOException {
+    String location = "hdfs://mini/" + directory;
+    Configuration serving = new Configuration(hdfs.client);
+    serving.set("deltaforge.hdfs.served-store", location);
+    try (Storage command = connect();
+        Storage server = new HdfsStorage(location, serving)) {
+      command.makeRoot();
+      command.makeFolder("logs");
+      assertThat(server.confirm(() -> 1)).isOne();
+
+      var files = hdfs.cluster.getFileSystem(0);
+      var logs = new org.apache.hadoop.fs.Path("/" + directory + "/logs");
+      files.setQuota(logs, 1, HdfsConstants.QUOTA_DONT_SET);
+      command.delete(List.of("logs/served"));
+
+      assertThatThrownBy(() -> server.confirm(() -> 1)).hasMessageContaining("Cannot confirm");
+      assertThat(command.confirm(() -> 1)).isOne();
+    }
+  }
+
+  @Test
   void aBarrierBesideTheStoreWritesToTheStore() throws IOException {
     try (Storage storage = connect();
         Storage producers = storage.beside(storage.location() + "-crawl")) {

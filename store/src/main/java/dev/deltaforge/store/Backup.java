@@ -10,7 +10,6 @@ import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.store.io.FolderCopier;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
-import dev.deltaforge.store.log.Register;
 import dev.deltaforge.store.metadata.ArchivedIds;
 import dev.deltaforge.store.metadata.BatchLog;
 import dev.deltaforge.store.metadata.FullVersions;
@@ -35,9 +34,8 @@ import java.util.function.Consumer;
  *
  * <p>A pin keeps the files of versions, but not pending batches or archived ids. So clean-up is
  * halted while those and the logs are copied. One that began earlier deletes only batches that the
- * copied versions reflect. If it archives ids, or the halt lapses, or a rollback arrives, they are
- * copied again, which costs only what is new. The logs get their name last: a copy is whole, or no
- * store.
+ * copied versions reflect. If it archives ids, or the halt lapses, they are copied again, which
+ * costs only what is new. The logs get their name last: a copy is whole, or no store.
  *
  * @param check reads the files of the copy, just before that becomes a store
  */
@@ -81,8 +79,8 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
       FILES_OF_VERSIONS.forEach(it -> copier.update(it, it));
       store.kept().require(pin.version());
       requireSameFullVersions();
-      Register<RetentionState> copied = StoreLogs.open(target, STAGED_LOGS).retentionState();
-      List.of(pin, halt).forEach(held -> held.endIn(copied));
+      StoreLogs.changeRetentionOfCopy(
+          target, STAGED_LOGS, copied -> halt.endedIn(pin.endedIn(copied)));
       publish(head);
       return head;
     }
@@ -250,6 +248,7 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
 
   /** Copies the logs and the batches, and returns the copy's head if that can be relied on. */
   private Optional<Version> copyLogsOnce(FolderCopier copier, BooleanSupplier nothingWasDeleted) {
+    long accepted = store.accepted();
     boolean whole = StoreLogs.copy(copier, STAGED_LOGS);
     copier.update(Folders.IDS, Folders.IDS);
     if (whole && nothingWasDeleted.getAsBoolean()) {
@@ -259,7 +258,7 @@ record Backup(Store store, StoreLogs logs, Storage target, Clock clock, Consumer
           && head.equals(store.version(head.number()))
           // The deployments were copied last, and must not speak of a later cutover.
           && head.job().equals(store.head().job())
-          && StoreLogs.copyHasLeasesOfItsRollbacks(target, STAGED_LOGS)
+          && StoreLogs.dropRollbacksWithoutLeases(target, STAGED_LOGS, accepted)
           && copyKnowsTheBranchesOf(head)) {
         // Only now, since the longer a failed try takes, the more the next one has to catch up.
         copier.update(Folders.UPLOADS, Folders.UPLOADS);

@@ -24,6 +24,7 @@ public final class Pin implements AutoCloseable {
   private static final int FIRST_FORMAT_WITH_FULL_VERSIONS = 2;
 
   private static final int FIRST_FORMAT_WITH_LENGTHS = 4;
+  private static final Duration TOLERATED_SLOWNESS = Duration.ofSeconds(1);
 
   private final Register<RetentionState> retentionState;
   private final LeaseReleaser releaser;
@@ -31,6 +32,9 @@ public final class Pin implements AutoCloseable {
   private final long version;
   private final String name;
   private final Scope scope;
+
+  /** How far the clock has been seen to be behind the storage's. */
+  private volatile Duration slowBy = Duration.ZERO;
 
   /** What stays besides the kept versions. */
   enum Scope {
@@ -70,14 +74,25 @@ public final class Pin implements AutoCloseable {
     return retentionState.get().pins().containsKey(name);
   }
 
-  /** Ends this pin in the retention log of its store, or of a copy. */
-  void endIn(Register<RetentionState> log) {
-    log.updateInSameFormat((before, format) -> before.withoutPin(name));
+  /** Returns a record of its store, or of a copy, without this pin. */
+  RetentionState endedIn(RetentionState state) {
+    return state.withoutPin(name);
   }
 
   /** Makes the lease last from now on, or throws {@code EXPIRED}. */
   public void renew(Duration lease) {
-    Instant until = clock.instant().plus(lease);
+    Instant now = clock.instant().plus(slowBy);
+    commit(now.plus(lease), lease);
+    // Cleaners would take a lease from a slow clock for one that has run out.
+    Instant written = retentionState.writtenAt().orElse(now);
+    Duration behind = Duration.between(clock.instant(), written);
+    if (behind.minus(slowBy).compareTo(TOLERATED_SLOWNESS) > 0) {
+      slowBy = behind;
+      commit(written.plus(lease), lease);
+    }
+  }
+
+  private void commit(Instant until, Duration lease) {
     retentionState
         .updateInSameFormat((before, format) -> before.withPin(name, leaseIn(format, until, lease)))
         .checkKept(version);
@@ -91,6 +106,9 @@ public final class Pin implements AutoCloseable {
 
   @Override
   public void close() {
-    releaser.release(name, version, () -> endIn(retentionState));
+    releaser.release(
+        name,
+        version,
+        () -> retentionState.updateInSameFormat((before, format) -> endedIn(before)));
   }
 }

@@ -92,6 +92,12 @@ public final class Store implements AutoCloseable {
     return logs.versions().lineage();
   }
 
+  /** Returns whether this may be a backup that has not been used: one of an earlier release may. */
+  public boolean mayBeUnusedBackup() {
+    long head = head().number();
+    return numberAfter(head) > head + 1 || logs.deployment().hasEarlierFormat();
+  }
+
   /** Returns the confirmed description of the current job, which the store does not read. */
   public Optional<byte[]> deployment() {
     return logs.deployment().get().jobBytes();

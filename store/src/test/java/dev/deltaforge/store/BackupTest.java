@@ -17,6 +17,7 @@ import dev.deltaforge.store.faults.FaultyStorage;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.metadata.StoreLogs;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -125,6 +126,44 @@ class BackupTest {
         return step - 1;
       }
     }
+  }
+
+  @Test
+  void aBackupEndsThoughRollbacksNeverPause() {
+    Disk disk = new Disk(1);
+    Store writer = Store.create(disk.connect(), 1);
+    List<String> accepted = advance(writer, "old", 3);
+    FaultyStorage copier = disk.connect();
+    Store source = Store.open(copier);
+    long steps = 10_000;
+    for (long step = 40; step < steps; step += 40) {
+      String id = "back" + step;
+      copier.faults().pauseAt(step, () -> writer.rollBack(id, 3, true));
+    }
+    copier.faults().crashAt(steps);
+    Disk spare = new Disk(2);
+
+    source.copyTo(spare.connect());
+
+    Store copy = Store.open(spare.connect());
+    assertThat(copy.accepted()).isGreaterThan(3);
+    assertThat(submit(copy, "new").inputVersion()).isEqualTo(copy.accepted());
+    assertThat(wordsOf(copy, run(copy).number())).containsAll(accepted).contains("new");
+  }
+
+  @Test
+  void aBackupAddsNoLogEntryThatCouldBeTakenForItsOriginals(@TempDir Path folder) {
+    Store source = Store.create(new LocalStorage(folder.resolve("store")), 1);
+    advance(source, "old", 2);
+    Storage target = new LocalStorage(folder.resolve("copy"));
+    Backup backup = source.backupTo(target);
+
+    backup.copyPinned(backup.begin());
+
+    // The original has gone on by the ends of the backup's two pins.
+    assertThat(target.list("logs/upkeep/0"))
+        .hasSize(source.storage().list("logs/upkeep/0").size() - 2);
+    assertThat(StoreLogs.open(target).retentionState().get().pins()).isEmpty();
   }
 
   @Test

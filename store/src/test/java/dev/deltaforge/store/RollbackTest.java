@@ -246,7 +246,8 @@ class RollbackTest {
 
     backup.copyPinned(new FolderCopier(store.storage(), target, rollBackThrice));
 
-    assertThat(Collections.frequency(walked, "logs/versions")).isEqualTo(4);
+    assertThat(Collections.frequency(walked, "logs/versions")).isOne();
+    assertThat(Store.open(target).accepted()).isEqualTo(2);
     assertThat(walked).containsOnlyOnce("uploads");
   }
 

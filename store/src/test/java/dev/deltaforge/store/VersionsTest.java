@@ -20,11 +20,13 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.faults.Disk;
 import dev.deltaforge.store.faults.FaultyStorage;
+import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import dev.deltaforge.zset.Digest;
 import dev.deltaforge.zset.Segment;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -38,6 +40,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class VersionsTest {
   private final Disk disk = new Disk(1);
@@ -309,6 +312,21 @@ class VersionsTest {
 
     Clock inTwoHours = Clock.offset(Clock.systemUTC(), Duration.ofHours(2));
     assertThat(Store.open(disk.connect(), inTwoHours).clean(1).oldestKept()).isEqualTo(2);
+  }
+
+  @Test
+  void aPinThatWasTakenUnderASlowClockLastsItsLength(@TempDir Path folder) {
+    Store local = Store.create(new LocalStorage(folder), 1);
+    advance(local, "a", 2);
+    Clock slow = Clock.offset(Clock.systemUTC(), Duration.ofDays(-2));
+    Pin pin = Store.open(new LocalStorage(folder), slow).kept().pin(1, Duration.ofHours(1));
+
+    assertThat(local.clean(1).oldestKept()).isEqualTo(1);
+    pin.renew(Duration.ofHours(1));
+    assertThat(local.clean(1).oldestKept()).isEqualTo(1);
+
+    Clock inTwoHours = Clock.offset(Clock.systemUTC(), Duration.ofHours(2));
+    assertThat(Store.open(new LocalStorage(folder), inTwoHours).clean(1).oldestKept()).isEqualTo(2);
   }
 
   @Test

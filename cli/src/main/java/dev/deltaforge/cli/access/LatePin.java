@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class LatePin {
   private static final Logger LOG = LoggerFactory.getLogger(LatePin.class);
   private static final long POLL_MILLIS = 100;
+  private static final long EXIT_WAIT_MILLIS = 20_000;
 
   private LatePin() {}
 
@@ -27,15 +28,27 @@ final class LatePin {
     Thread watcher = new Thread(() -> pinOnceUsed(store, version, start, ended), "late-pin");
     watcher.setDaemon(true);
     watcher.start();
+    // A signal must end the pin too, but a storage that hangs must not keep the process alive.
+    Thread hook = new Thread(() -> end(ended, watcher, EXIT_WAIT_MILLIS), "late-pin-end");
+    Runtime.getRuntime().addShutdownHook(hook);
     try {
       return read.get();
     } finally {
-      ended.complete(true);
+      end(ended, watcher, Long.MAX_VALUE);
       try {
-        watcher.join();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
+        Runtime.getRuntime().removeShutdownHook(hook);
+      } catch (IllegalStateException exiting) {
+        // The hook has nothing left to do.
       }
+    }
+  }
+
+  private static void end(CompletableFuture<Boolean> ended, Thread watcher, long waitMillis) {
+    ended.complete(true);
+    try {
+      watcher.join(waitMillis);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

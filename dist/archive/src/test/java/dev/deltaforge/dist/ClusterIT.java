@@ -286,6 +286,9 @@ class ClusterIT {
             .build();
     assertThat(HttpClient.newHttpClient().send(put, BodyHandlers.ofString()).statusCode())
         .isGreaterThanOrEqualTo(500);
+    HttpRequest get = HttpRequest.newBuilder(URI.create(before.server() + "/v1/status")).build();
+    assertThat(HttpClient.newHttpClient().send(get, BodyHandlers.ofString()).statusCode())
+        .isEqualTo(503);
     assertThat(status().json().get("problems").toString())
         .contains("server-1 names the store /store, but the cluster's is /restored");
 

@@ -20,6 +20,8 @@ import java.util.Optional;
  *
  * <p>Invariant: once a server has started on a store, no store of a lower claim commits anything.
  * The NameNode sees to that, through a quota on their logs, so it holds for a process that sleeps.
+ * Nor does a server confirm a read there: its barriers write to {@code logs/served}, which is then
+ * deleted, and which the quota keeps from coming back.
  */
 public final class CurrentStore {
   private static final String CLAIMS = "/.served-stores";
@@ -63,6 +65,7 @@ public final class CurrentStore {
       if (!earlier.path().equals(path)
           && numberOf(earlier.path()).equals(Optional.of(earlier.number()))) {
         ask("PUT", earlier.path() + "/logs?op=SETQUOTA&namespacequota=1");
+        ask("DELETE", earlier.path() + "/logs/served?op=DELETE");
       }
     }
   }

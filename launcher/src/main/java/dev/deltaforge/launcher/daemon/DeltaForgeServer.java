@@ -36,7 +36,7 @@ public final class DeltaForgeServer extends Program {
   public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
     Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
     Path conf = cluster.conf(daemon);
-    HadoopSettings.writeForServer(cluster, conf);
+    HadoopSettings.writeForFencedServer(cluster, conf);
     SparkSettings.writeForDriver(cluster, conf, daemon.host(), daemon.port("driver"));
     if (!hasStore(nameNode)) {
       makeStore(nameNode);
@@ -84,7 +84,7 @@ public final class DeltaForgeServer extends Program {
     return true;
   }
 
-  /** A store that was replaced takes no batches, but its server would still answer reads. */
+  /** The server of a store that was replaced answers nothing, and must start on the current one. */
   @Override
   public Optional<String> reasonToRestart(Disks disks) throws IOException {
     // It reads these again for each term as leader.

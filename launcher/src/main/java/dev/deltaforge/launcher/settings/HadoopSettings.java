@@ -21,6 +21,18 @@ public final class HadoopSettings {
     write(cluster, shared(cluster).setAll(SettingsFile.defaults("hdfs-server")), conf);
   }
 
+  /**
+   * As {@link #writeForServer}, for a server that must answer nothing once its store is replaced.
+   */
+  public static void writeForFencedServer(ClusterFolder cluster, Path conf) throws IOException {
+    write(
+        cluster,
+        shared(cluster)
+            .setAll(SettingsFile.defaults("hdfs-server"))
+            .set("deltaforge.hdfs.served-store", cluster.topology().storeUrl()),
+        conf);
+  }
+
   /** For a client that shares one busy core with its own tasks. */
   public static void writeForExecutor(ClusterFolder cluster, Path conf) throws IOException {
     write(cluster, shared(cluster).setAll(SettingsFile.defaults("hdfs-executor")), conf);

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.log;
 
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -42,6 +43,9 @@ public interface CommitLog {
 
   /** Returns the last number that this process has confirmed, or -1. Costs nothing. */
   long knownHead();
+
+  /** Returns when an entry was written, by the storage's clock, unless it has been dropped. */
+  Optional<Instant> writtenAt(long number);
 
   /** Reads a confirmed entry, unless it has been dropped. */
   <T> Optional<T> read(long number, Function<EntryFile, T> reader);

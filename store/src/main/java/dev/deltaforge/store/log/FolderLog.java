@@ -6,12 +6,14 @@ import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * A commit log in a folder, with a file for each entry. It needs a {@link Storage} that can create
@@ -64,6 +66,39 @@ public final class FolderLog implements CommitLog {
   @Override
   public long knownHead() {
     return confirmed.get();
+  }
+
+  @Override
+  public Optional<Instant> writtenAt(long number) {
+    return storage
+        .status(slots.path(number))
+        .map(file -> Instant.EPOCH.plusNanos(file.modifiedNanos()));
+  }
+
+  /** Gives the last entry another summary. Only for a copy that no other process knows yet. */
+  public void rewriteLast(UnaryOperator<byte[]> summary) {
+    long last = head();
+    String path = slots.path(last);
+    byte[] next;
+    try (EntryFile entry = new EntryFile(storage, path, last)) {
+      next =
+          EntryFile.encode(
+              entry.format(), last, entry.writer(), summary.apply(entry.summary()), entry.body());
+    }
+    storage.delete(List.of(path));
+    if (!storage.putIfAbsent(path, next)) {
+      throw new DamagedFileException(path, "something else is writing to this copy");
+    }
+  }
+
+  /**
+   * Deletes the entries from {@code first} on, which is not the oldest. Only for a copy that no
+   * other process knows yet, and this object must not be used afterwards.
+   */
+  public void truncate(long first) {
+    for (long slot = head(); slot >= first; slot--) {
+      storage.delete(List.of(slot % Slots.EPOCH == 0 ? slots.folderOf(slot) : slots.path(slot)));
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.deltaforge.store.log;
 
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -67,6 +68,13 @@ public final class Register<T> {
    */
   public T updateInSameFormat(BiFunction<T, Integer, T> change) {
     return commit(before -> before.next(before.format, change.apply(before.value, before.format)));
+  }
+
+  /**
+   * Returns when the newest value that this process has seen was written, by the storage's clock.
+   */
+  public Optional<Instant> writtenAt() {
+    return log.writtenAt(log.knownHead());
   }
 
   /** Returns whether an earlier release can read it. Only the first call costs a read. */

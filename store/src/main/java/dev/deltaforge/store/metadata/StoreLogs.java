@@ -22,9 +22,11 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** All that one store has on record: what was fixed when it was made, and its four logs. */
@@ -200,28 +202,60 @@ public record StoreLogs(
   }
 
   /**
-   * Returns whether logs that were {@linkplain #copy copied} to a folder have a lease on the
-   * version of each of their pending rollbacks. One that was accepted during the copy may lack its
-   * lease, or even its version.
+   * Changes the retention state in logs that were copied to a folder. It adds no entry, which
+   * somebody might later copy over a damaged one of the original's.
    */
-  public static boolean copyHasLeasesOfItsRollbacks(Storage storage, String folder) {
+  public static void changeRetentionOfCopy(
+      Storage storage, String folder, UnaryOperator<RetentionState> change) {
+    new FolderLog(storage, folder + RETENTION)
+        .rewriteLast(
+            json -> SavedJson.write(change.apply(SavedJson.read(json, RetentionState.class))));
+  }
+
+  /**
+   * Sees to it that logs which were {@linkplain #copy copied} to a folder have a lease on the
+   * version of each of their pending rollbacks. One that was accepted during the copy may lack its
+   * lease, or even its version, so the copy's batches end before it.
+   *
+   * @return false if that would leave fewer than {@code leastBatches}
+   */
+  public static boolean dropRollbacksWithoutLeases(
+      Storage storage, String folder, long leastBatches) {
     RetentionState retentionState = retentionStateOfCopy(storage, folder);
-    long place = headOfCopy(storage, folder).inputVersion();
-    for (Batch batch : batchesOfCopy(storage, folder, place)) {
+    long published = headOfCopy(storage, folder).inputVersion();
+    long place = published;
+    for (Batch batch : batchesOfCopy(storage, folder, published)) {
       place++;
       if (batch.operation() instanceof Operation.Rollback rollback
           && !retentionState.hasRollbackLease(rollback.toVersion(), place)) {
-        return false;
+        return endBatchesBefore(storage, folder, place, Math.max(published, leastBatches));
       }
     }
     return true;
+  }
+
+  private static boolean endBatchesBefore(Storage storage, String folder, long place, long least) {
+    try (BatchLog batches = open(storage, folder).batches()) {
+      NavigableMap<Long, BatchEntry> entries = batches.entries();
+      for (Map.Entry<Long, BatchEntry> entry : entries.entrySet()) {
+        if (entry.getValue().accepted() >= place) {
+          if (entry.getValue().acceptedBefore() < least
+              || entry.getKey().equals(entries.firstKey())) {
+            return false;
+          }
+          new FolderLog(storage, folder + BATCHES).truncate(entry.getKey());
+          return true;
+        }
+      }
+      return false;
+    }
   }
 
   private static CommitLog log(Storage storage, String folder) {
     return log(storage, folder, 0);
   }
 
-  /** This is the only place that chooses how a store commits. */
+  /** This chooses how a store commits. */
   private static CommitLog log(Storage storage, String folder, long leastHead) {
     return new FolderLog(storage, folder, leastHead);
   }

@@ -144,6 +144,23 @@ class BackgroundCompactionTest {
   }
 
   @Test
+  void anotherProcessCanFreeALargeCompactionThatNoRunCommits() throws IOException {
+    start(same -> same);
+    driver.submit("notes", notes(0, 150_000));
+    driver.run(Mode.FULL);
+    driver.submitSnapshot("notes", notes(0, 2_000));
+    driver.run(Mode.INCREMENTAL);
+    long before = dataBytes();
+    driver.engine().prepare(driver.job());
+    assertThat(dataBytes()).isGreaterThan(before);
+
+    Store.open(new LocalStorage(folder)).openDrafts().abandonAll();
+
+    assertThat(dataBytes()).isEqualTo(before);
+    publish(notes(0, 1));
+  }
+
+  @Test
   void compactionLeavesHalfOfTheFreeRoomForBatches() throws IOException {
     long room = 4000;
     AtomicLong capacity = new AtomicLong();
