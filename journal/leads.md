@@ -31,7 +31,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - Seen: folders named `Deleted=true/` and `v=NULL/` are ignored.
 - Read: a chunked body whose very first header is garbled passes as text, with its framing.
 - Read: Parquet files of one layout that were joined by `cat` give only the first one's rows.
-- Seen: an open inbox file that is submitted by a hard link outside the inbox is copied as it is. Writers on 9p, virtiofs and FUSE are not looked for.
+- Seen: an open inbox file that is submitted by a hard link outside the inbox is copied as it is.
 - Seen: a footer with 500,000 columns took a small server 20 s to refuse.
 - Read: the Java client sends an unpaired surrogate in a key or an id as `?`.
 

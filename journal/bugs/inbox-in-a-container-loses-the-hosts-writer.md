@@ -6,7 +6,7 @@
 
 **Cause.** `/proc` does not show processes outside the container, and the submitter's own files were trusted.
 
-**Fix.** `ReadLeases` asks the kernel for a read lease, which it refuses while any process has the file open for writing. That also finds root, and a writer by `mmap`. Java 17 cannot make the call, so it goes through Perl. **Without Perl, or on a file system without exact leases, such a writer is still missed.** The other choice, never to take a file over in a container, would copy every big batch there.
+**Fix.** `ReadLeases` asks the kernel for a read lease, which it refuses while any process has the file open for writing. That also finds root, and a writer by `mmap`. Java 17 cannot make the call, so it went through Perl, [until that proved a bug of its own](inbox-in-a-container-without-perl-loses-the-hosts-writer.md). The other choice, never to take a file over in a container, would copy every big batch there.
 
 **Test.** `LocalWritersTest.aWriterThatProcDoesNotShowIsFound`.
 

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -249,15 +248,21 @@ public final class LocalStorage implements Storage {
       return files;
     }
     LocalWriters writers = LocalWriters.now();
-    Set<Path> refused = ReadLeases.refusedAmong(files.stream().map(this::resolve).toList());
-    return those(files, file -> refused.contains(file) || writers.hasWriter(file));
+    ReadLeases leases = new ReadLeases();
+    return those(
+        files, file -> writers.hasWriter(file) || leases.writerOf(file) == ReadLeases.Writer.SOME);
   }
 
   @Override
   public List<String> mayHaveUnseenWriters(List<String> files) {
-    return files.isEmpty() || LocalWriters.isShared(resolve(files.get(0)))
-        ? files
-        : those(files, LocalWriters.now()::mayMissWriter);
+    if (files.isEmpty()) {
+      return files;
+    }
+    LocalWriters writers = LocalWriters.now();
+    ReadLeases leases = new ReadLeases();
+    return those(
+        files,
+        file -> writers.mayMissWriter(file) || leases.writerOf(file) == ReadLeases.Writer.UNKNOWN);
   }
 
   /** A file that has another name, by a symbolic or a hard link, may be changed under that name. */

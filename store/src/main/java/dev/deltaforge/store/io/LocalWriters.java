@@ -28,10 +28,6 @@ final class LocalWriters {
   /** The same in every Linux. Any other namespace is a container's, which hides the host. */
   private static final String HOSTS_PROCESSES = "pid:[4026531836]";
 
-  private static final Set<String> SHARED_FILE_SYSTEMS =
-      Set.of(
-          "nfs", "nfs4", "cifs", "smb3", "ceph", "lustre", "gpfs", "fuse.glusterfs", "fuse.sshfs");
-
   /** By identity, since a writer may know a file by another name, as it does in a container. */
   private final Set<Object> written = new HashSet<>();
 
@@ -56,15 +52,6 @@ final class LocalWriters {
 
   static LocalWriters now() {
     return new LocalWriters(Path.of("/proc"));
-  }
-
-  /** Returns whether other machines can write to the files in this folder. */
-  static boolean isShared(Path folder) {
-    try {
-      return SHARED_FILE_SYSTEMS.contains(Files.getFileStore(folder).type());
-    } catch (IOException notInTheMountTable) {
-      return false;
-    }
   }
 
   boolean hasWriter(Path file) throws IOException {

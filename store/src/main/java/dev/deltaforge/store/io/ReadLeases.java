@@ -2,64 +2,91 @@ package dev.deltaforge.store.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * Asks Linux itself for a file's writers. It grants no read lease while any process has the file
- * open for writing, even one outside this container. Only the file's owner or root may ask. Java 17
- * cannot call {@code fcntl}, so this goes through Perl, which most systems have.
+ * open for writing, even one outside this container. Only the file's owner or root may ask. For one
+ * thread.
  */
 final class ReadLeases {
-  private static final Path PERL = Path.of("/usr/bin/perl");
-
-  /** Network file systems refuse a lease for other reasons too. */
+  /** The others have writers that this kernel does not know of, or refuse for other reasons. */
   private static final Set<String> EXACT_FILE_SYSTEMS =
       Set.of("ext2", "ext3", "ext4", "xfs", "btrfs", "zfs", "f2fs", "tmpfs", "overlay");
 
-  /** 2048 is O_NONBLOCK, 1024 F_SETLEASE, 0 F_RDLCK and 11 EAGAIN. A close ends the lease. */
-  private static final String SCRIPT =
-      """
-      $SIG{IO} = 'IGNORE'; $/ = chr(0); my @files = <STDIN>; chomp @files;
-      for my $i (0 .. $#files) {
-        sysopen(my $file, $files[$i], 2048) or next;
-        print $i, chr(10) if !fcntl($file, 1024, 0) && $! == 11;
-      }""";
+  /** Those for which the numbers below hold. */
+  private static final Set<String> PROCESSORS =
+      Set.of("amd64", "aarch64", "ppc64le", "s390x", "riscv64");
 
-  private ReadLeases() {}
+  private static final int O_NONBLOCK = 0x800;
+  private static final int O_CLOEXEC = 0x80000;
+  private static final int F_SETSIG = 10;
+  private static final int F_SETLEASE = 1024;
+  private static final int F_RDLCK = 0;
+  private static final int SIGURG = 23;
+  private static final int EAGAIN = 11;
 
-  /** Returns those of the files that are known to have a writer. If it cannot ask, none is. */
-  static Set<Path> refusedAmong(List<Path> files) {
-    try {
-      if (!System.getProperty("os.name").equals("Linux")
-          || !Files.isExecutable(PERL)
-          || !EXACT_FILE_SYSTEMS.contains(Files.getFileStore(files.get(0)).type())) {
-        return Set.of();
-      }
-      ProcessBuilder builder = new ProcessBuilder(PERL.toString(), "-e", SCRIPT);
-      builder.environment().clear();
-      Process perl = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
-      try (InputStream answers = perl.getInputStream()) {
-        try (OutputStream names = perl.getOutputStream()) {
-          for (Path file : files) {
-            names.write((file + "\0").getBytes(UTF_8));
-          }
-        }
-        return new String(answers.readAllBytes(), UTF_8)
-            .lines()
-            .map(index -> files.get(Integer.parseInt(index)))
-            .collect(Collectors.toSet());
-      } finally {
-        perl.destroy();
-      }
-    } catch (IOException cannotAsk) {
-      return Set.of();
+  private final Map<Object, Boolean> isExactByDevice = new HashMap<>();
+
+  enum Writer {
+    NONE,
+    SOME,
+    UNKNOWN
+  }
+
+  Writer writerOf(Path file) throws IOException {
+    if (!System.getProperty("os.name").equals("Linux")
+        || !PROCESSORS.contains(System.getProperty("os.arch"))
+        || !isExactByDevice.computeIfAbsent(
+            Files.getAttribute(file, "unix:dev"), device -> isExact(file))) {
+      return Writer.UNKNOWN;
     }
+    try {
+      return ask(file);
+    } catch (LinkageError noNativeCode) {
+      return Writer.UNKNOWN;
+    }
+  }
+
+  private static boolean isExact(Path file) {
+    try {
+      return EXACT_FILE_SYSTEMS.contains(Files.getFileStore(file).type());
+    } catch (IOException notInTheMountTable) {
+      return false;
+    }
+  }
+
+  private static Writer ask(Path file) {
+    int descriptor = call("open", (file + "\0").getBytes(UTF_8), O_NONBLOCK | O_CLOEXEC);
+    if (descriptor < 0) {
+      return Writer.UNKNOWN;
+    }
+    try {
+      // A writer that arrives during the lease raises a signal, and the usual one ends a process.
+      if (call("fcntl", descriptor, F_SETSIG, SIGURG) < 0) {
+        return Writer.UNKNOWN;
+      } else if (call("fcntl", descriptor, F_SETLEASE, F_RDLCK) < 0) {
+        return Native.getLastError() == EAGAIN ? Writer.SOME : Writer.UNKNOWN;
+      }
+      return Writer.NONE;
+    } finally {
+      call("close", descriptor);
+    }
+  }
+
+  private static int call(String name, Object... arguments) {
+    return Libc.LIBRARY.getFunction(name).invokeInt(arguments);
+  }
+
+  /** Loaded on first use, and held so that it is not closed again. */
+  private static final class Libc {
+    static final NativeLibrary LIBRARY = NativeLibrary.getProcess();
   }
 }

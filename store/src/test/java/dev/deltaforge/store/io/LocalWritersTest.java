@@ -1,8 +1,10 @@
 package dev.deltaforge.store.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import dev.deltaforge.store.io.ReadLeases.Writer;
 import java.io.IOException;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
@@ -11,7 +13,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,13 +61,44 @@ class LocalWritersTest {
     Files.createFile(proc.resolve("closed"));
     MappedByteBuffer writer;
     try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      assumeFalse(ReadLeases.refusedAmong(List.of(file)).isEmpty(), "This system has no leases.");
+      assumeFalse(new ReadLeases().writerOf(file) == Writer.UNKNOWN, "This system has no leases.");
       writer = channel.map(FileChannel.MapMode.READ_WRITE, 0, 1);
     }
 
     assertThat(new LocalStorage(proc).openForWriting(List.of("closed", "file")))
         .containsExactly("file");
     assertThat(writer.put(0, (byte) 1).get(0)).isOne();
+  }
+
+  /**
+   * The kernel grants no lease on this file system, as on those that a host shares with a guest.
+   */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFileWithoutLeasesMayHaveAWriter() {
+    assertThat(new LocalStorage(Path.of("/proc/self")).mayHaveUnseenWriters(List.of("comm")))
+        .containsExactly("comm");
+  }
+
+  /** Each of these writers may break a lease, which signals this process. */
+  @Test
+  void aWriterThatArrivesDuringTheLeaseDoesNoHarm() throws IOException {
+    Path file = Files.createFile(proc.resolve("file"));
+    var writer =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int i = 0; i < 5000; i++) {
+                assertThatCode(() -> Files.writeString(file, "", StandardOpenOption.APPEND))
+                    .doesNotThrowAnyException();
+              }
+            });
+    ReadLeases leases = new ReadLeases();
+    while (!writer.isDone()) {
+      leases.writerOf(file);
+    }
+    writer.join();
+
+    assertThat(leases.writerOf(file)).isNotEqualTo(Writer.SOME);
   }
 
   private void process(String name, int user, int group) throws IOException {
