@@ -10,11 +10,8 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - A job is loaded afresh after a failure. One with a thread of its own, a shutdown hook or a JDBC driver leaks a copy each time, and one that holds an exclusive lock or a port cannot be loaded again.
 - The JDK's properties, which a job may not set, are matched against a list. One that is set by reflection is not noticed.
 - Under `tryMap`, a buffer that an exception left dirty can reach a later row.
-- A string that a job makes still gets U+FFFD for an unpaired surrogate.
 - Nothing limits how many rows a small Parquet or gzip file describes.
 - A write to HDFS counts a lost DataNode's replicas for a minute.
-- A plain upload does not look at what an earlier try under its id took from the inbox.
-- The console's link for the optional key "null" leads to the absent key.
 
 ## Jobs
 
@@ -23,24 +20,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Sending data
 
-- Seen: a `PUT` with a body but no length, as in HTTP/1.0, is accepted as an empty batch and spends its id. The id `zz/` is taken for `zz`.
-- Seen: a WARC response with status 200, no body and no length empties its page. The request's method is never looked at, so the answer to a `HEAD` would replace a page.
-- Seen: a Brotli or small zstd page with `WARC-Truncated: length` is nearly always skipped and counted, not read as far as it goes.
-- Seen: a cut inside a WARC header's value is accepted if `WARC-Type` comes later in that header.
-- Seen: three of 4,133 flipped bits in Parquet files changed what was accepted. Nobody looked at whether those pages had checksums.
-- Seen: folders named `Deleted=true/` and `v=NULL/` are ignored.
-- Read: a chunked body whose very first header is garbled passes as text, with its framing.
-- Read: Parquet files of one layout that were joined by `cat` give only the first one's rows.
-- Seen: an open inbox file that is submitted by a hard link outside the inbox is copied as it is.
 - Seen: a footer with 500,000 columns took a small server 20 s to refuse.
-- Read: the Java client sends an unpaired surrogate in a key or an id as `?`.
-
-## Reading
-
-- Read: the client's temporary file of `changes` has no checksum.
-- Seen: an export replaces a dangling link at `DIR/TABLE`.
-- Read: `export --input` after a deployment with a stricter check cannot be submitted to that job.
-- Seen: `changes --from 0` is `EXPIRED` once clean-up has passed version 0, although that version is empty.
 
 ## Operating
 

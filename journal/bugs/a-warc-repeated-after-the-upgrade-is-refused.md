@@ -1,13 +1,13 @@
-# A WARC that is repeated after the upgrade is refused
+# A batch that was repeated after an upgrade was refused as other content
 
-**Found by** an independent trial of the fixes to web archives.
+**Found by** independent trials of the fixes to sending data. `a-decimal-batch-of-0-1-is-refused-when-repeated` shows the same bug.
 
-**How it showed.** The same file, sent again under its id after the upgrade, is "other content" if one of its pages is now decoded otherwise.
+**How it showed.** An answer was lost as the servers stopped for an upgrade. The same file, with an undeclared Russian page or the price 5.50, then got exit 2.
 
-**Cause.** A batch's digest is of its records as they were read, and [the reading has changed](warc-page-is-decoded-unlike-a-browser.md).
+**Cause.** The log knows a batch by a hash of its records, and the new release made other records of the same bytes.
 
-**Fix.** **Open.** The refusal now says not to send such a file under a new id. To answer "duplicate" without comparing would acknowledge other content. What is left to try is to mark new receipts, and to keep the old reader for comparing with the others. We kept the new reading, since garbled pages were worse.
+**Fix.** A repeat is also hashed in each earlier `Reading`, in the same pass, and `EarlierPages` keeps what the earlier readers of WARC did. New receipts are marked, and only the present reading counts for those. A repeat skips the checks of folders and calendars. To call every such repeat a duplicate lost: it would drop another batch without a word. 2,000 odd responses were each a duplicate after 0.1, `c24ba823` and `d03ae087`, and other ones were refused.
 
-**Test.** The script of this name in `qa/defects` is expected to fail. It needs `OLD_C24BA823` to name a build of `c24ba823`.
+**Test.** `WarcTest.aBatchThatAnEarlierReleaseReadOtherwiseIsADuplicate`, `DecimalInputTest.onlyABatchOfTheFirstReleaseIsRepeatedWithoutItsScales` and `ParquetTest.aRepeatNeedNotPassTheChecksOfFoldersAndCalendars`.
 
-**Cost.** None.
+**Cost.** A repeated WARC is decoded three times; not measured. A receipt ends in `!`, so an earlier build refuses the repeat of a new batch. An old receipt does not name its release, so 5.50 also repeats a 5.5 that a later build than 0.1 accepted. Still refused, with the advice not to use a new id: a page of over 2 MiB that is now decoded otherwise, and a Parquet `MAP` that was read as nulls.

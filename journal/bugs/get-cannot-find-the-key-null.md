@@ -10,4 +10,4 @@
 
 **Test.** `FieldTextTest`.
 
-**Cost.** None. The console's link on such a key still leads to the absent one, unless you type the quotes.
+**Cost.** None.

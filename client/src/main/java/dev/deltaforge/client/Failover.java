@@ -69,16 +69,19 @@ final class Failover {
   /**
    * Saves the whole response, or none of it. A retry replaces what a failed try wrote. If no
    * response began, a file that was there stays as it is.
+   *
+   * @return the CRC-32C of what arrived
    */
-  void download(Request request, Path file, int offset) {
+  long download(Request request, Path file, int offset) {
     var began = new AtomicBoolean();
-    BodyHandler<Path> saving =
+    BodyHandler<Long> saving =
         response -> {
           began.set(true);
-          return BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING);
+          return new ChecksummedBody(
+              BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING));
         };
     try {
-      send(request, saving, offset);
+      return send(request, saving, offset);
     } catch (RuntimeException failure) {
       try {
         if (began.get() && Files.isRegularFile(file, NOFOLLOW_LINKS)) {

@@ -2,6 +2,8 @@ package dev.deltaforge.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
@@ -75,6 +77,14 @@ final class Request {
   }
 
   private static String encode(Object value) {
-    return URLEncoder.encode(value.toString(), UTF_8).replace("+", "%20");
+    String text = value.toString();
+    // The encoder would send a question mark, and so another key or id.
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "'%.200s' has an unpaired surrogate, which UTF-8 cannot hold. Nothing was sent. In a table, that is U+FFFD."
+              .formatted(text));
+    }
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
   }
 }

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -274,6 +275,41 @@ class ClientTest {
       assertThat(changes).hasContent("whole\n");
     }
     assertThat(requests).hasSize(2);
+  }
+
+  @Test
+  void changesThatTheTemporaryFolderDamagedAreNotDelivered(@TempDir Path folder)
+      throws IOException {
+    Client client =
+        client(
+            serve(
+                call -> {
+                  call.sendResponseHeaders(200, 0);
+                  call.getResponseBody().write("1\n".getBytes(UTF_8));
+                  call.getResponseBody().flush();
+                  Path spool = folder.toFile().listFiles()[0].toPath();
+                  while (Files.size(spool) < 2) {
+                    Thread.onSpinWait();
+                  }
+                  Files.writeString(spool, "2\n", StandardOpenOption.WRITE);
+                  call.close();
+                }));
+    String temporary = System.setProperty("java.io.tmpdir", folder.toString());
+    try {
+      assertThatThrownBy(() -> client.changes("pages", 1, 2)).hasMessageContaining("damaged");
+    } finally {
+      System.setProperty("java.io.tmpdir", temporary);
+    }
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aKeyWithAnUnpairedSurrogateIsNotSentAsAnother() throws IOException {
+    Client client = client(serve(call -> reply(call, 404, "{}")));
+
+    assertThatThrownBy(() -> client.rows(Query.of("pages", "a\uD83D")))
+        .hasMessageContaining("unpaired surrogate");
+    assertThat(requests).isEmpty();
   }
 
   @Test

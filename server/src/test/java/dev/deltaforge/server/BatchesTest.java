@@ -33,6 +33,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchesTest extends ServerCase {
+  private static final String EMPTY = "Content-Length: 0";
+
   @Test
   void aBatchMayHaveSeveralEmptyFiles() throws IOException {
     Client client = Rig.client(rig.start());
@@ -71,7 +73,7 @@ class BatchesTest extends ServerCase {
     assertThat(first.submit(batch, document("1", "a"))).isEqualTo(new Submitted(1, false, 0));
     assertThat(Rig.client(other).submit(batch, document("1", "a")))
         .isEqualTo(new Submitted(1, true, 0));
-    assertThat(Rig.raw(other, "PUT /v1/inputs/documents/batches/" + batch.id()).status())
+    assertThat(Rig.raw(other, "PUT /v1/inputs/documents/batches/" + batch.id(), EMPTY).status())
         .isEqualTo(409);
   }
 
@@ -96,7 +98,7 @@ class BatchesTest extends ServerCase {
   void theServerChoosesAnInputThatWasLeftOut() throws IOException {
     Server server = rig.start();
 
-    assertThat(Rig.raw(server, "PUT /v1/inputs/-/batches/1").status()).isEqualTo(200);
+    assertThat(Rig.raw(server, "PUT /v1/inputs/-/batches/1", EMPTY).status()).isEqualTo(200);
     assertThat(Rig.client(server).submit(BATCH.withId("1"), new byte[0]).duplicate()).isTrue();
   }
 
@@ -143,9 +145,23 @@ class BatchesTest extends ServerCase {
 
     assertThat(answer.statusCode()).isEqualTo(400);
     for (String query : List.of("snapshot", "snapshot=", "snapshot=false&snapshot=true")) {
-      assertThat(Rig.raw(server, "PUT " + batch + "?" + query).status()).as(query).isEqualTo(400);
+      assertThat(Rig.raw(server, "PUT " + batch + "?" + query, EMPTY).status())
+          .as(query)
+          .isEqualTo(400);
     }
     assertThat(Rig.client(server).status().accepted()).isZero();
+  }
+
+  @Test
+  void aBodyWithoutALengthOrAnIdThatEndsInASlashSpendsNoId() throws Exception {
+    Server server = rig.start();
+    String input = "/v1/inputs/documents/";
+
+    assertThat(Rig.raw(server, "PUT " + input + "batches/1").body()).contains("Content-Length");
+    assertThat(Rig.raw(server, "POST " + input + "files").status()).isEqualTo(400);
+    assertThat(Rig.raw(server, "PUT " + input + "batches/1/", EMPTY).body()).contains("%2F");
+    assertThat(Rig.client(server).status().accepted()).isZero();
+    assertThat(Rig.raw(server, "PUT " + input + "batches/1%2F", EMPTY).status()).isEqualTo(200);
   }
 
   @Test

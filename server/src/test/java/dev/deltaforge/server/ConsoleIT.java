@@ -421,6 +421,25 @@ class ConsoleIT extends ServerCase {
   }
 
   @Test
+  void theLinkOfAnOptionalKeyThatIsTheWordNullLeadsToItsRow() throws Exception {
+    Deployable.deploy(Deployable.OptionalKeys.class, folder);
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    submit(client, "1", "null");
+    submit(client, "2", "other");
+    client.run("auto");
+    try (var browser = new Browser()) {
+      browser.open(server.url() + "/#tables?table=texts");
+      awaitText(browser, "#rows-caption", "2 rows");
+
+      browser.click("#rows td[data-label=required] a");
+
+      awaitText(browser, "#rows-caption", "1 row");
+      assertThat(browser.texts("#rows a")).containsExactly("all", "null", "null");
+    }
+  }
+
+  @Test
   void anAggregateIsOneStepAndRowsWithoutAKeyArePairedOnlyIfAlone() throws Exception {
     Deployable.deploy(Deployable.Everyday.class, folder);
     Server server = rig.start();

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -137,6 +138,20 @@ public final class Deployable {
           new byte[] {-5, -1},
           Stream.of(document.text().split(" ")).collect(groupingBy(word -> word, counting())),
           Set.of(new UUID(0, number)));
+    }
+  }
+
+  /** Has each document's text in an optional field of the key, and in a required one. */
+  public static final class OptionalKeys implements Job {
+    public record Text(String group, Optional<String> optional, String required) {}
+
+    @Override
+    public void define(Pipeline pipeline) {
+      var texts =
+          pipeline
+              .input(Input.of("documents", Document.class, "id"))
+              .map(Text.class, it -> new Text("all", Optional.of(it.text()), it.text()));
+      pipeline.output("texts", texts, "group", "optional", "required");
     }
   }
 

@@ -354,7 +354,7 @@ class ReadsTest extends ServerCase {
             "400 POST /v1/inputs/documents/batches/1",
             "404 GET /console/..%2Fopenapi.json",
             "403 POST /v1/versions/1/exports?out=/tmp/x")) {
-      Rig.Raw answer = raw(server, request.substring(4));
+      Rig.Raw answer = raw(server, request.substring(4), "Content-Length: 0");
 
       assertThat(answer.head()).as(request).contains("application/problem+json");
       assertThat(answer.json().get("status").asInt()).as(request).isEqualTo(answer.status());
@@ -372,8 +372,8 @@ class ReadsTest extends ServerCase {
     assertThat(read.status()).isEqualTo(400);
     assertThat(read.body()).contains("Did you mean 'version'?");
     String batch = "PUT /v1/inputs/documents/batches/x";
-    assertThat(raw(server, batch + "?snapshots=true").status()).isEqualTo(400);
-    assertThat(raw(server, batch + "?confirm=true").status()).isEqualTo(400);
+    assertThat(raw(server, batch + "?snapshots=true", "Content-Length: 0").status()).isEqualTo(400);
+    assertThat(raw(server, batch + "?confirm=true", "Content-Length: 0").status()).isEqualTo(400);
     assertThat(client.status().accepted()).isEqualTo(accepted);
     assertThat(raw(server, "GET /healthz?probe=7").status()).isEqualTo(200);
   }

@@ -1,8 +1,10 @@
 package dev.deltaforge.engine.report;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
@@ -35,17 +37,36 @@ public record VersionReport(
         version.report());
   }
 
-  /** One table, whose key is the first {@code keyFields} of its fields. */
+  /**
+   * One table, whose key is the first {@code keyFields} of its fields.
+   *
+   * @param optionalKeys those of them that may be absent
+   */
   @JsonNaming(SnakeCaseStrategy.class)
   public record TableReport(
-      String name, long rows, String digest, List<String> fields, int keyFields) {
+      String name,
+      long rows,
+      String digest,
+      List<String> fields,
+      int keyFields,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> optionalKeys) {
     static TableReport of(Table table) {
       return new TableReport(
           table.name(),
           table.digest().rows(),
           table.digest().hex(),
           table.shape().names(),
-          table.keyFields());
+          table.keyFields(),
+          table.shape().first(table.keyFields()).fields().stream()
+              .filter(field -> isOptional(field.shape()))
+              .map(Shape.Field::name)
+              .toList());
+    }
+
+    private static boolean isOptional(Shape shape) {
+      return shape instanceof Shape.Reversed reversed
+          ? isOptional(reversed.value())
+          : shape instanceof Shape.Maybe;
     }
   }
 }

@@ -38,6 +38,25 @@ final class BlockCheck {
     start = read;
   }
 
+  /** Returns what {@link #begin} was given. */
+  byte[] start() {
+    return start;
+  }
+
+  /**
+   * Throws if a record was cut inside a value of its header, and another was appended. That value
+   * then ends in a record's first line, and its field comes again.
+   */
+  void checkHeader() throws IOException {
+    for (List<String> values : record.headers().map().values()) {
+      for (String value : values.subList(0, values.size() - 1)) {
+        if (value.endsWith(FIRST_LINE + "0") || value.endsWith(FIRST_LINE + "1")) {
+          throw new IOException("it is cut short: its header runs into that of another record");
+        }
+      }
+    }
+  }
+
   /** Reads the rest of the block, and throws if it has swallowed a record. */
   void finish() throws IOException {
     Optional<String> stated = record.headers().first("WARC-Block-Digest");

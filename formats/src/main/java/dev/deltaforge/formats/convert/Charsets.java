@@ -3,6 +3,7 @@ package dev.deltaforge.formats.convert;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.json.Utf8;
 import java.nio.charset.Charset;
 import java.util.List;
@@ -33,6 +34,10 @@ final class Charsets {
 
   /** Takes the response's Content-Type headers, and the media type that they name. */
   static byte[] toUtf8(byte[] page, List<String> contentTypes, String mediaType) {
+    return toUtf8(page, contentTypes, mediaType, Reading.PRESENT);
+  }
+
+  static byte[] toUtf8(byte[] page, List<String> contentTypes, String mediaType, Reading reading) {
     String head = new String(page, 0, Math.min(page.length, HEAD_BYTES), ISO_8859_1);
     if (head.startsWith("\u00EF\u00BB\u00BF")) {
       return WebEncoding.UTF_8.toUtf8(page, 3);
@@ -49,15 +54,15 @@ final class Charsets {
         .or(() -> MetaScanner.parse(page))
         .or(() -> MetaScanner.prescan(page, HEAD_BYTES))
         .or(() -> inXmlDeclaration(head))
-        .map(encoding -> encoding.toUtf8(page, 0))
-        .orElseGet(() -> guess(page, contentTypes + head));
+        .map(encoding -> encoding.in(reading).toUtf8(page, 0))
+        .orElseGet(() -> guess(page, contentTypes + head, reading));
   }
 
   /**
    * Takes UTF-8 if most of the page is that, then a declaration that is not quite by the standard,
    * then what the statistics of languages say, and then the standard's usual default.
    */
-  private static byte[] guess(byte[] page, String declarations) {
+  private static byte[] guess(byte[] page, String declarations, Reading reading) {
     if (Utf8.isValid(page)) {
       return page;
     }
@@ -71,9 +76,10 @@ final class Charsets {
         .limit(MOST_LOOSE_LABELS)
         .flatMap(found -> ofLooseLabel(found.group(1)).stream())
         .findFirst()
-        .or(() -> detect(page))
+        .or(() -> reading == Reading.WITHOUT_GUESSES ? Optional.empty() : detect(page, reading))
         .orElse(WebEncoding.WINDOWS_1252)
         .whenNamedInPage()
+        .in(reading)
         .toUtf8(page, 0);
   }
 
@@ -81,7 +87,7 @@ final class Charsets {
    * Other scripts than Latin have their bytes beyond ASCII in runs. The detector is asked only
    * then, since it takes a few accented letters for any language.
    */
-  private static Optional<WebEncoding> detect(byte[] page) {
+  private static Optional<WebEncoding> detect(byte[] page, Reading reading) {
     int length = Math.min(page.length, MOST_DETECTED_BYTES);
     int beyondAscii = 0;
     int pairs = 0;
@@ -95,7 +101,11 @@ final class Charsets {
     UniversalDetector detector = new UniversalDetector();
     detector.handleData(page, 0, length);
     detector.dataEnd();
-    return Optional.ofNullable(detector.getDetectedCharset()).flatMap(Charsets::ofLooseLabel);
+    // The two share nearly all small letters, and the detector often picks the one that is not
+    // used.
+    return Optional.ofNullable(detector.getDetectedCharset())
+        .map(name -> name.equals("MACCYRILLIC") && reading == Reading.PRESENT ? "cp1251" : name)
+        .flatMap(Charsets::ofLooseLabel);
   }
 
   /** Servers that are written in Java send its names, such as {@code MS949}. */

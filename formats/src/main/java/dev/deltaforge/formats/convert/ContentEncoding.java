@@ -88,7 +88,7 @@ final class ContentEncoding {
   }
 
   /** Reads one layer, and closes it. */
-  private byte[] read(InputStream in) throws IOException {
+  byte[] read(InputStream in) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     byte[] buffer = new byte[8192];
     int count;

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.netpreserve.jwarc.MessageHeaders;
@@ -26,14 +28,14 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
   private static final Pattern CHUNK_HEADER =
       Pattern.compile("(?s)0*(\\p{XDigit}{1,15})[ \\t]*+(;.*|\\r)?");
 
+  private static final String LAST_CHUNK = "\r\n0\r\n\r\n";
+
   /** Some writers count up to so many line ends as part of the record. */
   private static final int MOST_LINE_ENDS = 4;
 
   /** Returns the body without its framing, and throws if it is garbled or cut short. */
   byte[] read() throws IOException {
-    boolean isChunked =
-        valuesOf("Transfer-Encoding").stream()
-            .anyMatch(coding -> coding.toLowerCase(Locale.ROOT).equals("chunked"));
+    boolean isChunked = isChunked();
     // A crawler that stores a body with its chunks joined may leave the header.
     byte[] body = isChunked && chunkSize(start) >= 0 ? joinChunks() : unchunked(isChunked);
     if (mayBeCut && body.length == 0) {
@@ -44,15 +46,35 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
     return body;
   }
 
+  /** Returns why what {@link #read} gives is probably not the page, if it is not. */
+  Optional<String> doubt() {
+    if (!isChunked()) {
+      // So does the answer to a HEAD end, and one whose connection broke after the header.
+      return Optional.of("it has no body, and does not say that it is empty")
+          .filter(any -> areLineEnds(start) && statedLength().isEmpty());
+    }
+    int last = block.length - LAST_CHUNK.length();
+    return Optional.of("its chunks are garbled")
+        .filter(any -> last >= start && chunkSize(start) < 0)
+        .filter(any -> new String(block, last, block.length - last, ISO_8859_1).equals(LAST_CHUNK));
+  }
+
+  private boolean isChunked() {
+    return valuesOf("Transfer-Encoding").stream()
+        .anyMatch(coding -> coding.toLowerCase(Locale.ROOT).equals("chunked"));
+  }
+
+  private OptionalLong statedLength() {
+    return valuesOf("Content-Length").stream()
+        .filter(value -> value.matches("[0-9]{1,18}"))
+        .mapToLong(Long::parseLong)
+        .max();
+  }
+
   /** A crawler that stores a body decompressed may leave the length that it was sent with. */
   private byte[] unchunked(boolean wasChunked) throws IOException {
     int size = block.length - start;
-    long stated =
-        valuesOf("Content-Length").stream()
-            .filter(value -> value.matches("[0-9]{1,18}"))
-            .mapToLong(Long::parseLong)
-            .max()
-            .orElse(size);
+    long stated = statedLength().orElse(size);
     if (wasChunked || mayBeCut) {
       return Arrays.copyOfRange(block, start, block.length);
     } else if (stated > size) {

@@ -5,7 +5,9 @@ import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.LineChunker;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.Channels;
@@ -108,6 +110,12 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     }
   }
 
+  /** If asked to, reads early dates whatever their calendar, as earlier releases did. */
+  public ParquetLines withAnyCalendar(boolean isAsked) {
+    values = isAsked ? new ParquetValues(Map.of()) : values;
+    return this;
+  }
+
   @Override
   public void onLargeLine(Runnable action) {
     outgrow = action;
@@ -199,7 +207,9 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
   }
 
   private void readFooter() throws IOException {
-    FileMetaData stored = ParquetHeaders.footer(file, seekFooter());
+    int length = seekFooter();
+    long footerStart = file.position();
+    FileMetaData stored = ParquetHeaders.footer(file, length);
     checkDepth(stored.getSchema());
     // The library would keep the path of each chunk for good, in a static map.
     List<RowGroup> blocks = stored.getRow_groups();
@@ -215,11 +225,36 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     }
     folders.checkColumns(columns.getFields().stream().map(Type::getName).toList());
     checkRowCounts(stored.getNum_rows(), blocks);
+    checkIsOneFile(blocks, footerStart);
     values = new ParquetValues(footer.getFileMetaData().getKeyValueMetaData());
     groups = blocks.iterator();
   }
 
-  /** A footer has no checksum, but it states the number of rows in three ways. */
+  /**
+   * The last of several files that were joined has a footer whose offsets lead into the first. It
+   * leaves at least as many bytes unexplained as come before its own file, so the seam is in those.
+   */
+  private void checkIsOneFile(List<RowGroup> blocks, long footerStart) throws IOException {
+    long end = 0;
+    for (RowGroup group : blocks) {
+      for (ColumnChunk column : group.getColumns()) {
+        ColumnMetaData chunk = column.getMeta_data();
+        end = Math.max(end, ParquetPages.startOf(chunk) + chunk.getTotal_compressed_size());
+      }
+    }
+    InputStream in = new BufferedInputStream(Channels.newInputStream(file.position(0)));
+    long magics = 0;
+    int length = 0;
+    for (long at = 0; at < footerStart - end + Integer.BYTES; at++) {
+      length = length >>> Byte.SIZE | (int) magics << 24;
+      magics = magics >>> Byte.SIZE | (long) in.read() << 56;
+      if (magics == ((long) MAGIC << Integer.SIZE | MAGIC) && length > 0 && length < at) {
+        throw new IOException("it is several files that were joined. Submit them as they were");
+      }
+    }
+  }
+
+  /** A footer has no checksum, but it states the number of rows in three ways, and names twice. */
   private void checkRowCounts(long total, List<RowGroup> blocks) throws IOException {
     boolean agree = total == blocks.stream().mapToLong(RowGroup::getNum_rows).sum();
     for (RowGroup group : blocks) {
@@ -227,6 +262,9 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
       for (ColumnChunk column : group.getColumns()) {
         ColumnMetaData chunk = column.getMeta_data();
         String[] path = chunk.getPath_in_schema().toArray(String[]::new);
+        if (path.length > 0 && wanted.contains(path[0]) && !columns.containsField(path[0])) {
+          throw new IOException("it is corrupt: its schema lacks the column '" + path[0] + "'");
+        }
         if (columns.containsPath(path) && columns.getMaxRepetitionLevel(path) == 0) {
           agree &= chunk.getNum_values() == group.getNum_rows();
         }

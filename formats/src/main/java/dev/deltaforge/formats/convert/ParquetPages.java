@@ -43,7 +43,7 @@ final class ParquetPages implements PageReader {
     this.column = column;
     this.file = file;
     this.chunk = chunk;
-    this.position = start();
+    this.position = startOf(chunk);
   }
 
   @Override
@@ -55,7 +55,7 @@ final class ParquetPages implements PageReader {
   public DictionaryPage readDictionaryPage() {
     advance();
     if (!header.isSetDictionary_page_header()) {
-      position = start();
+      position = startOf(chunk);
       return null;
     }
     var page = header.getDictionary_page_header();
@@ -84,7 +84,7 @@ final class ParquetPages implements PageReader {
     long largestStored = 0;
     long last = 0;
     long largestPair = 0;
-    file.position(start());
+    file.position(startOf(chunk));
     for (long seen = 0; seen < chunk.getNum_values(); ) {
       PageHeader next = ParquetHeaders.page(file);
       file.position(file.position() + next.getCompressed_page_size());
@@ -106,7 +106,7 @@ final class ParquetPages implements PageReader {
   }
 
   /** Some writers give the offset 0 for a dictionary that is not there. */
-  private long start() {
+  static long startOf(ColumnMetaData chunk) {
     long dictionary = chunk.getDictionary_page_offset();
     long data = chunk.getData_page_offset();
     return dictionary > 0 && dictionary < data ? dictionary : data;

@@ -10,7 +10,8 @@ import java.io.Serializable;
  *
  * @param unchanged 304 responses and revisit records, which stand for a page but do not hold it
  * @param failed fetches that gave no usable page, and no sign that the page is gone
- * @param otherUrlRevisits how many revisit records say that their page equals that of another URL
+ * @param otherUrlRevisits how many revisit records say that their page equals that of another URL,
+ *     or an earlier one than their archive last gave
  */
 public record SkippedRecords(Count unchanged, Count failed, long otherUrlRevisits)
     implements Serializable {
@@ -36,6 +37,10 @@ public record SkippedRecords(Count unchanged, Count failed, long otherUrlRevisit
 
   static SkippedRecords ofUnchanged(String example, long otherUrlRevisits) {
     return new SkippedRecords(new Count(1, example), Count.ZERO, otherUrlRevisits);
+  }
+
+  static SkippedRecords ofStale(long revisits) {
+    return new SkippedRecords(Count.ZERO, Count.ZERO, revisits);
   }
 
   public SkippedRecords plus(SkippedRecords later) {
@@ -74,9 +79,10 @@ public record SkippedRecords(Count unchanged, Count failed, long otherUrlRevisit
         new Count(otherUrlRevisits, ""),
         """
         This batch would leave pages missing or out of date, because a revisit record that refers \
-        to another URL does not hold its page. It has %,d such. None of it was accepted.
-        Let the crawler deduplicate only within a URL, or submit it again with --skip-revisits \
-        to leave those pages as they are.""");
+        to another URL, or to an earlier fetch than the last, does not hold its page. It has %,d \
+        such. None of it was accepted.
+        Let the crawler deduplicate only against a URL's previous fetch, or submit it again with \
+        --skip-revisits to leave those pages as they are.""");
   }
 
   private static void refuseIfAny(Count count, String message) {

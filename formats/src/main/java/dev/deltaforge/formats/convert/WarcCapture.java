@@ -21,7 +21,8 @@ import org.netpreserve.jwarc.WarcRecord;
  * What one record of a web archive says about the page at its URL.
  *
  * @param reason why it is unchanged or has failed
- * @param html the page, in valid UTF-8
+ * @param html the page, in valid UTF-8. One that has failed may have what an earlier release took
+ *     for it
  */
 @SuppressWarnings("ArrayRecordComponent") // Captures are never compared.
 record WarcCapture(Kind kind, String reason, byte[] html) {
@@ -48,26 +49,27 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
   /** A page with more is no text. As JSON, which takes six bytes for each, it would fill a heap. */
   private static final int MOST_CONTROL_CHARACTERS = 1 << 20;
 
-  private static final Set<String> HTML = Set.of("text/html", "application/xhtml+xml");
+  static final Set<String> HTML = Set.of("text/html", "application/xhtml+xml");
   private static final Set<String> NO_TYPE =
       Set.of("*/*", "unknown/unknown", "application/unknown");
-  private static final WarcCapture GONE = new WarcCapture(Kind.GONE, "");
-  private static final WarcCapture NO_PAGE = new WarcCapture(Kind.NO_PAGE, "");
-  private static final WarcCapture REVISIT = new WarcCapture(Kind.UNCHANGED, "a revisit record");
+  static final WarcCapture GONE = new WarcCapture(Kind.GONE, "");
+  static final WarcCapture NO_PAGE = new WarcCapture(Kind.NO_PAGE, "");
+  static final WarcCapture REVISIT = new WarcCapture(Kind.UNCHANGED, "a revisit record");
 
-  /** The header of a record's final response, and where in the record it ends. */
-  private record Head(int end, int status, MessageHeaders headers) {
+  /** The header of a record's final response, and where in the record it starts and ends. */
+  record Head(int start, int end, int status, MessageHeaders headers) {
     /** Passes over interim responses, such as 100 Continue and 103 Early Hints. */
     static Head of(byte[] block) throws IOException {
       ByteBuffer rest = ByteBuffer.wrap(block, 0, Math.min(block.length, LARGEST_HEADER));
       while (true) {
+        int start = rest.position();
         HttpParser parser = new HttpParser();
         parser.lenientResponse();
         parser.parse(rest);
         if (!parser.isFinished()) {
           throw new IOException("its HTTP header is cut short, garbled or too large");
         } else if (parser.status() / 100 != 1 || parser.status() == 101) {
-          return new Head(rest.position(), parser.status(), parser.headers());
+          return new Head(start, rest.position(), parser.status(), parser.headers());
         }
       }
     }
@@ -79,6 +81,10 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
 
   static WarcCapture failed(String reason) {
     return new WarcCapture(Kind.FAILED, reason);
+  }
+
+  WarcCapture doubted(String why) {
+    return new WarcCapture(Kind.FAILED, why, html);
   }
 
   /**
@@ -129,7 +135,11 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
       } else if (html.length > body.length && body.length > FieldChunker.LARGE_RECORD) {
         outgrow.accept(html.length);
       }
-      return new WarcCapture(Kind.PAGE, "", html);
+      WarcCapture page = new WarcCapture(Kind.PAGE, "", html);
+      return new HttpBody(block, head.end(), head.headers(), false)
+          .doubt()
+          .map(page::doubted)
+          .orElse(page);
     } catch (DeltaForgeException ours) {
       // A timeout in waiting for memory is no fault of the page, which must not be skipped.
       throw ours;
@@ -202,25 +212,25 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
   }
 
   /** A crawler with a limit on size will never send more of this page, so its start must do. */
-  private static boolean isCapped(MessageHeaders warc) {
+  static boolean isCapped(MessageHeaders warc) {
     return warc.contains("WARC-Truncated", "length");
   }
 
   /** What a timeout or a broken connection left of a page must not replace the whole one. */
-  private static boolean isPartial(MessageHeaders warc) {
+  static boolean isPartial(MessageHeaders warc) {
     return (warc.first("WARC-Truncated").isPresent() && !isCapped(warc))
         || warc.first("WARC-Segment-Number").isPresent();
   }
 
   /** Of several Content-Type headers, browsers obey the last. */
-  private static String mediaType(MessageHeaders headers) {
+  static String mediaType(MessageHeaders headers) {
     return headers.all("Content-Type").stream()
         .map(value -> value.strip().split("[;,\\s]", 2)[0].toLowerCase(Locale.ROOT))
         .filter(type -> type.contains("/") && !NO_TYPE.contains(type))
         .reduce("", (earlier, later) -> later);
   }
 
-  private static byte[] bodyOf(byte[] block, Head head, boolean isCapped, LongConsumer outgrow)
+  static byte[] bodyOf(byte[] block, Head head, boolean isCapped, LongConsumer outgrow)
       throws IOException {
     ContentEncoding reader = new ContentEncoding(LARGEST_PAGE, isCapped, outgrow);
     byte[] body = new HttpBody(block, head.end(), head.headers(), isCapped).read();

@@ -3,11 +3,13 @@ package dev.deltaforge.formats.convert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.formats.json.NamedValue;
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -22,6 +24,8 @@ import org.netpreserve.jwarc.WarcRecord;
  */
 public final class WarcPages implements FieldChunker.Records {
   private static final int LONGEST_URL = 1 << 20;
+  private static final String TARGET = "WARC-Target-URI";
+  private static final String HEAD = "HEAD ";
 
   /** The readers of an archive and of its compression look less far past a record than this. */
   private static final int READ_AHEAD = 1 << 20;
@@ -32,6 +36,30 @@ public final class WarcPages implements FieldChunker.Records {
   private final HeapLimits limits;
   private InputStream in;
   private WarcReader archive;
+  private final LastCaptures captures = new LastCaptures();
+  private boolean hasEarlierReadings;
+
+  /** The record before the current one, and the one after it if that was needed early. */
+  private Entry before;
+
+  private Entry ahead;
+
+  /** A record that has been begun, and whether it is a request for a header alone. */
+  private record Entry(WarcRecord record, BlockCheck check, boolean isHead) {
+    /** Returns whether it is the request of a response beside it, as far as they tell. */
+    boolean asksFor(WarcRecord response) {
+      return record != null
+          && record.headers().contains("WARC-Type", "request")
+          && urlsIn(record, TARGET).equals(urlsIn(response, TARGET))
+          && mayName(record, response)
+          && mayName(response, record);
+    }
+
+    private static boolean mayName(WarcRecord one, WarcRecord other) {
+      List<String> named = one.headers().all("WARC-Concurrent-To");
+      return named.isEmpty() || named.containsAll(other.headers().all("WARC-Record-ID"));
+    }
+  }
 
   /**
    * Takes over {@code in}.
@@ -52,18 +80,32 @@ public final class WarcPages implements FieldChunker.Records {
     this.onSkipped = onSkipped;
   }
 
+  /** If asked to, gives each record the fields that it has in every {@link Reading}. */
+  public WarcPages withEarlierReadings(boolean isAsked) {
+    hasEarlierReadings = isAsked;
+    return this;
+  }
+
   @Override
   public List<NamedValue> next(Runnable outgrow) throws IOException {
     try {
-      WarcRecord record = archive == null ? first() : archive.next().orElse(null);
-      if (record == null) {
+      Entry entry = ahead != null ? ahead : begin();
+      ahead = null;
+      if (entry.record() == null) {
+        if (captures.stale() > 0) {
+          onSkipped.accept(SkippedRecords.ofStale(captures.stale()));
+        }
         return null;
       }
-      List<String> urls = urlsIn(record, "WARC-Target-URI");
+      List<String> urls = urlsIn(entry.record(), TARGET);
       boolean isOnWeb = !urls.isEmpty() && urls.get(0).regionMatches(true, 0, "http", 0, 4);
-      BlockCheck check = new BlockCheck(record);
-      List<NamedValue> fields = isOnWeb ? fieldsOf(record, urls, outgrow, check) : List.of();
-      check.finish();
+      List<NamedValue> fields = List.of();
+      if (isOnWeb) {
+        fields = fieldsOf(entry.record(), urls, outgrow, entry.check());
+      } else {
+        entry.check().finish();
+      }
+      before = new Entry(entry.record(), null, entry.isHead());
       return fields;
     } catch (RuntimeException e) {
       throw Corruption.of(e);
@@ -73,6 +115,29 @@ public final class WarcPages implements FieldChunker.Records {
   @Override
   public void close() throws IOException {
     in.close();
+  }
+
+  /** At the end, the entry has no record. */
+  private Entry begin() throws IOException {
+    WarcRecord record = archive == null ? first() : archive.next().orElse(null);
+    if (record == null) {
+      return new Entry(null, null, false);
+    }
+    BlockCheck check = new BlockCheck(record);
+    check.checkHeader();
+    if (record.headers().contains("WARC-Type", "request")) {
+      check.begin(record.body().stream().readNBytes(HEAD.length()));
+    }
+    return new Entry(record, check, new String(check.start(), UTF_8).equals(HEAD));
+  }
+
+  /** Some crawlers write a request before its response, and others after it. */
+  private boolean answersHead(WarcRecord response) throws IOException {
+    if (before != null && before.asksFor(response)) {
+      return before.isHead();
+    }
+    ahead = begin();
+    return ahead.isHead() && ahead.asksFor(response);
   }
 
   private WarcRecord first() throws IOException {
@@ -102,28 +167,65 @@ public final class WarcPages implements FieldChunker.Records {
           outgrow.run();
         };
     WarcCapture capture = WarcCapture.of(record, outgrowOnceArrived, check);
-    if (capture.kind() != WarcCapture.Kind.NO_PAGE
-        && (urls.size() > 1 || key.size() > LONGEST_URL)) {
-      capture = WarcCapture.failed("its URL is too long, or it has several");
-    } else if (capture.kind() != WarcCapture.Kind.NO_PAGE && url.indexOf('\uFFFD') >= 0) {
-      // The library has replaced the bytes, so several URLs would have this one key.
-      capture = WarcCapture.failed("its URL is not UTF-8");
+    check.finish();
+    List<NamedValue> fields = new ArrayList<>();
+    boolean hasUrl = urls.size() == 1 && key.size() <= LONGEST_URL;
+    // The library has replaced the bytes, so several URLs would have this one key.
+    boolean isGarbled = url.indexOf('\uFFFD') >= 0;
+    for (Reading reading : hasEarlierReadings && hasUrl ? Reading.values() : new Reading[0]) {
+      if (reading != Reading.PRESENT && !(isGarbled && reading == Reading.WITH_EMPTY_PAGES)) {
+        fieldsOf(key, EarlierPages.of(reading, record.headers(), check.start(), capture))
+            .forEach(field -> fields.add(field.in(reading)));
+      }
     }
+    if (capture.kind() != WarcCapture.Kind.NO_PAGE && !hasUrl) {
+      capture = WarcCapture.failed("its URL is too long, or it has several");
+    } else if (capture.kind() != WarcCapture.Kind.NO_PAGE && isGarbled) {
+      capture = WarcCapture.failed("its URL is not UTF-8");
+    } else if (capture.kind() == WarcCapture.Kind.PAGE
+        && capture.html().length == 0
+        && answersHead(record)) {
+      capture = WarcCapture.failed("it answers a HEAD request");
+    }
+    note(record, urls, capture);
+    fields.addAll(fieldsOf(key, capture));
+    return fields;
+  }
+
+  private List<NamedValue> fieldsOf(NamedValue key, WarcCapture capture) {
+    return switch (capture.kind()) {
+      case PAGE -> List.of(key, NamedValue.ofText("html", capture.html()));
+      case GONE -> List.of(key, NamedValue.ofTrue(deleteMarker));
+      default -> List.of();
+    };
+  }
+
+  private void note(WarcRecord record, List<String> urls, WarcCapture capture) {
+    String url = urls.get(0);
+    String digest = record.headers().first("WARC-Payload-Digest").orElse("");
     switch (capture.kind()) {
-      case PAGE -> {
-        return List.of(key, NamedValue.ofText("html", capture.html()));
-      }
-      case GONE -> {
-        return List.of(key, NamedValue.ofTrue(deleteMarker));
-      }
+      case PAGE, GONE -> captures.capture(url, digest);
       case UNCHANGED -> {
         boolean ofOtherUrl = !urls.containsAll(urlsIn(record, "WARC-Refers-To-Target-URI"));
         onSkipped.accept(SkippedRecords.ofUnchanged(describe(url, capture), ofOtherUrl ? 1 : 0));
+        // The digest of a 304 may be that of its empty body.
+        String profile = record.headers().first("WARC-Profile").orElse("");
+        if (!ofOtherUrl
+            && capture.equals(WarcCapture.REVISIT)
+            && !profile.endsWith("not-modified")) {
+          captures.revisit(url, digest);
+        }
       }
-      case FAILED -> onSkipped.accept(SkippedRecords.ofFailed(describe(url, capture)));
-      case NO_PAGE -> {}
+      case FAILED -> {
+        onSkipped.accept(SkippedRecords.ofFailed(describe(url, capture)));
+        captures.forget(url);
+      }
+      case NO_PAGE -> {
+        if (record.headers().contains("WARC-Type", "response")) {
+          captures.forget(url);
+        }
+      }
     }
-    return List.of();
   }
 
   /** Some writers of WARC 1.0 put a URL in angle brackets. */

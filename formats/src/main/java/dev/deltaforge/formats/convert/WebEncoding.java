@@ -2,6 +2,7 @@ package dev.deltaforge.formats.convert;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.json.Utf8;
 import java.io.IOException;
 import java.io.InputStream;
@@ -56,6 +57,13 @@ record WebEncoding(String name) {
     };
   }
 
+  /** Big5 was once left to Java alone, whose other name for it this is. */
+  WebEncoding in(Reading reading) {
+    return reading == Reading.WITHOUT_GUESSES && name.equals("x-MS950-HKSCS")
+        ? new WebEncoding("MS950_HKSCS")
+        : this;
+  }
+
   /** Returns the bytes from {@code start} on as valid UTF-8. Malformed ones become U+FFFD. */
   byte[] toUtf8(byte[] bytes, int start) {
     return equals(UTF_8) && start == 0 && Utf8.isValid(bytes)
@@ -74,7 +82,7 @@ record WebEncoding(String name) {
       // The web's KOI8-U has two Belarusian letters where Java's has parts of frames.
       case "koi8-u" -> asJava(in).replace('╝', 'ў').replace('╬', 'Ў');
       case "x-MS950-HKSCS" -> asBig5(in);
-      case "GB18030", "x-eucJP-Open", "windows-31j", "x-windows-949" ->
+      case "GB18030", "MS950_HKSCS", "x-eucJP-Open", "windows-31j", "x-windows-949" ->
           keepingAscii(in, Charset.forName(name).newDecoder());
       default -> asJava(in);
     };

@@ -155,6 +155,9 @@ public final class ExportFolder implements AutoCloseable {
   /** An earlier export may have had tables that this version lacks. */
   private void refuseToMix() {
     for (String folder : storage.list("")) {
+      if (chosen.contains(folder) && isLink(folder) && storage.stamp(folder).isEmpty()) {
+        throw refusal(folder + " is a link that leads nowhere", "Remove it");
+      }
       for (String file : filesIn(folder)) {
         long version = Staging.versionOf(file);
         if (chosen.contains(folder) && version < 0) {
@@ -224,6 +227,10 @@ public final class ExportFolder implements AutoCloseable {
         .forEach(this::delete);
     storage.delete(children);
     storage.delete(List.of(path));
+  }
+
+  private boolean isLink(String path) {
+    return storage.status(path).filter(it -> it.kind() == FileStatus.Kind.LINK).isPresent();
   }
 
   private boolean isFolder(String path) {

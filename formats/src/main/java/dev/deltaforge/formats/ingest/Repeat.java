@@ -1,8 +1,10 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import java.util.stream.Stream;
 
 /**
  * A batch whose id is in the log. Its lines are parsed as they were then, and only compared. No
@@ -14,6 +16,9 @@ record Repeat(Receipt first) {
   private static final String SNAPSHOT = "snapshot-";
   private static final String OFFERED = "+";
 
+  /** Says that the lines are those of the present {@link Reading}. Earlier releases did not say. */
+  private static final String READ_NOW = "!";
+
   /**
    * Returns what the log is to remember of these lines. If a job's checks skipped pages of a web
    * archive, that includes a hash with those pages, which is the same under any other job.
@@ -22,7 +27,8 @@ record Repeat(Receipt first) {
     String kind = snapshot ? SNAPSHOT : "";
     String offered =
         lines.offered().equals(lines.content()) ? "" : OFFERED + kind + lines.offered().text();
-    return BatchContent.inVersion(kind + lines.content().text() + offered, schemaVersion);
+    return BatchContent.inVersion(
+        kind + lines.content().text() + offered + READ_NOW, schemaVersion);
   }
 
   int schemaVersion() {
@@ -42,9 +48,13 @@ record Repeat(Receipt first) {
   /** Returns whether these are the lines that were accepted. */
   boolean hasSame(ParsedFile lines, boolean snapshot) {
     String kind = snapshot ? SNAPSHOT : "";
-    String text = BatchContent.textOf(first.content());
+    String marked = BatchContent.textOf(first.content());
+    String text = marked.replace(READ_NOW, "");
     int mark = text.indexOf(OFFERED);
-    return (kind + lines.content().text()).equals(mark < 0 ? text : text.substring(0, mark))
+    String content = mark < 0 ? text : text.substring(0, mark);
+    return Stream.of(Reading.values())
+            .filter(reading -> reading == Reading.PRESENT || text.equals(marked))
+            .anyMatch(reading -> (kind + lines.contentIn(reading).text()).equals(content))
         || (kind + lines.offered().text()).equals(text.substring(mark + 1));
   }
 }

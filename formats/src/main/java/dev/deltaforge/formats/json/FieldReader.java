@@ -17,7 +17,8 @@ public final class FieldReader extends RecordReader {
   @Override
   public boolean next() {
     while (line < records.size()) {
-      List<NamedValue> record = records.get(line++);
+      List<NamedValue> record =
+          records.get(line++).stream().filter(field -> field.reading() == reading).toList();
       if (!record.isEmpty()) {
         object.read(record);
         return true;

@@ -14,19 +14,30 @@ public final class NamedValue {
 
   private final String name;
   private final byte[] text;
+  private final Reading reading;
 
-  private NamedValue(String name, byte[] text) {
+  private NamedValue(String name, byte[] text, Reading reading) {
+    this.reading = reading;
     this.name = name;
     this.text = text;
   }
 
   /** Takes over {@code utf8}, which must be valid: nothing checks it again. */
   public static NamedValue ofText(String name, byte[] utf8) {
-    return new NamedValue(name, utf8);
+    return new NamedValue(name, utf8, Reading.PRESENT);
   }
 
   public static NamedValue ofTrue(String name) {
-    return new NamedValue(name, null);
+    return new NamedValue(name, null, Reading.PRESENT);
+  }
+
+  /** Returns the same field, which a record has only in that reading. */
+  public NamedValue in(Reading other) {
+    return new NamedValue(name, text, other);
+  }
+
+  Reading reading() {
+    return reading;
   }
 
   /** Returns how many bytes its value holds in memory. */

@@ -1,10 +1,13 @@
 package dev.deltaforge.formats.parse;
 
 import dev.deltaforge.formats.convert.SkippedRecords;
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.store.model.Part;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -13,22 +16,44 @@ import java.util.Objects;
  * @param skipped how many records of a web archive made no line
  * @param gaps those of them whose pages may exist. Receipts store it under this name.
  * @param offered as {@code content}, but with the pages that the job's checks made it skip
+ * @param earlier for a repeat, as {@code content} in the readings that may give other lines
  */
 public record ParsedFile(
-    List<Part> parts, ContentHash content, long skipped, SkippedRecords gaps, ContentHash offered)
+    List<Part> parts,
+    ContentHash content,
+    long skipped,
+    SkippedRecords gaps,
+    ContentHash offered,
+    Map<Reading, ContentHash> earlier)
     implements Serializable {
   public ParsedFile {
     // An earlier release's receipts do not have it.
     offered = Objects.requireNonNullElse(offered, content);
+    earlier = Objects.requireNonNullElse(earlier, Map.of());
+  }
+
+  public ContentHash contentIn(Reading reading) {
+    return earlier.getOrDefault(reading, content);
   }
 
   public static ParsedFile join(List<ParsedFile> pieces) {
+    Map<Reading, ContentHash> earlier = new EnumMap<>(Reading.class);
+    for (Reading reading : Reading.values()) {
+      if (pieces.stream().anyMatch(piece -> piece.earlier.containsKey(reading))) {
+        earlier.put(
+            reading,
+            pieces.stream()
+                .map(piece -> piece.contentIn(reading))
+                .reduce(ContentHash.EMPTY, ContentHash::then));
+      }
+    }
     return new ParsedFile(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),
         pieces.stream().map(ParsedFile::content).reduce(ContentHash.EMPTY, ContentHash::then),
         pieces.stream().mapToLong(ParsedFile::skipped).sum(),
         pieces.stream().map(ParsedFile::gaps).reduce(SkippedRecords.NONE, SkippedRecords::plus),
-        pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then));
+        pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then),
+        earlier);
   }
 
   /**

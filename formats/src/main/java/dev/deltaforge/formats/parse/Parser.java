@@ -1,5 +1,6 @@
 package dev.deltaforge.formats.parse;
 
+import dev.deltaforge.api.codec.Scales;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobName;
@@ -9,6 +10,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.InputChecks;
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.json.RecordMemory;
 import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.source.Source;
@@ -24,9 +26,11 @@ import dev.deltaforge.zset.io.FileIO;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -210,7 +214,13 @@ public final class Parser {
     ParsedFile parse() {
       List<CompletableFuture<ChunkResult>> chunks = new ArrayList<>();
       try (Chunker<?> chunker =
-          format.chunks(source, config.schema(), input.deleteMarker(), this::add, buffers)) {
+          format.chunks(
+              source,
+              config.schema(),
+              input.deleteMarker(),
+              this::add,
+              buffers,
+              config.isRepeat())) {
         while (chunker.hasNext() && precedesAnyFailure(number)) {
           int mib = nextChunkMib();
           source.gather(format.bytesNeededFor((long) mib << 20));
@@ -279,6 +289,12 @@ public final class Parser {
                     "a record of %s that %.200s".formatted(source.name(), problem.get())));
           }
         }
+        for (Reading earlier : earlierReadings()) {
+          part.addEarlier(
+              earlier,
+              chunk.reader(input, config.schema()),
+              line -> problemWith(line, checks).isEmpty());
+        }
         Optional<ParsedFile> parsed =
             onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();
         good = true;
@@ -288,6 +304,15 @@ public final class Parser {
       } finally {
         failIf(!good, number);
       }
+    }
+
+    private Set<Reading> earlierReadings() {
+      if (config.isRepeat() && format == SourceFormat.WARC) {
+        return EnumSet.complementOf(EnumSet.of(Reading.PRESENT));
+      }
+      return config.isRepeat() && Scales.occurIn(config.schema().current())
+          ? Set.of(Reading.FIRST_RELEASE)
+          : Set.of();
     }
 
     private static Optional<String> problemWith(RecordReader line, List<InputChecks<?>> checks) {
@@ -328,7 +353,12 @@ public final class Parser {
       ParsedFile parsed = ParsedFile.join(parts);
       long skipped = format == SourceFormat.WARC ? line - parsed.content().lines() : 0;
       return new ParsedFile(
-          parsed.parts(), parsed.content(), skipped, skippedRecords, parsed.offered());
+          parsed.parts(),
+          parsed.content(),
+          skipped,
+          skippedRecords,
+          parsed.offered(),
+          parsed.earlier());
     }
   }
 }

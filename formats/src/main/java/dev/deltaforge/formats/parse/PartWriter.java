@@ -7,6 +7,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.LineReader;
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.parse.ParsedFile.ContentHash;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
@@ -16,7 +17,10 @@ import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import dev.deltaforge.zset.SegmentWriter;
 import dev.deltaforge.zset.SegmentWriter.Layout;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /** Writes one part, as {@link PartLayout} lays it out. For one thread. */
 final class PartWriter {
@@ -28,6 +32,7 @@ final class PartWriter {
   private RowWriter row = new RowWriter();
   private ContentHash content = ContentHash.EMPTY;
   private ContentHash offered = ContentHash.EMPTY;
+  private final Map<Reading, ContentHash> earlier = new EnumMap<>(Reading.class);
   private long rawBytes;
 
   /** Copies no bodies if they have an {@code original}, which may be null. */
@@ -42,7 +47,8 @@ final class PartWriter {
   /** Adds the line that {@code line} has just read from {@code chunk}. */
   void add(RecordReader line, Chunk chunk) {
     int keyEnd = writeKey(line);
-    byte[] fingerprint = offer(line, keyEnd);
+    byte[] fingerprint = fingerprintOf(line, keyEnd);
+    offered = offered.then(fingerprint);
     content = content.then(fingerprint);
     rawBytes += row.length() - HEADER;
     if (line.isDelete()) {
@@ -55,7 +61,16 @@ final class PartWriter {
 
   /** Leaves that line out of the part, and counts it only as {@link ParsedFile#offered}. */
   void skip(RecordReader line) {
-    offer(line, writeKey(line));
+    offered = offered.then(fingerprintOf(line, writeKey(line)));
+  }
+
+  /** Counts the lines that pass the test only in {@link ParsedFile#earlier}. */
+  void addEarlier(Reading reading, RecordReader lines, Predicate<RecordReader> passes) {
+    ContentHash hash = earlier.getOrDefault(reading, ContentHash.EMPTY);
+    for (lines.readAs(reading); lines.next(); ) {
+      hash = passes.test(lines) ? hash.then(fingerprintOf(lines, writeKey(lines))) : hash;
+    }
+    earlier.put(reading, hash);
   }
 
   ParsedFile finish() {
@@ -63,7 +78,7 @@ final class PartWriter {
         index.finish().stream()
             .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes, original))
             .toList();
-    return new ParsedFile(parts, content, 0, SkippedRecords.NONE, offered);
+    return new ParsedFile(parts, content, 0, SkippedRecords.NONE, offered, earlier);
   }
 
   private int writeKey(RecordReader line) {
@@ -73,7 +88,7 @@ final class PartWriter {
   }
 
   /** Completes the row of a line after its key, and returns the line's fingerprint. */
-  private byte[] offer(RecordReader line, int keyEnd) {
+  private byte[] fingerprintOf(RecordReader line, int keyEnd) {
     byte[] fingerprint;
     if (line.isDelete()) {
       // The other half of the hash, since a record may be nothing but its key.
@@ -88,7 +103,6 @@ final class PartWriter {
               .addCondensed(row.bytes(), keyEnd + FINGERPRINT, row.length())
               .finish();
     }
-    offered = offered.then(fingerprint);
     return fingerprint;
   }
 

@@ -85,19 +85,19 @@ public interface Source {
 
     /**
      * Returns a source's records. {@code onSkipped} is told of the records that a web archive
-     * skips.
+     * skips. A repeat is only compared, so it is spared the checks that an earlier release lacked.
      */
     public Chunker<?> chunks(
         Source source,
         InputSchema schema,
         String deleteMarker,
         Consumer<SkippedRecords> onSkipped,
-        BufferPool buffers) {
+        BufferPool buffers, boolean isRepeat) {
       Borrower borrower = source instanceof UploadSource ? Borrower.UPLOAD : Borrower.FILE;
       return switch (this) {
         case JSON_LINES ->
             new LineChunker(
-                () -> foldersOf(source, schema, deleteMarker).checkFirstLine(jsonLines(source)),
+                () -> foldersOf(source, schema, deleteMarker, isRepeat).checkFirstLine(jsonLines(source)),
                 buffers,
                 borrower);
         case WARC ->
@@ -108,7 +108,7 @@ public interface Source {
                         source::gather,
                         deleteMarker,
                         onSkipped,
-                        buffers.limits()),
+                        buffers.limits()).withEarlierReadings(isRepeat),
                 buffers,
                 borrower);
         case PARQUET ->
@@ -118,20 +118,21 @@ public interface Source {
                         source.openSeekable(),
                         schema.current(),
                         deleteMarker,
-                        foldersOf(source, schema, deleteMarker),
+                        foldersOf(source, schema, deleteMarker, isRepeat),
                         bytes -> buffers.reserveForReader(bytes, source instanceof UploadSource),
-                        buffers.limits()),
+                        buffers.limits()).withAnyCalendar(isRepeat),
                 buffers,
                 Borrower.READER);
       };
     }
 
-    private static PartitionFolders foldersOf(Source source, InputSchema schema, String marker) {
+    private static PartitionFolders foldersOf(
+        Source source, InputSchema schema, String marker, boolean isRepeat) {
       String name =
           source instanceof LocalFile
               ? Path.of(source.name()).toAbsolutePath().normalize().toString()
               : source.name();
-      return new PartitionFolders(name, schema.current(), marker);
+      return new PartitionFolders(isRepeat ? "" : name, schema.current(), marker);
     }
 
     /**

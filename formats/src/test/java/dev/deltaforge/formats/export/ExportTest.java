@@ -213,6 +213,16 @@ class ExportTest {
     assertThat(copy).exists();
   }
 
+  @Test
+  void anExportDoesNotReplaceALinkToAFolderThatIsAway() throws Exception {
+    publish(10, "1");
+    Path link = Files.createDirectory(folder.resolve("out")).resolve("sales");
+    Files.createSymbolicLink(link, folder.resolve("not-mounted"));
+
+    assertThatThrownBy(() -> export(1, Format.JSONL)).hasMessageContaining("leads nowhere");
+    assertThat(link).isSymbolicLink();
+  }
+
   private static Sale sale(Seed seed) {
     int id = seed.id;
     return new Sale(

@@ -8,6 +8,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.protocol.Mode;
+import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.read.TableReader;
@@ -90,6 +91,25 @@ class DecimalInputTest {
       assertThat(publish(site, "batch", sale("1.50", "100.00")))
           .containsExactly("1.50 100.00", "2 -0.25", "3 1E+900", "4 0", "5 7.7");
       assertThat(publish(site, "batch", sale("5.0", "7.70"))).contains("5.0 7.70").hasSize(5);
+    }
+  }
+
+  @Test
+  void onlyABatchOfTheFirstReleaseIsRepeatedWithoutItsScales() throws IOException {
+    Site.unzip(folder, "store-0.1-decimals.zip");
+    try (Site site =
+        new Site(folder, Store.open(new LocalStorage(folder.resolve("store"))), SALES, "id")) {
+      Submission old = Submission.fresh().withId(site.store.batches(1, 2).get(0).id());
+      Submission recent = Submission.fresh();
+      site.file("zeros", sale("4", "0.00"));
+      site.file("plain", sale("4", "0"));
+      site.file("other", sale("4", "0.10"));
+      site.submit(recent, "plain");
+
+      assertThat(site.submit(old, "zeros").duplicate()).isTrue();
+      assertThat(site.submit(recent, "plain").duplicate()).isTrue();
+      assertThatThrownBy(() -> site.submit(old, "other")).hasMessageContaining("other content");
+      assertThatThrownBy(() -> site.submit(recent, "zeros")).hasMessageContaining("other content");
     }
   }
 

@@ -1,18 +1,21 @@
 package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.formats.ingest.Site.page;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.run.Phases;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -89,6 +92,21 @@ class InboxRetryTest extends SiteTest {
     assertThat(submitPausing(Set.of(call), 1, other)).isEqualTo(new Submitted(1, false, 0));
 
     assertThat(site.publish()).isEqualTo(PUBLISHED);
+  }
+
+  @Test
+  void whatATryTookComesBackIfAnUploadSpendsItsId() throws IOException {
+    dieAfter(3);
+    site.ingest.submit(
+        MONDAY,
+        "a",
+        StreamCompression.UNSTATED,
+        new ByteArrayInputStream(page(9, "sent").getBytes(UTF_8)));
+
+    assertRefused(() -> site.submit(MONDAY, PATHS), ErrorCode.ID_REUSED);
+    assertThat(site.publish()).containsOnlyKeys("9");
+    cleanAfter(2);
+    assertThat(inbox()).hasSize(2);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.deltaforge.formats.ingest;
 
 import static dev.deltaforge.errors.ErrorCode.BAD_INPUT;
 import static dev.deltaforge.errors.ErrorCode.UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.api.input.Input;
@@ -121,6 +122,44 @@ class ParquetTest extends SiteTest {
 
     assertRefused(() -> upload(damaged.toByteArray()), BAD_INPUT, "numbers of rows");
     upload(sound);
+  }
+
+  @Test
+  void filesThatWereJoinedAreRefused() throws Exception {
+    String rows = "select '%s' as url, 'PAR1PAR1' as html";
+    String options = "compression uncompressed";
+    byte[] second = Files.readAllBytes(copy(rows.formatted("b"), "b.parquet", options));
+    var joined = new ByteArrayOutputStream();
+    joined.write(Files.readAllBytes(copy(rows.formatted("a"), "a.parquet", options)));
+    joined.write(second);
+
+    assertRefused(() -> upload(joined.toByteArray()), BAD_INPUT, "several files");
+    upload(second);
+  }
+
+  @Test
+  void aFooterThatHasLostAColumnsNameIsRefused() throws Exception {
+    String rows = "select 'a' as url, 'x' as html, true as deleted";
+    String sound = Files.readString(copy(rows, "a.parquet", "format parquet"), ISO_8859_1);
+
+    assertRefused(
+        () -> upload(sound.replaceFirst("deleted", "deleued").getBytes(ISO_8859_1)),
+        BAD_INPUT,
+        "corrupt");
+  }
+
+  /** The first of each pair stands for what a release without that check accepted. */
+  @Test
+  void aRepeatNeedNotPassTheChecksOfFoldersAndCalendars() throws Exception {
+    String row = "select 'a' as url, date '1500-06-15' as html";
+    copy(row, "a.parquet", "format parquet");
+    copy(row, "b.parquet", "format parquet, kv_metadata {'org.apache.spark.legacyDateTime': ''}");
+    site.file("deleted=true/c.json", Site.page("a", "1500-06-15"));
+    Submission batch = Submission.fresh();
+    site.submit(batch, "a.parquet");
+
+    assertThat(site.submit(batch, "b.parquet").duplicate()).isTrue();
+    assertThat(site.submit(batch, "deleted=true").duplicate()).isTrue();
   }
 
   @Test

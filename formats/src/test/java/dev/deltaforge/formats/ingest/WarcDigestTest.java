@@ -216,6 +216,9 @@ class WarcDigestTest {
     } else if (framing.contains("chunked") && body.matches("(?s)a+\r?\n.*")) {
       // Earlier releases took a chunk's header for text if it ended in a bare line feed.
       body = "<" + body;
+    } else if (body.matches("[\r\n]{0,4}") && !framing.matches("(?s).*(chunked|: \\d).*")) {
+      // Earlier releases took a response that ends with its header for an empty page.
+      framing += length;
     }
     return record(
         random.nextInt(10) == 0 ? pick(random, List.of("request", "revisit")) : "response",

@@ -7,6 +7,7 @@ import static dev.deltaforge.protocol.Submission.Kind.CONFIRMED_SNAPSHOT;
 import static dev.deltaforge.protocol.Submission.Kind.SNAPSHOT;
 import static dev.deltaforge.protocol.json.Json.WIRE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Named.named;
@@ -30,6 +31,8 @@ import dev.deltaforge.formats.stream.UploadAdmission;
 import dev.deltaforge.formats.stream.UploadWait;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.Upload;
+import dev.deltaforge.store.model.Batch;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -38,6 +41,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -368,6 +372,103 @@ class WarcTest extends SiteTest {
   }
 
   @Test
+  void aRevisitOfAnEarlierCaptureThanTheLastIsRefused() throws IOException {
+    String revisit = record("revisit", url("p") + digest("A"), HTML + "\r\n");
+    String first = response(url("p") + digest("A"), "", "open");
+    String second = response(url("p") + digest("B"), "", "closed");
+    site.file("back.warc", first + second + revisit);
+    site.file("gone.warc", first + status(url("p") + digest("C"), 404) + revisit);
+    site.file("same.warc", first + status(url("p") + digest("C"), 503) + revisit);
+    site.file("later.warc", second + revisit + second + second.replace("response", "revisit"));
+
+    assertRefused(() -> site.submit("back.warc"), BAD_INPUT, "earlier fetch", "--skip-revisits");
+    assertRefused(() -> site.submit("gone.warc"), BAD_INPUT, "earlier fetch");
+    assertThat(site.submit("same.warc", "later.warc").otherUrlRevisits()).isZero();
+  }
+
+  private static String digest(String letter) {
+    return "\r\nWARC-Payload-Digest: sha1:" + letter.repeat(32);
+  }
+
+  @Test
+  void onlyAResponseThatSaysSoEmptiesAPage() throws IOException {
+    String none = "Content-Length: 0\r\n";
+    String head = "HEAD / HTTP/1.1\r\n\r\n";
+    String get = "GET / HTTP/1.1\r\n\r\n";
+    site.file(
+        "before",
+        Stream.of("1", "2", "3", "4", "5").map(n -> page(url(n), "kept")).collect(joining()));
+    site.file(
+        "crawl.warc",
+        response(url("1"), "", "")
+            + record("request", url("2"), head)
+            + response(url("2"), none, "")
+            + response(url("3"), none, "")
+            + record("request", url("3"), head)
+            + record("request", url("4"), get)
+            + response(url("4"), none, "")
+            + record("request", url("4"), head)
+            + response(url("4"), none, "")
+            + response(url("5"), none, ""));
+
+    site.submit("before", "crawl.warc");
+
+    assertThat(site.publish().values()).containsExactly("kept", "kept", "kept", "", "");
+  }
+
+  @Test
+  void aBodyWhoseFirstChunkIsGarbledIsSkipped() throws IOException {
+    site.file("crawl.warc", response(url("p"), CHUNKED, "?\r\ntext\r\n0\r\n\r\n"));
+
+    assertThat(site.submit("crawl.warc").skipped()).isOne();
+  }
+
+  @Test
+  void aRecordThatIsCutInsideItsHeaderIsRefused() throws IOException {
+    String date = "WARC/1.0\r\nWARC-Date: 2027-01-01T00:00:00Z";
+    String whole = response(url("p"), "", "text").replace("WARC/1.0", date);
+    site.file("cut.warc", date.substring(0, 25) + whole);
+    site.file("whole.warc", whole + response(url("WARC/1.0"), "", "text"));
+
+    assertRefused(() -> site.submit("cut.warc"), BAD_INPUT, "cut short");
+    assertThat(site.submit("whole.warc").skipped()).isZero();
+  }
+
+  /** The lines are what an earlier release made of the archive, so its receipt is theirs. */
+  @ParameterizedTest
+  @CsvSource({"UTF-8, false", "windows-1252, true", "x-MacCyrillic, true"})
+  void aBatchThatAnEarlierReleaseReadOtherwiseIsADuplicate(String takenFor, boolean readsEmpty)
+      throws IOException {
+    byte[] text =
+        "Съешь же ещё этих мягких французских булок, да выпей чаю. Это обычная страница на русском языке. "
+            .repeat(5)
+            .getBytes("windows-1251");
+    String head = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n";
+    String archive =
+        record(
+                "response",
+                url("1"),
+                head + "Content-Length: " + text.length + "\r\n\r\n" + latin(text))
+            + (readsEmpty ? record("response", url("2"), head + "\r\n") : "");
+    site.file(
+        "then",
+        page(url("1"), new String(text, takenFor)) + (readsEmpty ? page(url("2"), "") : ""));
+    site.file("same.warc", archive.getBytes(ISO_8859_1));
+    site.file("other.warc", archive.replace(". ", "! ").getBytes(ISO_8859_1));
+    Submission recent = Submission.fresh();
+    site.submit(recent, "then");
+    Submission batch = Submission.fresh();
+    String unmarked = site.lastBatch().content().replace("!", "");
+    try (Upload upload = site.store.upload()) {
+      upload.accept(new Batch(batch.id(), "pages", unmarked, false, Instant.EPOCH, List.of()));
+    }
+
+    assertRefused(() -> site.submit(recent, "same.warc"), ErrorCode.ID_REUSED);
+    assertThat(site.submit(batch, "same.warc").duplicate()).isTrue();
+    assertRefused(() -> site.submit(batch, "other.warc"), ErrorCode.ID_REUSED);
+  }
+
+  @Test
   void theResponseAfterInterimOnesIsRead() throws IOException {
     String interim = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 103 Hints\r\nLink: </a.css>\r\n\r\n";
     site.file(
@@ -551,7 +652,9 @@ class WarcTest extends SiteTest {
   }
 
   private static Chunk firstChunk(Source archive, BufferPool buffers) {
-    return SourceFormat.WARC.chunks(archive, null, "deleted", onSkipped -> {}, buffers).next(16);
+    return SourceFormat.WARC
+        .chunks(archive, null, "deleted", onSkipped -> {}, buffers, false)
+        .next(16);
   }
 
   private static Chunk firstChunk(InputStream archive, BufferPool buffers) {

@@ -72,6 +72,16 @@ public final class RequestParameters {
     return text(name).map(value -> (int) parse(name, value, 1, most)).orElse(usual);
   }
 
+  /** Returns the id with which the path ends. The router would drop a slash after it. */
+  public String pathId() {
+    if (request.path().endsWith("/")) {
+      throw new DeltaForgeException(
+          ErrorCode.BAD_USAGE,
+          "The path ends in a slash. If the id has one, write it as %2F. Nothing was accepted.");
+    }
+    return request.pathParam("id");
+  }
+
   public long pathNumber(String name, long most) {
     return parse(name, request.pathParam(name), 0, most);
   }

@@ -137,7 +137,7 @@ public final class BatchRoutes {
     Kind snapshot = given.flag("confirm") ? Kind.CONFIRMED_SNAPSHOT : Kind.SNAPSHOT;
     Kind changes = given.flag("skip_revisits") ? Kind.CHANGES_SKIPPING_REVISITS : Kind.CHANGES;
     return new Submission(
-        request.pathParam("id"),
+        given.pathId(),
         Submission.inputOf(request.pathParam("input")),
         given.flag("snapshot") ? snapshot : changes);
   }
@@ -164,6 +164,11 @@ public final class BatchRoutes {
     if (request.header(Header.CONTENT_RANGE) != null) {
       throw new BadRequestResponse(
           "A body must be a whole file, so it cannot have a Content-Range. Nothing was accepted. To send a batch in pieces, stage them as files.");
+    } else if (request.header(Header.CONTENT_LENGTH) == null
+        && request.header(Header.TRANSFER_ENCODING) == null) {
+      // HTTP takes that for no body, whatever follows.
+      throw new BadRequestResponse(
+          "An upload needs a Content-Length, even if that is 0, or must be chunked. Nothing was accepted.");
     }
     String encoding = Optional.ofNullable(request.header(Header.CONTENT_ENCODING)).orElse("");
     return switch (encoding.toLowerCase(Locale.ROOT)) {

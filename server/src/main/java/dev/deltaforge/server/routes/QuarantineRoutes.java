@@ -63,7 +63,7 @@ public record QuarantineRoutes(Service service, Runnable onAccepted) {
   private static QuarantineRequest asked(Context request) {
     var given = new RequestParameters(request);
     return new QuarantineRequest(
-        request.pathParam("id"),
+        new RequestParameters(request).pathId(),
         Optional.of(request.pathParam("input")),
         given.all("key"),
         given.text("fingerprint"),

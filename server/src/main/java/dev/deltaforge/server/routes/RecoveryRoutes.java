@@ -51,7 +51,7 @@ public record RecoveryRoutes(
 
   private void rollBack(Context request) throws IOException {
     var given = new RequestParameters(request);
-    String id = Submission.fresh().withId(request.pathParam("id")).id();
+    String id = Submission.fresh().withId(new RequestParameters(request).pathId()).id();
     RolledBack accepted = service.rollBack(id, given.requiredNumber("to"), given.flag("confirm"));
     onAccepted.run();
     Responses.json(request, accepted);

@@ -19,8 +19,11 @@ export function jsonOf(value) {
   return `{${Object.entries(value).map(([name, field]) => `${JSON.stringify(name)}:${jsonOf(field)}`)}}`;
 }
 
-/** Writes a field of a key as the parameter `key` takes it. */
-export const keyText = (value) => (typeof value === "string" ? value : jsonOf(value));
+/** Writes a field of a key as the parameter `key` takes it. In an optional one, the bare word null means "absent". */
+export function keyText(value, isOptional) {
+  if (typeof value !== "string") return jsonOf(value);
+  return isOptional && /^("*)null\1$/.test(value) ? `"${value}"` : value;
+}
 
 /** An older browser gives no source. A number that it may have rounded must not pass for a neighbour's key. */
 function keepDigits(key, value, context) {

@@ -23,7 +23,7 @@ const recordTable = (records, mayRelease) =>
   table(
     ["Input", "Key", "Since", "Reason", ...(mayRelease ? [">Action"] : [])],
     records.map(({ input, key, fingerprint, since, reason }) => {
-      const fields = Object.values(key).map(keyText);
+      const fields = Object.values(key).map((value) => keyText(value));
       return [
         input,
         h("code", h("bdi", fields.join(", "))),

@@ -46,12 +46,12 @@ export function changeTable(entries, layout, addressOfKey) {
 
 const headings = (fields, rows) => fields.map((field) => (rows[0][field] instanceof Digits ? `>${field}` : field));
 
-function cells(row, fields, { key_fields }, addressOfKey) {
+function cells(row, fields, { key_fields, optional_keys = [] }, addressOfKey) {
   return fields.map((field, i) => {
     const leading = fields.slice(0, i + 1).map((each) => row[each]);
     if (row[field] === undefined) return "";
     if (i >= key_fields || Array.isArray(row[field]) || leading.includes(undefined)) return cell(row[field]);
-    return link(addressOfKey(leading.map(keyText)), "a", cell(row[field]));
+    return link(addressOfKey(leading.map((value, j) => keyText(value, optional_keys.includes(fields[j])))), "a", cell(row[field]));
   });
 }
 

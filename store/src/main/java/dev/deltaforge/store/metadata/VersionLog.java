@@ -1,6 +1,5 @@
 package dev.deltaforge.store.metadata;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.deltaforge.store.log.CommitLog;
@@ -9,7 +8,6 @@ import dev.deltaforge.store.log.SavedJson;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -49,8 +47,7 @@ public final class VersionLog {
   }
 
   static void create(CommitLog log, Instant now) {
-    Version empty =
-        new Version(0, 0, now, List.of(), "", List.of(), JsonNodeFactory.instance.objectNode());
+    Version empty = Version.empty(now);
     log.create(SavedJson.write(empty), StateCodec.encode(State.EMPTY));
   }
 

@@ -1,6 +1,7 @@
 package dev.deltaforge.store.model;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.Names;
@@ -23,6 +24,11 @@ public record Version(
     String job,
     List<Table> tables,
     JsonNode report) {
+
+  /** Returns version 0 of a store that was made at this time. */
+  public static Version empty(Instant made) {
+    return new Version(0, 0, made, List.of(), "", List.of(), JsonNodeFactory.instance.objectNode());
+  }
 
   /** Returns the table called {@code name}, or fails naming the nearest real one. */
   public Table table(String name) {

@@ -13,6 +13,7 @@ import dev.deltaforge.zset.SegmentReader;
 import dev.deltaforge.zset.SignedSegments;
 import dev.deltaforge.zset.io.Descriptors;
 import dev.deltaforge.zset.io.FileIO;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,7 +74,7 @@ public final class TableReader implements AutoCloseable {
   public TableChanges changes(String table, long from, long to) {
     // "One less" is how clients name the version before, also across a restore's jump.
     long start = from == to - 1 && store.numberAfter(from) == to ? store.numberBefore(to) : from;
-    return new TableChanges(table, at(store.version(start)), at(store.version(to)), this::reader);
+    return new TableChanges(table, at(start), at(to), this::reader);
   }
 
   @Override
@@ -89,6 +90,13 @@ public final class TableReader implements AutoCloseable {
       throw PageToken.foreign();
     }
     return store.version(after.get().version());
+  }
+
+  /** Version 0 is empty, so a comparison needs nothing of it that clean-up could take. */
+  private VersionTables at(long number) {
+    return number == 0
+        ? new VersionTables(store, Version.empty(Instant.EPOCH))
+        : at(store.version(number));
   }
 
   private VersionTables at(Version version) {

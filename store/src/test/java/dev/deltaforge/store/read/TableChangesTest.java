@@ -124,6 +124,17 @@ class TableChangesTest {
   }
 
   @Test
+  void fromTheEmptyVersionAreAllRowsHoweverLongAgoItWas() throws IOException {
+    publisher.add(Visit.class, 2, Visit.change(model, random, 50));
+    publisher.add(Visit.class, 2, Visit.change(model, random, 50));
+    List<String> all = changes(0, 2);
+
+    publisher.store.clean(1);
+
+    assertThat(changes(0, 2)).isNotEmpty().isEqualTo(all);
+  }
+
+  @Test
   void failAsExpiredWhenCleanUpOvertakesThem() {
     publisher.add(Visit.class, 2, Visit.change(model, random, 500));
     publisher.fullRun(Visit.class, 2, Map.of(new Visit("a", 1, ""), 1L));

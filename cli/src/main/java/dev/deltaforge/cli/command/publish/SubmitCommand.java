@@ -46,7 +46,7 @@ public final class SubmitCommand extends WorkCommand {
   @Option(
       names = "--skip-revisits",
       description =
-          "Accept changes whose revisit records refer to another URL, and leave those pages.")
+          "Accept changes whose revisit records refer to another URL or an earlier fetch, and leave those pages.")
   boolean skipsRevisits;
 
   @Override
@@ -72,7 +72,7 @@ public final class SubmitCommand extends WorkCommand {
             ? ""
             : " That includes "
                 + Words.count(accepted.otherUrlRevisits(), "revisit record")
-                + " that referred to another URL, so the kept pages may be out of date.";
+                + " that referred to another URL or an earlier fetch, so the kept pages may be out of date.";
     if (accepted.lacksNewFields()) {
       err()
           .println(
