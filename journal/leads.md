@@ -44,3 +44,10 @@ YARN and a real Spark installation under faults; TLS; the console in a browser; 
 - A store whose folder inherits an erasure-coding policy: its own files are replicated all the same (`HdfsStorageIT.anErasureCodedFileIsNotTakenForAReplicatedOne`).
 - A bare `clean` can expire an older version that `verify` or `export` is reading on a folder. They then fail with `EXPIRED`, as [documented](../docs/reference/cli.md#reading), and a pin beforehand would break the promise that they only read a store at rest.
 - A restore uses input versions again. They count batches, so the runbook's replay gives each batch its old one; no request reads rows by one, and ids say which batches a store has.
+- A string that a job makes gets U+FFFD for an unpaired surrogate, in every kind of run, as the page on types defines. To throw would stop each job that cuts a text at a length.
+- An upload under the id of a try that took inbox files is accepted for what it sent. That try is then refused, and its files come back (`InboxRetryTest.whatATryTookComesBackIfAnUploadSpendsItsId`).
+- A Brotli or zstd page that was cut in its first block is skipped and counted, and the kept page stays: the decoders give only whole blocks.
+- Folders named `Deleted=true/` and `v=NULL/` mean what such columns would: names are case-sensitive, and the second is DuckDB's null.
+- An open file that is named by a hard link outside the inbox is copied like any file outside it, and nothing is taken or deleted.
+- `export --input` gives the kept records, so a check that the job has gained since refuses that batch, and names the line. Nothing is lost.
+- `submit --spark` parses on executors only if every location is a URL. A confirmed snapshot deletes pages whose fetch got a 503 because that is what `--confirm` asks for; without it, it is refused.

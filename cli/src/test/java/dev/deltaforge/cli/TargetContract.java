@@ -18,6 +18,8 @@ import java.util.zip.GZIPOutputStream;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What every command promises, whether its TARGET is a store or a server. */
@@ -117,6 +119,18 @@ abstract class TargetContract {
     Files.writeString(deletes.resolve("part-0.json"), "{\"id\": \"a\", \"text\": \"fox\"}");
 
     run("submit", target, deletes.getParent()).failed(2, "its folder 'deleted=true'");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void anInboxFileThatIsStillOpenIsRefused() throws IOException {
+    Path day = Files.createDirectories(book.store.resolve("inbox/day"));
+    try (var producer = Files.newOutputStream(day.resolve("part.jsonl"))) {
+      Files.copy(book.batch("a", "red fox"), producer);
+
+      run("submit", target, day).failed(2, "still open for writing");
+    }
+    assertThat(json("submit", target, day).get("input_version").asInt()).isOne();
   }
 
   @Test

@@ -53,9 +53,13 @@ public final class BatchFiles {
     return file.toAbsolutePath().normalize().toString();
   }
 
-  /** Returns whether a folder's entry is data, unlike {@code _SUCCESS} or {@code .part.crc}. */
+  /**
+   * Returns whether a folder's entry is data, unlike {@code _SUCCESS} or {@code .part.crc}. As in
+   * Spark, {@code _day=1} is a partition.
+   */
   public static boolean isData(String name) {
-    return !name.startsWith(".") && (!name.startsWith("_") || JSON_LINES.matcher(name).find());
+    return !name.startsWith(".")
+        && (!name.startsWith("_") || name.contains("=") || JSON_LINES.matcher(name).find());
   }
 
   /** Returns the refusal of a file whose name Java has decoded with a loss. */

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.netpreserve.jwarc.WarcCompression;
 import org.netpreserve.jwarc.WarcReader;
 import org.netpreserve.jwarc.WarcRecord;
@@ -25,7 +27,8 @@ import org.netpreserve.jwarc.WarcRecord;
 public final class WarcPages implements FieldChunker.Records {
   private static final int LONGEST_URL = 1 << 20;
   private static final String TARGET = "WARC-Target-URI";
-  private static final String HEAD = "HEAD ";
+  private static final int LONGEST_METHOD = 16;
+  private static final Pattern METHOD = Pattern.compile("[A-Z]+(?= )");
 
   /** The readers of an archive and of its compression look less far past a record than this. */
   private static final int READ_AHEAD = 1 << 20;
@@ -39,17 +42,21 @@ public final class WarcPages implements FieldChunker.Records {
   private final LastCaptures captures = new LastCaptures();
   private boolean hasEarlierReadings;
 
-  /** The record before the current one, and the one after it if that was needed early. */
-  private Entry before;
+  /** The record before the current one, unless that is a request whose response has been seen. */
+  private Entry before = Entry.NONE;
 
+  /** The record after it, or the failure to begin that, if it was needed early. */
   private Entry ahead;
 
-  /** A record that has been begun, and whether it is a request for a header alone. */
-  private record Entry(WarcRecord record, BlockCheck check, boolean isHead) {
+  private IOException failureAhead;
+
+  /** A record that has been begun, and its method if it is a request. */
+  private record Entry(WarcRecord record, BlockCheck check, String method) {
+    static final Entry NONE = new Entry(null, null, "");
+
     /** Returns whether it is the request of a response beside it, as far as they tell. */
     boolean asksFor(WarcRecord response) {
-      return record != null
-          && record.headers().contains("WARC-Type", "request")
+      return !method.isEmpty()
           && urlsIn(record, TARGET).equals(urlsIn(response, TARGET))
           && mayName(record, response)
           && mayName(response, record);
@@ -89,6 +96,9 @@ public final class WarcPages implements FieldChunker.Records {
   @Override
   public List<NamedValue> next(Runnable outgrow) throws IOException {
     try {
+      if (failureAhead != null) {
+        throw failureAhead;
+      }
       Entry entry = ahead != null ? ahead : begin();
       ahead = null;
       if (entry.record() == null) {
@@ -105,7 +115,7 @@ public final class WarcPages implements FieldChunker.Records {
       } else {
         entry.check().finish();
       }
-      before = new Entry(entry.record(), null, entry.isHead());
+      before = entry.method().isEmpty() ? Entry.NONE : entry;
       return fields;
     } catch (RuntimeException e) {
       throw Corruption.of(e);
@@ -121,23 +131,34 @@ public final class WarcPages implements FieldChunker.Records {
   private Entry begin() throws IOException {
     WarcRecord record = archive == null ? first() : archive.next().orElse(null);
     if (record == null) {
-      return new Entry(null, null, false);
+      return Entry.NONE;
     }
     BlockCheck check = new BlockCheck(record);
     check.checkHeader();
     if (record.headers().contains("WARC-Type", "request")) {
-      check.begin(record.body().stream().readNBytes(HEAD.length()));
+      check.begin(record.body().stream().readNBytes(LONGEST_METHOD));
     }
-    return new Entry(record, check, new String(check.start(), UTF_8).equals(HEAD));
+    Matcher method = METHOD.matcher(new String(check.start(), UTF_8));
+    return new Entry(record, check, method.lookingAt() ? method.group() : "");
   }
 
-  /** Some crawlers write a request before its response, and others after it. */
-  private boolean answersHead(WarcRecord response) throws IOException {
-    if (before != null && before.asksFor(response)) {
-      return before.isHead();
+  /** Some crawlers write a request before its response, others after it, and some write none. */
+  private String methodOf(WarcRecord response) {
+    if (before.asksFor(response)) {
+      return before.method();
     }
-    ahead = begin();
-    return ahead.isHead() && ahead.asksFor(response);
+    try {
+      ahead = begin();
+    } catch (IOException | RuntimeException e) {
+      failureAhead = e instanceof IOException io ? io : Corruption.of((RuntimeException) e);
+      return "GET";
+    }
+    if (!ahead.asksFor(response)) {
+      return "GET";
+    }
+    String method = ahead.method();
+    ahead = new Entry(ahead.record(), ahead.check(), "");
+    return method;
   }
 
   private WarcRecord first() throws IOException {
@@ -182,10 +203,16 @@ public final class WarcPages implements FieldChunker.Records {
       capture = WarcCapture.failed("its URL is too long, or it has several");
     } else if (capture.kind() != WarcCapture.Kind.NO_PAGE && isGarbled) {
       capture = WarcCapture.failed("its URL is not UTF-8");
-    } else if (capture.kind() == WarcCapture.Kind.PAGE
-        && capture.html().length == 0
-        && answersHead(record)) {
-      capture = WarcCapture.failed("it answers a HEAD request");
+    }
+    String type = record.headers().first("WARC-Type").orElse("");
+    String method = type.equals("response") || type.equals("revisit") ? methodOf(record) : "GET";
+    if (!method.equals("GET")) {
+      // Such a page may exist, so a snapshot must not delete it unasked.
+      boolean exists =
+          method.equals("HEAD")
+              && capture.kind() != WarcCapture.Kind.NO_PAGE
+              && capture.kind() != WarcCapture.Kind.GONE;
+      capture = exists ? WarcCapture.failed("it answers a HEAD request") : WarcCapture.NO_PAGE;
     }
     note(record, urls, capture);
     fields.addAll(fieldsOf(key, capture));

@@ -68,7 +68,11 @@ final class FileSources {
 
   /** Throws if one of the files has a writer. HDFS does not even know the size of such a file. */
   static void checkClosed(Storage storage, List<StoredFile> files) {
-    List<String> open = storage.openForWriting(files.stream().map(StoredFile::path).toList());
+    checkNoWriter(storage, files.stream().map(StoredFile::path).toList());
+  }
+
+  static void checkNoWriter(Storage storage, List<String> paths) {
+    List<String> open = storage.openForWriting(paths);
     if (!open.isEmpty()) {
       throw new DeltaForgeException(
           ErrorCode.BAD_USAGE,

@@ -267,12 +267,13 @@ public final class Parser {
         // In a web archive the checks refuse no batch, but decide which pages it has.
         List<InputChecks<?>> checks =
             config.isRepeat() && format != SourceFormat.WARC ? List.of() : newChecks();
-        lines.chargeTo(
+        RecordMemory memory =
             new RecordMemory(
                 buffers.limits().largeRecord(),
                 buffers.limits().largestRecord(),
                 checks.stream().anyMatch(InputChecks::decodesRecords),
-                size -> chunker.hold(chunk, size)));
+                size -> chunker.hold(chunk, size));
+        lines.chargeTo(memory);
         PartWriter part = onlyPart.orElseGet(this::newPart);
         while (lines.next()) {
           Optional<String> problem = problemWith(lines, checks);
@@ -290,10 +291,10 @@ public final class Parser {
           }
         }
         for (Reading earlier : earlierReadings()) {
-          part.addEarlier(
-              earlier,
-              chunk.reader(input, config.schema()),
-              line -> problemWith(line, checks).isEmpty());
+          lines.forget();
+          RecordReader again = chunk.reader(input, config.schema());
+          again.chargeTo(memory);
+          part.addEarlier(earlier, again, line -> problemWith(line, checks).isEmpty());
         }
         Optional<ParsedFile> parsed =
             onlyPart.isEmpty() ? Optional.of(part.finish()) : Optional.empty();

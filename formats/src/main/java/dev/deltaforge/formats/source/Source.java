@@ -92,35 +92,41 @@ public interface Source {
         InputSchema schema,
         String deleteMarker,
         Consumer<SkippedRecords> onSkipped,
-        BufferPool buffers, boolean isRepeat) {
+        BufferPool buffers,
+        boolean isRepeat) {
       Borrower borrower = source instanceof UploadSource ? Borrower.UPLOAD : Borrower.FILE;
       return switch (this) {
         case JSON_LINES ->
             new LineChunker(
-                () -> foldersOf(source, schema, deleteMarker, isRepeat).checkFirstLine(jsonLines(source)),
+                () ->
+                    foldersOf(source, schema, deleteMarker, isRepeat)
+                        .checkFirstLine(jsonLines(source)),
                 buffers,
                 borrower);
         case WARC ->
             new FieldChunker(
                 () ->
                     new WarcPages(
-                        source.decompress(),
-                        source::gather,
-                        deleteMarker,
-                        onSkipped,
-                        buffers.limits()).withEarlierReadings(isRepeat),
+                            source.decompress(),
+                            source::gather,
+                            deleteMarker,
+                            onSkipped,
+                            buffers.limits())
+                        .withEarlierReadings(isRepeat),
                 buffers,
                 borrower);
         case PARQUET ->
             new LineChunker(
                 () ->
                     ParquetLines.open(
-                        source.openSeekable(),
-                        schema.current(),
-                        deleteMarker,
-                        foldersOf(source, schema, deleteMarker, isRepeat),
-                        bytes -> buffers.reserveForReader(bytes, source instanceof UploadSource),
-                        buffers.limits()).withAnyCalendar(isRepeat),
+                            source.openSeekable(),
+                            schema.current(),
+                            deleteMarker,
+                            foldersOf(source, schema, deleteMarker, isRepeat),
+                            bytes ->
+                                buffers.reserveForReader(bytes, source instanceof UploadSource),
+                            buffers.limits())
+                        .withAnyCalendar(isRepeat),
                 buffers,
                 Borrower.READER);
       };

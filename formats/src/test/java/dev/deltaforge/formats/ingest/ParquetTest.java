@@ -226,6 +226,17 @@ class ParquetTest extends SiteTest {
   }
 
   @Test
+  void aPartitionWhoseColumnStartsWithAnUnderscoreIsRead() throws Exception {
+    copy("select 'a' as url, 'x' as html, 1 as _day", "out", "format parquet, partition_by (_day)");
+    site.file("store/inbox/out/_day=1/b.json", Site.page("b", "x"));
+    site.file("out/_temporary/_day=1/c.json", Site.page("c", "x"));
+
+    site.submit("out", "store/inbox/out");
+
+    assertThat(site.publish()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
   void aTemporaryFolderThatFailsIsNoFaultOfTheFile() throws Exception {
     String rows = "from (values ('a', 'x')) t(url, html)";
     byte[] bytes = Files.readAllBytes(copy(rows, "a.parquet", "compression snappy"));

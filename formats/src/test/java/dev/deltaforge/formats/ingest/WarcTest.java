@@ -416,6 +416,23 @@ class WarcTest extends SiteTest {
     assertThat(site.publish().values()).containsExactly("kept", "kept", "kept", "", "");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyTheAnswerToAGetSaysWhatAPageIs(boolean isRequestFirst) throws IOException {
+    StringBuilder archive = new StringBuilder();
+    for (String method : List.of("POST", "GET", "OPTIONS", "POST", "HEAD")) {
+      String request = record("request", url("p"), method + " /p HTTP/1.1\r\n\r\n");
+      String answer =
+          method.equals("POST") ? status(url("p"), 404) : response(url("p"), "", method);
+      archive.append(isRequestFirst ? request + answer : answer + request);
+    }
+    site.file("crawl.warc", archive.toString());
+
+    site.submit("crawl.warc");
+
+    assertThat(site.publish()).isEqualTo(Map.of(url("p"), "GET"));
+  }
+
   @Test
   void aBodyWhoseFirstChunkIsGarbledIsSkipped() throws IOException {
     site.file("crawl.warc", response(url("p"), CHUNKED, "?\r\ntext\r\n0\r\n\r\n"));

@@ -3,7 +3,9 @@ package dev.deltaforge.cli.command.publish;
 import dev.deltaforge.cli.command.WorkCommand;
 import dev.deltaforge.cli.terminal.ProgressLine;
 import dev.deltaforge.cli.terminal.Words;
+import dev.deltaforge.client.Client;
 import dev.deltaforge.client.Service;
+import dev.deltaforge.formats.ingest.OpenInboxFiles;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import java.util.List;
@@ -55,6 +57,9 @@ public final class SubmitCommand extends WorkCommand {
     Submitted accepted;
     try (ProgressLine progress = new ProgressLine(err())) {
       progress.show("Reading the batch");
+      if (service instanceof Client) {
+        OpenInboxFiles.refuseAmong(paths);
+      }
       accepted = service.submit(submission(), paths);
     }
     String text =
