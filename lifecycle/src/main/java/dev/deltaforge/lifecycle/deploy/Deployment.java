@@ -178,7 +178,7 @@ record Deployment(
     }
     // Several deployments may have the same jars, and yet have read other values in define().
     return rollout.earlier().stream()
-        .filter(it -> it.hasCodeOf(maker))
+        .filter(it -> it.hasCodeOnAnyPlatformOf(maker))
         .min(
             Comparator.comparing((Deployment it) -> !maker.equals(it.rollout().job()))
                 .thenComparing(it -> it.rollout().phase() != Phase.LIVE));
@@ -189,9 +189,14 @@ record Deployment(
     return identityWithoutPlan().equals(JobIdentity.withoutPlan(identity));
   }
 
-  /** As {@link #hasCodeOf}, also for the revision, but whatever Java and release loaded it. */
+  /** As {@link #hasCodeOf}, whatever Java and release loaded it. */
+  boolean hasCodeOnAnyPlatformOf(String identity) {
+    return JobIdentity.codeOf(identityWithoutPlan()).equals(JobIdentity.codeOf(identity));
+  }
+
+  /** As {@link #hasCodeOnAnyPlatformOf}, also for the revision. */
   boolean isDeploymentOf(String identity) {
-    return JobIdentity.codeOf(identityWithoutPlan()).equals(JobIdentity.codeOf(identity))
+    return hasCodeOnAnyPlatformOf(identity)
         && bound().revision().equals(JobIdentity.revisionOf(identity));
   }
 

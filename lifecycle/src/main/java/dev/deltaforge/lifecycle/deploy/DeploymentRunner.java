@@ -115,7 +115,7 @@ public final class DeploymentRunner {
     }
     return deployments
         .toBuild()
-        .or(() -> deployments.toBuildAlone().filter(it -> deployments.hasLiveJob()))
+        .or(() -> deployments.toBuildAlone().filter(it -> deployments.liveJob().isPresent()))
         .flatMap(it -> build(it, mode, !hasBatchesUnknownTo(it.job()), progress));
   }
 

@@ -136,7 +136,7 @@ record DeploymentWriter(Store store, CandidateJob job) {
 
     @Override
     public boolean lastIsLive() {
-      return newest.hasCodeOf(head.job());
+      return newest.hasCodeOnAnyPlatformOf(head.job());
     }
 
     @Override

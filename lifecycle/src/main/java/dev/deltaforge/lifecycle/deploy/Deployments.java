@@ -295,9 +295,9 @@ public record Deployments(Store store) {
         : makerOfHead(newest).map(Loaded::job).or(() -> live.flatMap(this::jobOf));
   }
 
-  /** Returns whether a job would go on if the newest deployment failed. */
-  boolean hasLiveJob() {
-    return Deployment.of(store).flatMap(this::liveJob).isPresent();
+  /** Returns the job that would go on if the newest deployment failed. */
+  Optional<JobCode> liveJob() {
+    return Deployment.of(store).map(this::asOfHead).flatMap(this::liveJob);
   }
 
   Optional<JobCode> jobOf(Deployment deployment) {

@@ -77,7 +77,8 @@ public final class Jobs {
   /** Returns the job that publishes, unless it cannot be loaded. It only reads the store. */
   public static Optional<JobCode> live(Store store) {
     try {
-      return new Deployments(store).publisher();
+      Deployments deployments = new Deployments(store);
+      return deployments.liveJob().or(deployments::publisher);
     } catch (DeltaForgeException e) {
       if (e.code().blame() == ErrorCode.Blame.CIRCUMSTANCE) {
         throw e;

@@ -1,6 +1,7 @@
 package dev.deltaforge.lifecycle.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
@@ -103,6 +104,21 @@ class LiveJobTest {
 
       assertThat(one.states()).containsExactly("failed", "live");
       assertThat(one.words()).contains("first-fox");
+    }
+  }
+
+  @Test
+  void afterAnUpgradeTheLiveJobStillHasItsInput(@TempDir Path jars) throws IOException {
+    try (WordStore one = create()) {
+      one.submit("notes", "fox");
+      one.deploy(WordStore.jar(jars, "both", "others"));
+      JobCode old = Jobs.current(one.store);
+      String onOlderJava = old.identity().replaceFirst(" java\\d+", " java11");
+      one.publishWithoutPhases(new JobCode(onOlderJava, old.graph(), old.className(), old.jars()));
+      one.deploy(second);
+
+      assertThatCode(() -> one.submit("others", "fox")).doesNotThrowAnyException();
+      assertThat(Jobs.live(one.store)).map(JobCode::identity).contains(old.identity());
     }
   }
 
