@@ -20,7 +20,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Sending data
 
-- Seen: a footer with 500,000 columns took a small server 20 s to refuse.
 
 ## Operating
 
@@ -47,6 +46,7 @@ YARN and a real Spark installation under faults; TLS; the console in a browser; 
 - A string that a job makes gets U+FFFD for an unpaired surrogate, in every kind of run, as the page on types defines. To throw would stop each job that cuts a text at a length.
 - An upload under the id of a try that took inbox files is accepted for what it sent. That try is then refused, and its files come back (`InboxRetryTest.whatATryTookComesBackIfAnUploadSpendsItsId`).
 - A Brotli or zstd page that was cut in its first block is skipped and counted, and the kept page stays: the decoders give only whole blocks.
+- A footer with 500,000 columns, flat or nested, is refused in 3 to 6 s by a command with 512 MB or 1 GB, its start included.
 - Folders named `Deleted=true/` and `v=NULL/` mean what such columns would: names are case-sensitive, and the second is DuckDB's null.
 - An open file that is named by a hard link outside the inbox is copied like any file outside it, and nothing is taken or deleted.
 - `export --input` gives the kept records, so a check that the job has gained since refuses that batch, and names the line. Nothing is lost.

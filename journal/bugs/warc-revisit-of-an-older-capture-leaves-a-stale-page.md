@@ -10,6 +10,6 @@
 
 **Still open** across files and batches, as `warc-revisit-of-an-earlier-batch-leaves-a-stale-page` shows. The store has only a page's decoded text, and the digest is of the bytes as they were sent, which gzip makes impossible to rebuild. Three ways were weighed and lost. To hash the kept page works only for uncompressed UTF-8, reads nearly the whole input for each recrawl, and refuses the revisits of pages that the store never had. To refuse every revisit refuses sound crawls. To keep the digests needs a new table beside each input, which runs, rollbacks and backups would have to carry; that is the fix that is left.
 
-**Test.** `WarcTest.aRevisitOfAnEarlierCaptureThanTheLastIsRefused`.
+**Test.** `WarcTest.aRevisitOfAnEarlierCaptureThanTheLastIsRefused`. The script allowed a refusal but then found no table, so it now sends the page A first, and demands A at the end.
 
 **Cost.** Up to 4 MiB for each file that is being read, and two hashes for each record. Not measured.

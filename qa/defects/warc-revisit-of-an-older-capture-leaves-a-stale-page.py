@@ -32,6 +32,7 @@ day = lambda n: b"WARC-Record-ID: <urn:uuid:00000000-0000-4000-8000-00000000000%
 two_days = record(b"p", A, day(1) + digest(A)) + record(b"p", B, day(2) + digest(B))
 if after(two_days + record(b"p", A, day(3) + digest(A)))[0] != {"p": A.decode()}:
     broken("the control failed")
-pages, answer = after(two_days + record(b"p", b"", day(3) + digest(A) + b"WARC-Profile: http://netpreserve.org/warc/1.1/revisits/identical-payload-digest\r\n"
+# The first batch gives the store a table, even if the second is refused.
+pages, answer = after(record(b"p", A), two_days + record(b"p", b"", day(3) + digest(A) + b"WARC-Profile: http://netpreserve.org/warc/1.1/revisits/identical-payload-digest\r\n"
                       b"WARC-Refers-To: <urn:uuid:00000000-0000-4000-8000-000000000001>\r\nWARC-Refers-To-Target-URI: http://a.example/p\r\nWARC-Refers-To-Date: 2027-01-01T00:00:00Z\r\n", kind=b"revisit"))
-verdict(pages.get("p") == B.decode(), f"answer {answer}; the page is {pages}")
+verdict(pages.get("p") != A.decode(), f"answer {answer}; the page is {pages}")

@@ -213,7 +213,7 @@ final class ParquetValues {
         }
       }
     }
-    return UNDECLARED;
+    return record instanceof Shape.MapOf map ? plain(map.value()) : UNDECLARED;
   }
 
   private static Shape elementOf(Shape collection) {

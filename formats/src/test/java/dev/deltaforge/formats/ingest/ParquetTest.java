@@ -20,6 +20,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.parquet.format.FileMetaData;
@@ -204,6 +205,19 @@ class ParquetTest extends SiteTest {
       shop.submit(same, "a.parquet");
 
       assertThat(shop.submit(same, "a.jsonl").duplicate()).isTrue();
+    }
+  }
+
+  @Test
+  void theBinariesOfAStructFillAMapAsTheyAre() throws Exception {
+    record Summed(long id, Map<String, byte[]> sums) {}
+    try (Site files =
+        new Site(site.folder.resolve("sums"), Input.of("in", Summed.class, "id"), "id")) {
+      copy("select 1 as id, {md5: 'abcd'::blob} as sums", "sums/a.parquet", "format parquet");
+
+      files.submit("a.parquet");
+
+      assertThat(files.records().at("/0/sums/md5").asText()).isEqualTo("YWJjZA==");
     }
   }
 
