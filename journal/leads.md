@@ -7,8 +7,6 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
-- A job is loaded afresh after a failure. One with a thread of its own, a shutdown hook or a JDBC driver leaks a copy each time, and one that holds an exclusive lock or a port cannot be loaded again.
-- The JDK's properties, which a job may not set, are matched against a list. One that is set by reflection is not noticed.
 - Under `tryMap`, a buffer that an exception left dirty can reach a later row.
 - Nothing limits how many rows a small Parquet or gzip file describes.
 - A write to HDFS counts a lost DataNode's replicas for a minute.
@@ -16,7 +14,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 ## Jobs
 
 - Read: an input's checks have no time limit.
-- Not tried after a job is loaded afresh: MBeans, security providers and other registrations with the JVM; and any of that on Spark.
 
 ## Sending data
 

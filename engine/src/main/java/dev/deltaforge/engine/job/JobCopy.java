@@ -28,11 +28,13 @@ public final class JobCopy {
       return Optional.empty();
     }
     JobLoader loader = running.copy();
-    Graph graph = loader.graphOf(job.className(), job.parameters());
+    Graph graph = loader.graphBesideRunning(job.className(), job.parameters());
     loader.bind(graph, running.binding());
-    return PlanFingerprint.of(graph, job.className()).equals(job.plan())
-        ? Optional.of(new JobCopy(job, loader, graph))
-        : Optional.empty();
+    if (PlanFingerprint.of(graph, job.className()).equals(job.plan())) {
+      return Optional.of(new JobCopy(job, loader, graph));
+    }
+    loader.taint();
+    return Optional.empty();
   }
 
   /** Returns the copy as a job that can run in place of the other. */

@@ -5,6 +5,7 @@ import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.costly.CostlyMap;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.api.graph.Graph;
+import dev.deltaforge.engine.watch.HoldingHooks;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobHooks;
 import dev.deltaforge.engine.watch.JobRewriter;
@@ -55,10 +56,12 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   private final List<JarFile> jars = new ArrayList<>();
+  private final List<String> jarNames = new ArrayList<>();
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private final JobSettings settings = new JobSettings();
   private volatile Definition definition;
   private volatile boolean tainted;
+  private volatile boolean yields;
   private volatile long deployedAtMillis;
   private volatile JobBinding binding = JobBinding.NONE;
   private volatile Map<CostlyMap<?, ?>, String> boundVersions = Map.of();
@@ -136,6 +139,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   JobLoader copy() {
     JobLoader copy = new JobLoader();
     copy.jars.addAll(jars);
+    copy.jarNames.addAll(jarNames);
     return copy;
   }
 
@@ -155,6 +159,24 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   @Override
   public JobSettings settings() {
     return settings;
+  }
+
+  @Override
+  public boolean supersedes(JobClasses other) {
+    return !yields
+        && other instanceof JobLoader load
+        && jarNames.equals(load.jarNames)
+        && definition.equals(load.definition);
+  }
+
+  /** As {@link #graphOf}, for a copy that must not take anything from the running job. */
+  Graph graphBesideRunning(String className, Map<String, String> parameters) {
+    yields = true;
+    try {
+      return graphOf(className, parameters);
+    } finally {
+      yields = false;
+    }
   }
 
   @Override
@@ -181,6 +203,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
       try {
         int mode = JarFile.OPEN_READ | JarFile.OPEN_DELETE;
         jars.add(new JarFile(file, false, mode, Runtime.version()));
+        jarNames.add(name);
       } finally {
         Files.deleteIfExists(file.toPath());
       }
@@ -195,10 +218,13 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   /** Runs a job's {@code define}. */
   public Graph graphOf(String className, Map<String, String> parameters) {
     definition = new Definition(className, parameters);
+    boolean isDefined = false;
     JvmDefaults defaults = JvmDefaults.guard(this);
     try (var unused = ContextLoader.set(this)) {
       if (loadClass(className).getConstructor().newInstance() instanceof Job job) {
-        return Pipeline.graphOf(job, parameters);
+        Graph graph = Pipeline.graphOf(job, parameters);
+        isDefined = true;
+        return graph;
       }
       throw unfit(className, "it does not implement " + Job.class.getName(), null);
     } catch (NoSuchMethodException | IllegalAccessException | InstantiationException e) {
@@ -219,6 +245,9 @@ public final class JobLoader extends ClassLoader implements JobClasses {
     } finally {
       defaults.close();
       settings.noteDefined();
+      if (!isDefined) {
+        settings.pools().close();
+      }
     }
   }
 
@@ -235,6 +264,8 @@ public final class JobLoader extends ClassLoader implements JobClasses {
       return JvmHooks.class;
     } else if (name.equals(ReadHooks.class.getName())) {
       return ReadHooks.class;
+    } else if (name.equals(HoldingHooks.class.getName())) {
+      return HoldingHooks.class;
     }
     URL resource = findResource(classFile(name));
     if (resource == null) {

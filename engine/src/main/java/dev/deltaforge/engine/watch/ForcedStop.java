@@ -38,7 +38,8 @@ final class ForcedStop {
   static boolean isSafe(Thread task) {
     boolean metJob = false;
     for (StackTraceElement frame : task.getStackTrace()) {
-      if (isAllocationCheck(frame)) {
+      if (isAllocationCheck(frame)
+          || frame.getClassName().startsWith(HoldingHooks.class.getName())) {
         continue;
       } else if (isIn(frame, OURS)) {
         return metJob && isIn(frame, OPERATORS);
@@ -49,6 +50,19 @@ final class ForcedStop {
       metJob |= frame.getModuleName() == null;
     }
     return false;
+  }
+
+  /** Returns whether the thread is in the job's code, and nothing of DeltaForge has called that. */
+  static boolean runsOnlyTheJob(Thread thread) {
+    boolean metJob = false;
+    for (StackTraceElement frame : thread.getStackTrace()) {
+      if ("job".equals(frame.getClassLoaderName())) {
+        metJob = true;
+      } else if (metJob && frame.getModuleName() == null) {
+        return false;
+      }
+    }
+    return metJob;
   }
 
   /** A loop of the job's may spend much of its time there, and it only reads. */

@@ -12,6 +12,9 @@ public interface JobClasses {
 
   JobSettings settings();
 
+  /** Returns whether it is a load of the same job that may take the other's ports and locks. */
+  boolean supersedes(JobClasses other);
+
   /** Returns whether one of its classes is of the job's organization, and so no library's. */
   boolean isOwn(Class<?> type);
 

@@ -37,13 +37,16 @@ public final class JobHooks {
 
   /**
    * Throws again what the job's code has caught, if that was meant to stop it. It may keep a lack
-   * of memory, but the task is then run again in isolation.
+   * of memory, but the task is then run again in isolation. A thread of a discarded load ends here.
    */
   public static void caught(Object thrown) {
     if (thrown instanceof ThreadDeath || thrown instanceof ExitError) {
       throw (Error) thrown;
     } else if (thrown instanceof OutOfMemoryError) {
       TaskMonitor.current().noteOutOfMemory();
+    } else if (JobPools.isLeftBehind()) {
+      JobPools.silence(Thread.currentThread());
+      throw new ThreadDeath();
     }
   }
 }

@@ -3,17 +3,22 @@ package dev.deltaforge.engine.watch;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.Timer;
 import java.util.WeakHashMap;
 import java.util.concurrent.ExecutorService;
+import org.slf4j.LoggerFactory;
 
 /**
- * The thread pools and timers that one load of a job has made. Their threads would keep its
- * classes, and all their static fields, in memory for ever. Thread-safe.
+ * What one load of a job has started or registered: thread pools, timers, threads, shutdown hooks,
+ * JDBC drivers and MBeans. Each would keep its classes, and all their static fields, in memory for
+ * ever. Thread-safe.
  */
 public final class JobPools {
   /** Tasks and uploads that began in tainted classes may be using them for a while yet. */
@@ -22,8 +27,14 @@ public final class JobPools {
   private static final Deque<WeakReference<JobPools>> TAINTED = new ArrayDeque<>();
 
   private final Set<Object> pools = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Map<Object, Undo> registered = new WeakHashMap<>();
   private boolean isTainted;
   private volatile boolean isClosed;
+
+  /** Takes back a registration. It must not hold its argument, which the job may let go of. */
+  interface Undo {
+    void of(Object registered) throws Throwable;
+  }
 
   /** Says that its classes are tainted, and closes the pools of those that were so longest ago. */
   public void noteTainted() {
@@ -41,25 +52,82 @@ public final class JobPools {
     }
   }
 
-  /** Lets their threads end. Work that they have accepted is still done. */
+  /** Lets its threads end, and gives up all that it holds. */
   public void close() {
     isClosed = true;
     List<Object> all;
+    Map<Object, Undo> registrations;
     synchronized (this) {
       all = new ArrayList<>(pools);
+      registrations = new IdentityHashMap<>(registered);
+      registered.clear();
+    }
+    for (Thread thread : threads()) {
+      if (poolsOf(thread) == this && ForcedStop.runsOnlyTheJob(thread)) {
+        silence(thread);
+        thread.interrupt();
+      }
     }
     for (Object pool : all) {
       if (pool instanceof ExecutorService executor) {
         executor.shutdown();
       } else if (pool instanceof Timer timer) {
         timer.cancel();
+      } else if (pool instanceof Thread thread) {
+        // It may not have reached the job's code yet.
+        silence(thread);
+        thread.interrupt();
       }
     }
+    ExclusiveResources.releaseAllOf(this);
+    registrations.forEach(JobPools::undo);
   }
 
   /** Returns whether the job's code may now fail for lack of its pools. */
   public boolean isClosed() {
     return isClosed;
+  }
+
+  /** Returns whether this thread was started by a load that is closed, and runs only its code. */
+  static boolean isLeftBehind() {
+    Thread thread = Thread.currentThread();
+    JobPools pools = poolsOf(thread);
+    // The JDK's own threads inherit a loader too, and go on to work for other loads.
+    return pools != null
+        && pools.isClosed
+        && JvmHooks.callersLoader().orElse(null) == thread.getContextClassLoader()
+        && ForcedStop.runsOnlyTheJob(thread);
+  }
+
+  /** A Spark executor ends if any of its threads dies of an exception. */
+  static void silence(Thread thread) {
+    thread.setUncaughtExceptionHandler((dead, thrown) -> {});
+  }
+
+  synchronized void onClose(Object registration, Undo undo) {
+    registered.put(registration, undo);
+  }
+
+  /** A thread inherits the loader from the one that starts it. */
+  private static JobPools poolsOf(Thread thread) {
+    return thread.getContextClassLoader() instanceof JobClasses job ? job.settings().pools() : null;
+  }
+
+  private static List<Thread> threads() {
+    ThreadGroup root = Thread.currentThread().getThreadGroup();
+    while (root.getParent() != null) {
+      root = root.getParent();
+    }
+    Thread[] all = new Thread[2 * root.activeCount() + 16];
+    return Arrays.asList(all).subList(0, root.enumerate(all));
+  }
+
+  private static void undo(Object registration, Undo undo) {
+    try {
+      undo.of(registration);
+    } catch (Throwable e) {
+      LoggerFactory.getLogger(JobPools.class).debug("A discarded job stays in memory.", e);
+    }
   }
 
   synchronized void add(Object pool) {

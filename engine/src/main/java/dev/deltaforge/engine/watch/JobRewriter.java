@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.watch;
 
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,7 @@ import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 
 /**
  * Rewrites a job's classes as they are loaded, in four ways. {@code System.exit}, {@code
@@ -33,7 +35,12 @@ public final class JobRewriter {
           "java/lang/Error",
           "java/lang/ThreadDeath",
           "java/lang/VirtualMachineError",
-          "java/lang/OutOfMemoryError");
+          "java/lang/OutOfMemoryError",
+          // With these, a thread of a discarded load would go on waiting, or accepting connections.
+          "java/lang/Exception",
+          "java/lang/InterruptedException",
+          "java/io/IOException",
+          "java/net/SocketException");
 
   /** For each method that ends the process, the descriptor of its namesake among the hooks. */
   private static final Map<String, String> EXITS =
@@ -51,7 +58,7 @@ public final class JobRewriter {
       try {
         ClassReader reader = new ClassReader(classFile);
         ClassWriter writer = new ClassWriter(reader, 0);
-        reader.accept(new Rewriter(writer, tooLarge), 0);
+        reader.accept(new Rewriter(writer, tooLarge, ReadNotes.asksForAllSettings(classFile)), 0);
         return writer.toByteArray();
       } catch (MethodTooLargeException e) {
         if (!tooLarge.add(e.getMethodName() + e.getDescriptor())) {
@@ -64,13 +71,21 @@ public final class JobRewriter {
     }
   }
 
+  /** Returns whether {@link JvmHooks} has a namesake of this method. */
+  static boolean isReplaced(Method method) {
+    return JvmCalls.isReplaced(Type.getInternalName(method.getDeclaringClass()), method.getName());
+  }
+
   private static final class Rewriter extends ClassVisitor {
     /** The methods that have no room for a check at each allocation. */
     private final Set<String> tooLarge;
 
-    Rewriter(ClassWriter writer, Set<String> tooLarge) {
+    private final boolean asksForAllSettings;
+
+    Rewriter(ClassWriter writer, Set<String> tooLarge, boolean asksForAllSettings) {
       super(Opcodes.ASM9, writer);
       this.tooLarge = tooLarge;
+      this.asksForAllSettings = asksForAllSettings;
     }
 
     @Override
@@ -78,9 +93,11 @@ public final class JobRewriter {
         int access, String name, String descriptor, String signature, String[] exceptions) {
       MethodVisitor next =
           new ReadNotes(
-              new JvmCalls(super.visitMethod(access, name, descriptor, signature, exceptions)));
+              new JvmCalls(super.visitMethod(access, name, descriptor, signature, exceptions)),
+              asksForAllSettings && !tooLarge.contains(name + descriptor));
       return new MethodRewriter(
-          new PoolNotes(tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next)));
+          new HoldingNotes(
+              tooLarge.contains(name + descriptor) ? next : new AllocationChecks(next)));
     }
   }
 
@@ -175,6 +192,8 @@ public final class JobRewriter {
     private static final Set<String> ASK_FOR_DRIVERS =
         Set.of("getConnection", "getDriver", "getDrivers", "drivers");
 
+    private boolean reflects;
+
     JvmCalls(MethodVisitor next) {
       super(Opcodes.ASM9, next);
     }
@@ -193,8 +212,24 @@ public final class JobRewriter {
             "(Ljava/lang/String;)Ljava/lang/String;",
             false);
       }
+      if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
+        // The method lies under two operands.
+        super.visitInsn(Opcodes.DUP2_X1);
+        super.visitInsn(Opcodes.POP2);
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC, OWNER, "inPlaceOf", "(L%1$s;)L%1$s;".formatted(owner), false);
+        super.visitInsn(Opcodes.DUP_X2);
+        super.visitInsn(Opcodes.POP);
+        reflects = true;
+      }
       if (isReplaced(owner, name)) {
         super.visitMethodInsn(opcode, OWNER, name, descriptor, false);
+      } else if (owner.equals("java/lang/invoke/MethodHandles$Lookup")
+          && (name.equals("findStatic") || name.equals("unreflect"))) {
+        super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+        String handle = Type.getReturnType(descriptor).getDescriptor();
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC, OWNER, "inPlaceOf", "(" + handle + ")" + handle, false);
       } else if (looksUp(opcode, owner, name)) {
         super.visitMethodInsn(Opcodes.INVOKESTATIC, OWNER, "beforeLookUp", "()V", false);
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
@@ -218,7 +253,12 @@ public final class JobRewriter {
       super.visitInvokeDynamicInsn(name, descriptor, bootstrap, rewritten);
     }
 
-    private static boolean isReplaced(String owner, String name) {
+    @Override
+    public void visitMaxs(int stack, int locals) {
+      super.visitMaxs(reflects ? stack + 2 : stack, locals);
+    }
+
+    static boolean isReplaced(String owner, String name) {
       return REPLACED.getOrDefault(owner, Set.of()).contains(name);
     }
 
@@ -233,66 +273,6 @@ public final class JobRewriter {
       return mayBeFactory
           ? opcode == Opcodes.INVOKESTATIC || name.equals("<init>")
           : name.equals("getContextClassLoader");
-    }
-  }
-
-  /** Tells {@link JobPools} of each pool or timer that is made. */
-  private static final class PoolNotes extends MethodVisitor {
-    private static final Set<String> TYPES =
-        Set.of(
-            "java/util/Timer",
-            "java/util/concurrent/ThreadPoolExecutor",
-            "java/util/concurrent/ScheduledThreadPoolExecutor",
-            "java/util/concurrent/ForkJoinPool");
-
-    /** How many were allocated and duplicated, as compilers do, and await their constructors. */
-    private int unconstructed;
-
-    private boolean justAllocated;
-    private boolean hasNote;
-
-    PoolNotes(MethodVisitor next) {
-      super(Opcodes.ASM9, next);
-    }
-
-    @Override
-    public void visitTypeInsn(int opcode, String type) {
-      justAllocated = opcode == Opcodes.NEW && TYPES.contains(type);
-      super.visitTypeInsn(opcode, type);
-    }
-
-    @Override
-    public void visitInsn(int opcode) {
-      unconstructed += justAllocated && opcode == Opcodes.DUP ? 1 : 0;
-      justAllocated = false;
-      super.visitInsn(opcode);
-    }
-
-    @Override
-    public void visitMethodInsn(
-        int opcode, String owner, String name, String descriptor, boolean isInterface) {
-      justAllocated = false;
-      super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
-      boolean constructs = unconstructed > 0 && name.equals("<init>") && TYPES.contains(owner);
-      if (constructs
-          || (owner.equals("java/util/concurrent/Executors") && name.startsWith("new"))) {
-        unconstructed -= constructs ? 1 : 0;
-        hasNote = true;
-        super.visitInsn(Opcodes.DUP);
-        super.visitMethodInsn(
-            Opcodes.INVOKESTATIC, JvmCalls.OWNER, "madePool", "(Ljava/lang/Object;)V", false);
-      }
-    }
-
-    @Override
-    public void visitVarInsn(int opcode, int variable) {
-      justAllocated = false;
-      super.visitVarInsn(opcode, variable);
-    }
-
-    @Override
-    public void visitMaxs(int stack, int locals) {
-      super.visitMaxs(hasNote ? stack + 1 : stack, locals);
     }
   }
 

@@ -108,6 +108,11 @@ public final class JobSettings {
     return anyHasProperties;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  boolean areProperties(Object map) {
+    return map == own;
+  }
+
   String property(String key) {
     return own == null ? System.getProperty(key) : own.getProperty(key);
   }

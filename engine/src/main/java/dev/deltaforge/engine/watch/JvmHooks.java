@@ -2,6 +2,9 @@ package dev.deltaforge.engine.watch;
 
 import java.lang.StackWalker.Option;
 import java.lang.StackWalker.StackFrame;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -131,9 +134,25 @@ public final class JvmHooks {
     callersLoader().ifPresent(job -> ((JobClasses) job).settings().registerDrivers(job));
   }
 
-  /** Comes after the job has made one of the JDK's thread pools or timers. */
-  public static void madePool(Object pool) {
-    settings().pools().add(pool);
+  /** Gives the method to call by reflection. */
+  public static Method inPlaceOf(Method method) throws NoSuchMethodException {
+    return method != null
+            && method.getDeclaringClass() == System.class
+            && JobRewriter.isReplaced(method)
+        ? JvmHooks.class.getMethod(method.getName(), method.getParameterTypes())
+        : method;
+  }
+
+  /** Gives the handle of a static method that the job has looked up. */
+  public static MethodHandle inPlaceOf(MethodHandle handle) throws ReflectiveOperationException {
+    Method method;
+    try {
+      method = MethodHandles.reflectAs(Method.class, handle);
+    } catch (IllegalArgumentException | ClassCastException notOfAPlainMethod) {
+      return handle;
+    }
+    Method hook = inPlaceOf(method);
+    return hook.equals(method) ? handle : MethodHandles.lookup().unreflect(hook);
   }
 
   /** Gives the argument for a call of {@code System.load}. */
@@ -153,7 +172,7 @@ public final class JvmHooks {
     return callersLoader().map(job -> ((JobClasses) job).settings()).orElseGet(JobSettings::new);
   }
 
-  private static Optional<ClassLoader> callersLoader() {
+  static Optional<ClassLoader> callersLoader() {
     return STACK.walk(
         frames ->
             frames

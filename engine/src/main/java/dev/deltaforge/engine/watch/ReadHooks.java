@@ -14,11 +14,13 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.regex.Pattern;
 
 /** Tells a job's {@link JobReads} of the calls that {@link ReadNotes} has marked. */
 public final class ReadHooks {
   private static final StackWalker STACK = StackWalker.getInstance(Option.RETAIN_CLASS_REFERENCE);
+  private static final Object ENVIRONMENT = System.getenv();
   private static final ReadNotes.Use[] USES = ReadNotes.Use.values();
 
   /** No row depends on how a log is set up. The groups keep a shaded jar from renaming these. */
@@ -58,6 +60,20 @@ public final class ReadHooks {
           file.filter(it -> job.isOwn(caller)).ifPresent(it -> reads.noteFile(kind, it, false));
         }
         case STARTS_PROGRAM -> reads.noteProgram();
+      }
+    }
+  }
+
+  /** Comes before a look-up in a map, which may be that of all variables or properties. */
+  @SuppressWarnings("ReferenceEquality")
+  public static void looksUp(Object map, Object key) {
+    if ((map == ENVIRONMENT || map instanceof Properties) && key instanceof String name) {
+      Class<?> caller = STACK.getCallerClass();
+      if (caller.getClassLoader() instanceof JobClasses job
+          && (map == ENVIRONMENT || job.settings().areProperties(map))
+          && !LOGGING.matcher(caller.getName()).lookingAt()) {
+        // It may be only logged, as a library's may.
+        job.settings().reads().noteSetting(name, true, false);
       }
     }
   }

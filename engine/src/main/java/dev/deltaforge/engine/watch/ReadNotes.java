@@ -1,7 +1,9 @@
 package dev.deltaforge.engine.watch;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -19,6 +21,9 @@ final class ReadNotes extends MethodVisitor {
 
   private static final Pattern MAKES_TEMPORARY =
       Pattern.compile("java/(io/File|nio/file/Files)\\.createTemp");
+
+  private static final Pattern LOOKS_UP =
+      Pattern.compile("java/util/(Map|Properties)\\.(get|getOrDefault|getProperty|containsKey)\\(");
 
   /** What a call does with its first operands. The first that matches its descriptor holds. */
   enum Use {
@@ -63,16 +68,45 @@ final class ReadNotes extends MethodVisitor {
 
   private boolean hasNote;
 
-  ReadNotes(MethodVisitor next) {
+  private final boolean asksForAllSettings;
+
+  ReadNotes(MethodVisitor next, boolean asksForAllSettings) {
     super(Opcodes.ASM9, next);
+    this.asksForAllSettings = asksForAllSettings;
+  }
+
+  /** Returns whether a class may call {@code System.getenv()} or {@code getProperties()}. */
+  static boolean asksForAllSettings(byte[] classFile) {
+    String text = new String(classFile, StandardCharsets.ISO_8859_1);
+    return text.contains("java/lang/System")
+        && (text.contains("getenv") || text.contains("getProperties"));
+  }
+
+  static boolean notes(String owner, String name, String descriptor) {
+    String call = owner + "." + name + descriptor;
+    return isJdk(owner) && (useOf(call).isPresent() || MAKES_TEMPORARY.matcher(call).lookingAt());
+  }
+
+  private static boolean isJdk(String owner) {
+    return owner.startsWith("java") || owner.startsWith("org/xml/");
   }
 
   @Override
   public void visitMethodInsn(
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
-    boolean isJdk = owner.startsWith("java") || owner.startsWith("org/xml/");
+    boolean isJdk = isJdk(owner);
     String call = isJdk ? owner + "." + name + descriptor : "";
-    if (isJdk) {
+    if (asksForAllSettings
+        && opcode != Opcodes.INVOKESPECIAL
+        && LOOKS_UP.matcher(call).lookingAt()) {
+      hasNote =
+          copyFirstTwo(
+              mv,
+              Collections.nCopies(
+                  Type.getArgumentCount(descriptor) + 1, Type.getObjectType(owner)));
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, HOOKS, "looksUp", "(Ljava/lang/Object;Ljava/lang/Object;)V", false);
+    } else if (isJdk) {
       List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(descriptor)));
       boolean isOfPlace = owner.equals("java/io/File") || owner.equals("java/net/URL");
       if (isOfPlace && opcode == Opcodes.INVOKEVIRTUAL) {

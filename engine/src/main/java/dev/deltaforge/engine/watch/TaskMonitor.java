@@ -226,6 +226,11 @@ public final class TaskMonitor implements AutoCloseable {
     return classes != null && classes.isTainted();
   }
 
+  /** Returns whether the task's classes have lost their threads, ports and locks. */
+  boolean isDiscarded() {
+    return classes != null && classes.settings().pools().isClosed();
+  }
+
   /** Says that a failure of this task's is about to be thrown through a function of the job's. */
   public void noteCutShort() {
     causedTaint |= !isTainted();

@@ -150,6 +150,10 @@ public record TaskSupervisor(
     monitor.checkSettings();
     if (monitor.isTainted() && !isolated && !monitor.resultStands()) {
       throw new Disturbed(monitor.ranOutOfMemory());
+    } else if (monitor.isDiscarded() && !monitor.resultStands()) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "The job was loaded afresh during a task. Nothing was published; run again.");
     }
     return result;
   }

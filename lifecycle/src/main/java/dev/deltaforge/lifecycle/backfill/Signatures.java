@@ -19,6 +19,7 @@ import dev.deltaforge.engine.operator.Operator;
 import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
+import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.lifecycle.backfill.Readings.Reading;
 import dev.deltaforge.lifecycle.codehash.CodeHash;
@@ -120,7 +121,14 @@ public final class Signatures {
         signatures.add(signatureOf(step, hash, together));
       }
       return new Found(signatures, values.stable(), together, functions(job, hasher));
+    } finally {
+      discard(copy.asJob());
     }
+  }
+
+  /** The threads that its {@code define} has started would keep a copy in memory. */
+  private static void discard(JobCode copy) {
+    ((JobClasses) copy.graph().loader()).taint();
   }
 
   /** Collects what the steps read, and compares the inspected copy with the running job. */
@@ -174,6 +182,7 @@ public final class Signatures {
           stable.add(new Reading(ExternalRead.CLOSED, Hashes.UNKNOWN, it.step(), false));
         }
       }
+      second.ifPresent(Signatures::discard);
       return stable;
     }
 

@@ -315,6 +315,10 @@ class RedeployTest {
   static List<String> aFileThatAStepIsSeenToReadMixesNoRows() {
     return List.of(
         "return Files.readString(FILE);",
+        "interface In { String of(Path file) throws Exception; } In in = Files::readString; return in.of(FILE);",
+        "interface In { java.io.Reader of(java.io.File file) throws Exception; } In in = java.io.FileReader::new; try (var all = new Scanner(in.of(FILE.toFile()))) { return all.next(); }",
+        "return System.getProperties().getProperty(\"REDEPLOY.TEST\".toLowerCase(Locale.ROOT), \"old\");",
+        "return Optional.of(\"REDEPLOY.TEST\".toLowerCase(Locale.ROOT)).map(System::getProperty).orElse(\"old\");",
         "if (CACHE.isEmpty()) CACHE.add(Files.readString(FILE)); return CACHE.iterator().next();",
         "try (var in = new java.io.RandomAccessFile(FILE.toString(), \"r\")) { return in.readLine(); }",
         "try (var in = new java.io.RandomAccessFile(FILE.toFile(), \"rw\")) { return in.readLine(); }",

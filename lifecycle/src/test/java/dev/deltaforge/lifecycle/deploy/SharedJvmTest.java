@@ -14,6 +14,8 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,6 +61,8 @@ class SharedJvmTest {
           public boolean jdbcCompliant() { return false; }
           public java.util.logging.Logger getParentLogger() { return null; }
         }
+        public interface GaugeMBean { int getSize(); }
+        public static class Gauge implements GaugeMBean { public int getSize() { return 0; } }
         public static void start(String mode) { %s }
         public static boolean keep() { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }
       }""";
@@ -92,6 +96,8 @@ class SharedJvmTest {
           List.of(Locale.KOREA).forEach(Locale::setDefault); | locale
           System.setProperty("ftp.proxyHost", "proxy"); | property ftp.proxyHost
           System.setProperty("entityExpansionLimit", "0"); | property entityExpansionLimit
+          try { System.class.getMethod("setProperty", String.class, String.class).invoke(null, "ftp.proxyHost", "proxy"); } catch (Exception e) {} | property ftp.proxyHost
+          try { java.lang.invoke.MethodHandles.lookup().unreflect(System.class.getMethod("setProperty", String.class, String.class)).invoke("ftp.proxyHost", "proxy"); } catch (Throwable e) {} | property ftp.proxyHost
           System.getProperties().put("ftp.proxyHost", "proxy"); | property ftp.proxyHost
           try { Locale.class.getMethod("setDefault", Locale.class).invoke(null, Locale.KOREA); } catch (Exception e) {} | locale
           """)
@@ -170,7 +176,8 @@ class SharedJvmTest {
       strings = {
         "java.util.concurrent.Executors.newFixedThreadPool(1, work -> daemon(work, name)).execute(() -> {});",
         "new java.util.concurrent.ScheduledThreadPoolExecutor(1, work -> daemon(work, name)).prestartCoreThread();",
-        "KEPT.add(new Timer(name, true));"
+        "KEPT.add(new Timer(name, true));",
+        "daemon(() -> { while (true) { try { Thread.sleep(1000); } catch (InterruptedException e) {} } }, name).start();"
       })
   void thePoolsOfDiscardedLoadsEnd(String pool) throws IOException, InterruptedException {
     String name = "pool in " + folder;
@@ -191,6 +198,59 @@ class SharedJvmTest {
         > 2) {
       Thread.sleep(10);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Runtime.getRuntime().addShutdownHook(new Thread(() -> {}));",
+        "KEPT.add(new Db());",
+        "java.lang.management.ManagementFactory.getPlatformMBeanServer().registerMBean(new Gauge(), new javax.management.ObjectName(\"mine:id=\" + UUID.randomUUID()));"
+      })
+  void aDiscardedLoadLeavesTheHeap(String registration) throws IOException {
+    deploy("", registration + " throw new IllegalStateException();", "");
+    submit();
+    assertThatThrownBy(this::run).hasMessageContaining("The job failed");
+    var second = new WeakReference<>(JobName.of(job).load(store.storage()).loader());
+
+    for (int failures = 0; failures < 4; failures++) {
+      assertThatThrownBy(this::run).hasMessageContaining("The job failed");
+    }
+
+    while (!second.refersTo(null) && !Thread.currentThread().isInterrupted()) {
+      System.gc();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "var socket = new java.net.ServerSocket(PORT, 5, HERE.getAddress()); daemon(() -> { while (true) { try { socket.accept(); } catch (java.io.IOException e) {} } }, \"port\").start(); KEPT.add(socket);",
+        "KEPT.add(java.nio.channels.ServerSocketChannel.open().bind(HERE));",
+        "var server = com.sun.net.httpserver.HttpServer.create(HERE, 0); server.start(); KEPT.add(server);",
+        "KEPT.add(new java.io.RandomAccessFile(FILE, \"rw\").getChannel().lock());",
+        "KEPT.add(new java.io.FileOutputStream(FILE).getChannel().tryLock(0, 1, false));",
+        "KEPT.add(java.lang.management.ManagementFactory.getPlatformMBeanServer().registerMBean(new Gauge(), new javax.management.ObjectName(\"mine:id=PORT\")));"
+      })
+  void eachLoadOfAJobGetsWhatOnlyOneCanHold(String holding) throws IOException {
+    int port;
+    try (ServerSocket free = new ServerSocket(0)) {
+      port = free.getLocalPort();
+    }
+    String code =
+        holding
+            .replace("HERE", "new java.net.InetSocketAddress(\"127.0.0.1\", PORT)")
+            .replace("PORT", "" + port)
+            .replace("FILE", '"' + folder.resolve("lock").toString() + '"');
+    deploy("", "if (KEPT.isEmpty()) { %s } return true;".formatted(code), "");
+    submit();
+    assertEachLoadPublishes();
+    assertThat(run(Mode.FULL)).isEqualTo(1);
+    // A server's next run has yet another load, while the last run's is still sound.
+    job = Jobs.current(store);
+
+    assertThat(run(Mode.FULL)).isEqualTo(1);
+    ((JobClasses) job.graph().loader()).settings().pools().close();
   }
 
   private void assertEachLoadPublishes() {

@@ -24,6 +24,8 @@ import dev.deltaforge.engine.operator.input.MapOutput.OutputHash;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.ZSetCursor;
@@ -269,6 +271,12 @@ public record Mapper<T>(
                   () -> {
                     try (var unused = ContextLoader.set(copy.loader())) {
                       ((Mapper<?>) copy.operator()).mapOnly(currentFields, context);
+                    } catch (RuntimeException e) {
+                      // Another load may have taken its port or its lock.
+                      throw JobClasses.areTainted(copy.loader())
+                          ? new DeltaForgeException(
+                              ErrorCode.UNAVAILABLE, "A copy of the job was discarded.", e)
+                          : e;
                     } finally {
                       ((JobClasses) copy.loader()).settings().pools().close();
                     }
