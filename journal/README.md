@@ -5,7 +5,7 @@ known when they were written; `docs/` says how things are now.
 
 | about | pages |
 | --- | --- |
-| bugs | [one page for each](bugs/README.md), [the leads that are left](leads.md) |
+| bugs | [one page for each](bugs/README.md), [the leads that are left](leads.md), [what the fixes cost](cost-of-the-fixes.md) |
 | the idea | [records and sums of segments](design.md), [the file format](file-format.md), [the first whole version](baseline-commit.md), [values that come back](values.md) |
 | cost follows the change | [hot keys](hot-keys.md), [routes and thresholds](routes-and-thresholds.md), [a join's delta rule](join-delta-rule.md), [semi and anti joins](semi-joins.md), [top-k](top-k.md), [retraction](retraction.md), [incremental or full](switch.md), [a small change that fans out](fan-out.md), [merges](merges.md), [blob files](blob-files.md), [bodies as differences](body-differences.md) |
 | the store | [the logs](logs.md), [HDFS](hdfs.md), [reading tables](reading-tables.md), [the inbox and backups](inbox-and-backup.md), [what may be deleted](what-may-be-deleted.md), [rollbacks](rollback.md), [kept versions](kept-versions.md), [restoring, and giving room back](restore-and-room.md) |

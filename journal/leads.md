@@ -29,7 +29,12 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Unexplained
 
-- One run found 164,999 changed pages of 165,000. The map's row count differed by 9% across the redesign. One fault campaign failed `ONCE`, and was not repeated.
+These three have a likely cause, but none can be replayed, as its seed or its machines are gone. None showed a wrong table.
+
+- A run found 164,999 changed pages of 165,000. The generator [could then make an edit that changed nothing](fewer-copies.md), about once in 5 million lines.
+- The map's row count differed by 9% across [the redesign](redesign-costs.md#a-second-look-at-the-web-storm), which removed the bags that rows had been sent in. In four builds of 20,000 pages with other heaps and numbers of cores, that count and the digests were equal,
+  while the rows into the stage for hot keys went from 0 to 40,516. So that second count says only which route rows took.
+- One fault campaign failed `ONCE` on a batch that [the record of the next load has](fault-campaigns.md#a-batch-that-nobody-had-sent).
 
 ## Never tried
 
