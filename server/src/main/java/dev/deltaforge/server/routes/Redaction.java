@@ -15,11 +15,16 @@ import java.util.List;
  * Keeps the kept input from every caller but an admin. A job's exception may quote the record that
  * it failed on, and a group's key may be a field that no table publishes. So both are withheld, and
  * all that others learn of a record is its key, if it stops runs or is quarantined.
+ *
+ * <p>Sizes are withheld too. A record is stored as a difference from its old body, and compressed
+ * with its neighbours, so its size tells a writer how much of a guess was right.
  */
 final class Redaction {
   private static final String WITHHELD = "(needs the admin token)";
   private static final String WHERE =
       "The message may quote a record, so it needs the admin token.";
+
+  private static final List<String> SIZES = List.of("bytes_read", "bytes_written", "saved_bytes");
 
   private Redaction() {}
 
@@ -39,6 +44,7 @@ final class Redaction {
       }
     }
     copy.findParents("dearest_key").forEach(step -> withhold(step, "dearest_key"));
+    zeroSizes(copy);
     copy.path("hot_keys").forEach(hot -> withhold(hot, "key"));
     return copy;
   }
@@ -73,6 +79,15 @@ final class Redaction {
     if (!parent.path(field).asText().isEmpty()) {
       ((ObjectNode) parent).put(field, WITHHELD);
     }
+  }
+
+  private static void zeroSizes(JsonNode node) {
+    for (String size : SIZES) {
+      if (node.path(size).isNumber()) {
+        ((ObjectNode) node).put(size, 0);
+      }
+    }
+    node.forEach(Redaction::zeroSizes);
   }
 
   private static JsonNode copyOf(Object body) {

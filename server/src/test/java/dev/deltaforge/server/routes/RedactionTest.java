@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -39,6 +40,17 @@ class RedactionTest {
   void groupKeysAndADeploymentsFailureAreForAnAdmin(Object report) {
     assertThat(shownTo(AccessRole.ADMIN, report)).contains(SECRET);
     assertThat(shownTo(AccessRole.WRITE, report)).contains("the step").doesNotContain(SECRET);
+  }
+
+  @Test
+  void sizesAreForAnAdmin() {
+    var step = new RunReport.StepReport("the step", "map", 1, 1, 0, 4711, "", 1);
+    var saved = new Explanation.Step("the step", "map", 0, List.of(), "", 4711);
+    Object report =
+        Map.of("bytes_read", 4711, "bytes_written", 4711, "steps", List.of(step, saved));
+
+    assertThat(shownTo(AccessRole.ADMIN, report)).contains("4711");
+    assertThat(shownTo(AccessRole.WRITE, report)).contains("the step").doesNotContain("4711");
   }
 
   private static String shownTo(AccessRole role, Object report) {
