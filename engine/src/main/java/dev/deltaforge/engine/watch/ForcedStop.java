@@ -36,13 +36,18 @@ final class ForcedStop {
 
   /** Returns whether the thread may be stopped at this moment. */
   static boolean isSafe(Thread task) {
+    return isSafe(task, OPERATORS);
+  }
+
+  /** The same, for calls of the job's code from classes whose names start so. */
+  static boolean isSafe(Thread task, String[] callers) {
     boolean metJob = false;
     for (StackTraceElement frame : task.getStackTrace()) {
       if (isAllocationCheck(frame)
           || frame.getClassName().startsWith(HoldingHooks.class.getName())) {
         continue;
       } else if (isIn(frame, OURS)) {
-        return metJob && isIn(frame, OPERATORS);
+        return metJob && isIn(frame, callers);
       } else if (frame.getMethodName().equals("<clinit>") && frame.getModuleName() != null) {
         // A class of the JDK whose initializer fails is lost to the whole process.
         return false;

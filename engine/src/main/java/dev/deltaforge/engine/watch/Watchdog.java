@@ -31,7 +31,7 @@ final class Watchdog implements Runnable {
   private static final double ISOLATED_HEAP_LIMIT = 0.9;
 
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-  private static final ScheduledThreadPoolExecutor TIMER = newTimer();
+  static final ScheduledThreadPoolExecutor TIMER = newTimer();
 
   private final TaskMonitor monitor;
   private final TaskSupervisor supervisor;

@@ -4,6 +4,7 @@ import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -47,8 +48,9 @@ record LateChecks(Store store, List<JobCode> jobs) {
       if (!schema.suits(input)) {
         continue;
       }
-      InputChecks<?> checks = new InputChecks<>(input, schema, job.graph().loader());
-      try (SegmentReader reader = new SegmentReader(store.storage())) {
+      try (SegmentReader reader = new SegmentReader(store.storage());
+          CallTimer timer = InputChecks.newTimer()) {
+        InputChecks<?> checks = new InputChecks<>(input, schema, job.graph().loader(), timer);
         for (Part part : file.lines().parts()) {
           Optional<String> problem = checks.problemWith(part, reader, schemas);
           if (problem.isPresent()) {

@@ -13,12 +13,15 @@ import dev.deltaforge.engine.schema.BodyFormat.BodyDecoder;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.KeyScales;
 import dev.deltaforge.engine.schema.Schemas;
+import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.watch.TaskSupervisor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentCursor;
 import dev.deltaforge.zset.SegmentReader;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +32,11 @@ public final class InputChecks<T extends Record> {
   private static final int LONGEST_PROBLEM = 500;
   private static final int LARGE_ROW = 2 << 20;
 
+  /** As long as a task may be stuck, with the usual budget for a record. */
+  private static final Duration LONGEST_CHECK =
+      TaskSupervisor.DEFAULT_RECORD_BUDGET.multipliedBy(10);
+
+  private final CallTimer timer;
   private final Input<T> input;
   private final ClassLoader loader;
   private final Codec<T> records;
@@ -39,8 +47,14 @@ public final class InputChecks<T extends Record> {
   private RowWriter row = new RowWriter();
   private final RowReader in = new RowReader();
 
+  /** Returns what limits the time of each check that this thread makes, until it is closed. */
+  public static CallTimer newTimer() {
+    return new CallTimer(InputChecks.class, LONGEST_CHECK);
+  }
+
   /** The checks, and the constructors of the records that they see, run under {@code loader}. */
-  public InputChecks(Input<T> input, InputSchema schema, ClassLoader loader) {
+  public InputChecks(Input<T> input, InputSchema schema, ClassLoader loader, CallTimer timer) {
+    this.timer = timer;
     this.loader = loader;
     this.input = input;
     records = Codec.of(input.type());
@@ -91,6 +105,8 @@ public final class InputChecks<T extends Record> {
         }
         problem = problemWithRow(whole);
       }
+    } catch (BadLineException tooSlow) {
+      return Optional.of(tooSlow.getMessage());
     }
     return problem;
   }
@@ -108,12 +124,18 @@ public final class InputChecks<T extends Record> {
   /** Checks the key that {@link #row} holds, and the record if it holds the {@code whole} one. */
   private Optional<String> problemWithRow(boolean whole) {
     Optional<String> problem;
+    timer.step();
     try (var unused = ContextLoader.set(loader)) {
       problem = input.keyCheck().flatMap(check -> check.apply(key()));
       if (whole && problem.isEmpty()) {
         keyScales.restore(row);
         problem = input.recordCheck().get().apply(records.read(in.reset(row.bytes(), 0)));
       }
+    } catch (ThreadDeath stop) {
+      if (!timer.hasStopped()) {
+        throw stop;
+      }
+      problem = Optional.empty();
     } catch (RuntimeException | StackOverflowError e) {
       if (e instanceof StackOverflowError && loader instanceof JobClasses classes) {
         classes.taint();
@@ -125,6 +147,16 @@ public final class InputChecks<T extends Record> {
             e);
       }
       problem = Optional.of("its code threw " + e);
+    } finally {
+      timer.step();
+    }
+    if (timer.hasStopped()) {
+      if (loader instanceof JobClasses classes) {
+        classes.taint();
+      }
+      // Another try might pass, so not even a web archive may skip the record.
+      throw new BadLineException(
+          "makes the job's check take over %d s".formatted(timer.limit().toSeconds()));
     }
     return problem.map(InputChecks::describe);
   }

@@ -5,6 +5,7 @@ import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobName;
 import dev.deltaforge.engine.schema.InputSchema;
+import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.convert.SkippedRecords;
@@ -78,16 +79,18 @@ public final class Parser {
   }
 
   /** Returns the checks of each job that will read the batch, for one thread. */
-  private List<InputChecks<?>> newChecks() {
+  private List<InputChecks<?>> newChecks(CallTimer timer) {
     List<InputChecks<?>> checks = new ArrayList<>();
     if (InputChecks.existFor(input)) {
-      checks.add(new InputChecks<>(input, config.schema(), jobLoader));
+      checks.add(new InputChecks<>(input, config.schema(), jobLoader, timer));
     }
     outgoing.ifPresent(
         job ->
             job.inputs().stream()
                 .filter(old -> old.name().equals(input.name()) && config.schema().suits(old))
-                .forEach(old -> checks.add(new InputChecks<>(old, config.schema(), job.loader()))));
+                .forEach(
+                    old ->
+                        checks.add(new InputChecks<>(old, config.schema(), job.loader(), timer))));
     return checks;
   }
 
@@ -263,10 +266,11 @@ public final class Parser {
       if (config.isRepeat()) {
         lines.readAsAccepted();
       }
-      try (chunk) {
+      try (chunk;
+          CallTimer timer = InputChecks.newTimer()) {
         // In a web archive the checks refuse no batch, but decide which pages it has.
         List<InputChecks<?>> checks =
-            config.isRepeat() && format != SourceFormat.WARC ? List.of() : newChecks();
+            config.isRepeat() && format != SourceFormat.WARC ? List.of() : newChecks(timer);
         RecordMemory memory =
             new RecordMemory(
                 buffers.limits().largeRecord(),
