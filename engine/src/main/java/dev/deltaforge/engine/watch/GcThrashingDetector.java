@@ -58,6 +58,15 @@ final class GcThrashingDetector {
     return evidence == SAMPLES;
   }
 
+  /** Returns how many collections of any kind there have been, and allocates nothing. */
+  static long collections() {
+    long count = 0;
+    for (GarbageCollectorMXBean collector : COLLECTORS) {
+      count += collector.getCollectionCount();
+    }
+    return count;
+  }
+
   private static boolean edenStaysFull() {
     MemoryUsage collected = EDEN == null ? null : EDEN.getCollectionUsage();
     return collected != null && collected.getUsed() > SHARE_OF_EDEN * collected.getCommitted();

@@ -34,8 +34,7 @@ public final class Heap {
     // inflate a class or compress a batch. Garbage would then be taken for a leak.
     do {
       System.gc();
-      long used = Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
-      if (used - Headroom.bytes() < MAX_BYTES * 0.6) {
+      if (usedBytes() - Headroom.bytes() < MAX_BYTES * 0.6) {
         return true;
       }
     } while (fullCollections() < before + 2 && System.nanoTime() - deadline < 0);
@@ -78,6 +77,16 @@ public final class Heap {
         ? 0
         : (double) (Math.min(old.getUsage().getUsed(), collected.getUsed()) - Headroom.bytes())
             / collected.getMax();
+  }
+
+  /** Counts garbage too, and allocates nothing. */
+  static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  static long oldGenerationBytes() {
+    long most = OldGeneration.POOL == null ? 0 : OldGeneration.POOL.getUsage().getMax();
+    return most > 0 ? most : MAX_BYTES;
   }
 
   private static long fullCollections() {

@@ -71,7 +71,7 @@ public final class TaskMonitor implements AutoCloseable {
   private boolean causedTaint;
   private boolean wasStopped;
   private boolean closed;
-  private Future<?> watchdog;
+  private volatile Future<?> watchdog;
   private Supplier<FailedRecord> currentRecord;
   private long nextToReport;
 
@@ -390,6 +390,11 @@ public final class TaskMonitor implements AutoCloseable {
 
   long position() {
     return position.get();
+  }
+
+  /** Returns whether the task is still at that position, and watched. It takes no lock. */
+  boolean isAt(long at) {
+    return position() == at && (watchdog == null || !watchdog.isDone());
   }
 
   long flushes() {

@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Looks at one task ten times a second. If it finds the task in the same record as before, it
@@ -39,6 +40,8 @@ final class Watchdog implements Runnable {
   private final Thread task = Thread.currentThread();
   private int samplesUnwanted;
   private int samplesStranded;
+  private final AtomicInteger samples = new AtomicInteger();
+  private long suspectPosition;
   private int stops;
   private long stepsAtStop;
   private final StallDetector stall;
@@ -76,6 +79,7 @@ final class Watchdog implements Runnable {
           force();
         }
       }
+      samples.incrementAndGet();
     } catch (OutOfMemoryError ignored) {
       // To let this through would end the watching, just when it is needed.
     }
@@ -133,8 +137,10 @@ final class Watchdog implements Runnable {
     }
     if (charges == null || charges.position != position) {
       charges = new Charges(position, Math.min(monitor.allocatedBeforeRecord(), allocatedBytes()));
+      followIfSuspect(position);
       return;
     }
+    followIfSuspect(position);
     boolean flushing = monitor.isFlushing();
     charges.add(flushing);
     if (flushing) {
@@ -152,6 +158,19 @@ final class Watchdog implements Runnable {
       monitor.raise(position, alarm);
     }
     force();
+  }
+
+  private void followIfSuspect(long position) {
+    if (position != suspectPosition
+        && allocatedBytes() - charges.allocatedBefore > Heap.MAX_BYTES / 8) {
+      suspectPosition = position;
+      new Suspect(
+              task,
+              (long) (heapLimit * Heap.oldGenerationBytes()),
+              () -> monitor.isAt(position),
+              samples::get)
+          .follow();
+    }
   }
 
   private long allocatedBytes() {
