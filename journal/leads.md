@@ -7,7 +7,6 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
-- Under `tryMap`, a buffer that an exception left dirty can reach a later row.
 - A write to HDFS counts a lost DataNode's replicas for a minute.
 
 ## Jobs

@@ -27,13 +27,18 @@ public final class Tried<T, U> {
   private final Class<U> result;
 
   /** The exception is null after a success. */
-  private record Outcome<T, U>(T row, List<U> results, String exception) {}
+  private record Outcome<T, U>(T row, List<U> results, String exception) implements Node.Attempt {
+    @Override
+    public boolean threw() {
+      return exception != null;
+    }
+  }
 
   Tried(Node<T> rows, Class<U> result, BiConsumer<? super T, Consumer<U>> function) {
     this.result = result;
     this.outcomes =
         new Node.FlatMap<T, Outcome<T, U>>(
-            "tried " + result.getSimpleName(),
+            Node.Attempt.PREFIX + result.getSimpleName(),
             rows,
             (row, out) -> out.accept(attempt(function, row)));
   }

@@ -52,6 +52,14 @@ public sealed interface Node<T> {
     }
   }
 
+  /** What a map makes of a row if it collects its function's exceptions. */
+  interface Attempt {
+    /** Starts the name of such a map, and of no other. */
+    String PREFIX = "tried ";
+
+    boolean threw();
+  }
+
   /** One saved answer for each distinct value of the rows, by the value's key. */
   record Costly<S, V, A>(Node<S> from, Function<? super S, ? extends V> value, CostlyMap<V, A> map)
       implements Node<Pair<ValueKey, A>> {

@@ -122,6 +122,13 @@ public final class OperatorFailures {
         "the job is non-deterministic, as the same record now maps to other rows than before");
   }
 
+  /** Says that a record gave different rows twice in a row. */
+  public static RuntimeException mapsDifferentlyAfterException() {
+    return new Inconsistent(
+        ErrorCode.NON_DETERMINISTIC,
+        "the job is non-deterministic, as this record gave different rows twice in a row. An exception that tryMap collected may have left a buffer dirty: reset it before use");
+  }
+
   /** Says that a costly map was never called for a value that a row now has. */
   public static DeltaForgeException noSavedAnswer(String step) {
     return new DeltaForgeException(

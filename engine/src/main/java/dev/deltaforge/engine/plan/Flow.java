@@ -7,6 +7,7 @@ import dev.deltaforge.engine.operator.OperatorFailures;
 import dev.deltaforge.engine.operator.SharedArrays;
 import dev.deltaforge.engine.operator.Sink;
 import dev.deltaforge.engine.operator.topk.TopKFilter;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -47,7 +48,22 @@ final class Flow<T> implements Sink.Factory<T> {
 
   /** Adds one of the job's maps, whose results go to another flow. */
   <R> void throughMap(Node.FlatMap<T, R> map, Flow<R> next) {
-    into(context -> new MapSink<>(map, next.open(context)), next);
+    boolean collects = map.name().startsWith(Node.Attempt.PREFIX);
+    into(
+        context ->
+            new MapSink<>(
+                map, collects ? notingExceptions(next.open(context)) : next.open(context)),
+        next);
+  }
+
+  private static <R> Sink<R> notingExceptions(Sink<R> next) {
+    TaskMonitor monitor = TaskMonitor.current();
+    return (attempt, weight) -> {
+      if (((Node.Attempt) attempt).threw()) {
+        monitor.noteCollected();
+      }
+      next.accept(attempt, weight);
+    };
   }
 
   /** Adds a consumer that sends rows to channels. */

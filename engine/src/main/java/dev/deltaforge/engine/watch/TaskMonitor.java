@@ -60,6 +60,7 @@ public final class TaskMonitor implements AutoCloseable {
   private final List<BooleanSupplier> reasonsToRepeat = new ArrayList<>();
   private boolean mayRepeat;
   private boolean resultStands;
+  private boolean hasCollected;
   private Runnable release;
 
   // The watchdog reads these without a lock. They stand still whenever it matters.
@@ -205,6 +206,18 @@ public final class TaskMonitor implements AutoCloseable {
         || isOrderToStop(thrown))) {
       noteCutShort();
     }
+  }
+
+  /** Says that a function has thrown, and that the task goes on in the same classes. */
+  public void noteCollected() {
+    hasCollected = true;
+  }
+
+  /** Returns whether that has happened since the last call. */
+  public boolean takeCollected() {
+    boolean had = hasCollected;
+    hasCollected = false;
+    return had;
   }
 
   /** Says that the task's failure came from what an earlier call had left in its classes. */

@@ -161,6 +161,38 @@ class JobMistakesTest {
         .hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBufferThatACollectedExceptionLeftDirtyStopsTheRun(boolean isResetBeforeUse) {
+    ThreadLocal<StringBuilder> buffers = ThreadLocal.withInitial(StringBuilder::new);
+    Function<Sale, Note> copy =
+        sale -> {
+          StringBuilder buffer = buffers.get();
+          buffer.setLength(isResetBeforeUse ? 0 : buffer.length());
+          buffer.append(sale.item());
+          Note note = new Note(buffer.toString());
+          if (sale.kilos() < 0) {
+            throw new IllegalArgumentException();
+          }
+          buffer.setLength(0);
+          return note;
+        };
+    try (JobDriver driver = JobDriver.of(job(sales -> sales.tryMap(Note.class, copy).results()))) {
+      driver.submit(
+          "sales",
+          LongStream.range(0, 200)
+              .mapToObj(id -> Change.upsert(sale(id, "tea", id % 3 - 1)))
+              .toList());
+
+      if (isResetBeforeUse) {
+        driver.run();
+        assertThat(driver.rows("notes", Note.class)).hasSize(133).containsOnly(new Note("tea"));
+      } else {
+        assertThatThrownBy(driver::run).hasMessageContaining("buffer dirty");
+      }
+    }
+  }
+
   @Test
   void aMergeThatBreaksALawStopsTheRunOnceItsKeyIsHot() {
     assertThat(mergeOfAHotKey(Math::max)).hasSize(1);

@@ -29,6 +29,7 @@ final class MapOutput implements RowOutput {
   private final BufferedRows held;
   private final long[] channelIds;
   private RowOutput next;
+  private boolean onlyHashes;
   private boolean holding;
   private boolean holdsAll;
   private long hash;
@@ -44,8 +45,15 @@ final class MapOutput implements RowOutput {
 
   /** Starts on a record. */
   void begin() {
+    onlyHashes = false;
     hash = 0;
     rows = 0;
+  }
+
+  /** Starts on a record whose rows are only hashed. */
+  void beginTrial() {
+    begin();
+    onlyHashes = true;
   }
 
   /** Holds back the rows to come, as far as they fit, until they are dropped or released. */
@@ -81,6 +89,9 @@ final class MapOutput implements RowOutput {
     if (channel != CONTROL) {
       hash += rowHash;
       rows++;
+    }
+    if (onlyHashes) {
+      return;
     }
     if (!holding || !tryToHold(rowHash, channel, via, row, weight)) {
       holdsAll = false;

@@ -24,6 +24,7 @@ import dev.deltaforge.engine.operator.input.MapOutput.OutputHash;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.engine.state.SetWriter;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.State;
@@ -46,6 +47,9 @@ import java.util.function.Supplier;
 public record Mapper<T>(
     InputLayout source, Shape key, Optional<Codec<T>> codec, Sink.Factory<T> output)
     implements Operator {
+  /** A task maps at most so many records twice. */
+  private static final int MOST_TRIALS = 100;
+
   @Override
   public String name() {
     return "map " + input();
@@ -144,6 +148,9 @@ public record Mapper<T>(
     private final RowWriter oldFingerprint = new RowWriter();
     private final RowWriter newFingerprint = new RowWriter();
     private final RowReader in = new RowReader();
+    private final TaskMonitor monitor = TaskMonitor.current();
+    private boolean followsException;
+    private long trials;
     private RowWriter currentFields;
     private Sink<T> sink;
 
@@ -234,13 +241,35 @@ public record Mapper<T>(
         return InputVolume.NONE;
       }
       int rest = keyEnd + PartLayout.FINGERPRINT;
-      if (codec.isPresent() && !runMaps(record, keyEnd, weight)) {
+      if (codec.isPresent() && !runMapsChecked(record, keyEnd, weight)) {
         return InputVolume.NONE;
       }
       InputVolume volume = new InputVolume(record.length(), made.rows());
       fingerprintRow.writeBytes(record.bytes(), 0, rest);
       OutputHash.write(fingerprintRow, made.hash(), volume);
       return volume;
+    }
+
+    /**
+     * An exception that {@code tryMap} collects may leave a buffer half full, and to load the job
+     * afresh for each would take too long. So the next record that passes must give the same rows
+     * twice.
+     */
+    private boolean runMapsChecked(RowWriter record, int keyEnd, int weight) {
+      boolean isSuspect = followsException;
+      boolean isMapped = runMaps(record, keyEnd, weight);
+      followsException = monitor.takeCollected();
+      if (!isSuspect || followsException || !failed.isEmpty() || trials++ >= MOST_TRIALS) {
+        return isMapped;
+      }
+      long first = made.hash();
+      made.beginTrial();
+      isMapped = runMaps(record, keyEnd, weight);
+      if (isMapped && made.hash() != first) {
+        monitor.noteCutShort();
+        throw OperatorFailures.mapsDifferentlyAfterException();
+      }
+      return isMapped;
     }
 
     /** Returns false if the job's code fails on the record. */
