@@ -11,13 +11,14 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Jobs
 
+- Read: if a block vanishes on Spark without an error, the job's code gets the other rows before the audit. If that throws, the job is blamed.
 
 ## Sending data
 
 
 ## Operating
 
-- Not tried: a quarantine without a fingerprint over a long backlog; a costly map whose service always refuses one value; a run without the shuffle plug-in on very slow links.
+- Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 
 ## The cluster
 
@@ -31,6 +32,11 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
 - The map's row count differed by 9% across [the redesign](redesign-costs.md#a-second-look-at-the-web-storm), which removed the bags that rows had been sent in. In four builds of 20,000 pages with other heaps and numbers of cores, that count and the digests were equal,
   while the rows into the stage for hot keys went from 0 to 40,516. So that second count says only which route rows took.
 - One fault campaign failed `ONCE` on a batch that [the record of the next load has](fault-campaigns.md#a-batch-that-nobody-had-sent).
+
+## Tried, and held
+
+- A quarantine without a fingerprint makes one pass over the pending keys: 5 s for 3,000 batches of 1,000 records, on a busy machine.
+- A costly map whose service always refuses one value fails each run within its attempts, and says so. Once the record is quarantined by hand, the next run publishes.
 
 ## Never tried
 

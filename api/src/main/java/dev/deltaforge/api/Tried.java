@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -74,9 +75,20 @@ public final class Tried<T, U> {
    */
   private static <T, U> Outcome<T, U> attempt(BiConsumer<? super T, Consumer<U>> function, T row) {
     List<U> results = new ArrayList<>();
+    Thread own = Thread.currentThread();
+    AtomicBoolean strayed = new AtomicBoolean();
+    Outcome<T, U> outcome;
     try {
-      function.accept(row, results::add);
-      return new Outcome<>(row, results, null);
+      function.accept(
+          row,
+          result -> {
+            if (Thread.currentThread() == own) {
+              results.add(result);
+            } else {
+              strayed.set(true);
+            }
+          });
+      outcome = new Outcome<>(row, results, null);
     } catch (RuntimeException e) {
       Set<Throwable> seen = Collections.newSetFromMap(new IdentityHashMap<>());
       for (Throwable cause = e; cause != null && seen.add(cause); cause = cause.getCause()) {
@@ -84,7 +96,11 @@ public final class Tried<T, U> {
           throw e;
         }
       }
-      return new Outcome<>(row, List.of(), e.getClass().getName());
+      outcome = new Outcome<>(row, List.of(), e.getClass().getName());
     }
+    if (strayed.get()) {
+      throw new IllegalStateException("rows were passed on in another thread");
+    }
+    return outcome;
   }
 }

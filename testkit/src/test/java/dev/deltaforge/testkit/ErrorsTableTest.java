@@ -10,6 +10,7 @@ import dev.deltaforge.api.Tried;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.protocol.Mode;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +66,30 @@ class ErrorsTableTest {
       assertThat(driver.run(Mode.INCREMENTAL).mode()).hasToString("incremental");
       assertThat(driver.rows("errors", Problem.class)).isEmpty();
       assertThat(driver.rows("values", Value.class)).containsExactly(new Value(30), new Value(60));
+    }
+  }
+
+  @Test
+  void aRowThatIsPassedOnInAnotherThreadFailsTheRunAndIsNoFailureOfItsRecord() {
+    Job stray =
+        pipeline ->
+            pipeline.output(
+                "values",
+                pipeline
+                    .input(Input.of("lines", Line.class, "id"))
+                    .<Value>tryFlatMap(
+                        Value.class,
+                        (line, out) ->
+                            CompletableFuture.runAsync(
+                                    () -> out.accept(new Value(1)),
+                                    work -> new Thread(work).start())
+                                .join())
+                    .results(),
+                "value");
+    try (JobDriver driver = JobDriver.of(stray)) {
+      driver.submit("lines", List.of(upsert(new Line(1, "1"))));
+
+      assertThatThrownBy(driver::run).hasMessageContaining("in another thread");
     }
   }
 
