@@ -189,7 +189,10 @@ public final class RunReads {
       Changed changed = new Changed(appeared.get());
       throw afresh ? changed.inFullRun() : changed;
     } else if (all.size() > JobReads.MOST) {
-      all.keySet().removeIf(read -> read.kind() == JobRead.Kind.ABSENCE);
+      all.keySet()
+          .removeIf(
+              read ->
+                  read.kind() == JobRead.Kind.ABSENCE || read.kind() == JobRead.Kind.WRITABLE_FILE);
     }
     if (all.isEmpty()) {
       return next;

@@ -19,7 +19,9 @@ import java.util.stream.Stream;
  * job may have kept that value, so the load is stale once one has changed. Thread-safe.
  *
  * <p>Bytecode cannot tell which file a step means if it computes the name, so {@link JobRewriter}
- * has each such call noted here. A file that the job writes is its own, and is left out.
+ * has each such call noted here. A file that the job keeps writing is its own, and is left out. One
+ * that it writes once, such as a default that an operator may edit, counts until it changes under
+ * this process.
  */
 public final class JobReads {
   /** How many reads are kept, here and in a version's state. */
@@ -38,6 +40,9 @@ public final class JobReads {
 
   /** The files that jobs in this process have last written, as absolute paths. */
   private static final Set<String> WRITTEN = new LinkedHashSet<>();
+
+  /** Those among them that were written more than once, or deleted. */
+  private static final Set<String> REWRITTEN = new LinkedHashSet<>();
 
   /** The temporary files and folders that they have last made. */
   private static final Set<String> TEMPORARY = new LinkedHashSet<>();
@@ -100,6 +105,7 @@ public final class JobReads {
     for (Seen seen : known.values()) {
       if (!seen.read.byDefine() && seen.hasChanged()) {
         if (seen.read.kind() == Kind.WRITABLE_FILE) {
+          remember(REWRITTEN, seen.read.name());
           noteWritten(seen.read.name());
         }
         if (!isOwn(seen.read)) {
@@ -121,9 +127,13 @@ public final class JobReads {
 
   /** Returns whether this load has that value, or would get it. */
   public boolean has(JobRead read, long hash) {
+    if (read.kind() == Kind.TOO_MANY || isOwn(read)) {
+      return read.kind() != Kind.TOO_MANY;
+    }
     Seen seen = known.get(read);
-    return read.kind() != Kind.TOO_MANY
-        && (isOwn(read) || (seen == null ? read.hash() : seen.hash()) == hash);
+    long now = seen == null ? read.hash() : seen.hash();
+    // The job may be about to write it again.
+    return now == hash || (read.kind() == Kind.WRITABLE_FILE && now == FileHashes.MISSING);
   }
 
   /** Returns whether a new load would get a value that this one lacks. */
@@ -162,7 +172,9 @@ public final class JobReads {
   }
 
   void noteWritten(String name) {
-    remember(WRITTEN, name);
+    if (!remember(WRITTEN, name)) {
+      remember(REWRITTEN, name);
+    }
     for (Kind kind : List.of(Kind.FILE, Kind.WRITABLE_FILE, Kind.ABSENCE)) {
       known.remove(new JobRead(kind, name, true));
       known.remove(new JobRead(kind, name, false));
@@ -182,10 +194,15 @@ public final class JobReads {
     if (seen != null) {
       // The edit may be undone before the task ends.
       var unused = seen.isTouched() && seen.hasChanged();
-    } else if (!isOwn(read)) {
+    } else if (isOwn(read)) {
+      if (read.kind() == Kind.FILE) {
+        note(new JobRead(Kind.WRITABLE_FILE, read.name(), read.byDefine()));
+      }
+    } else if (read.kind() != Kind.WRITABLE_FILE || known.size() - ofDefine < MOST / 2) {
       Stamp stamp = read.isOfContent() ? Stamp.of(read.name()) : Stamp.NONE;
-      if (stamp.changed().toMillis() >= firstProgramMillis) {
+      if (read.kind() == Kind.FILE && stamp.changed().toMillis() >= firstProgramMillis) {
         noteWritten(read.name());
+        note(read);
       } else {
         JobRead kept =
             known.size() - ofDefine < MOST ? read : new JobRead(Kind.TOO_MANY, "", read.byDefine());
@@ -205,7 +222,7 @@ public final class JobReads {
           return true;
         }
       }
-      return WRITTEN.contains(path)
+      return (read.kind() == Kind.WRITABLE_FILE ? REWRITTEN : WRITTEN).contains(path)
           || (read.kind() == Kind.LISTING
               && Stream.concat(WRITTEN.stream(), TEMPORARY.stream())
                   .anyMatch(
@@ -213,12 +230,14 @@ public final class JobReads {
     }
   }
 
-  private static synchronized void remember(Set<String> latest, String name) {
+  /** Returns whether it is new among them. */
+  private static synchronized boolean remember(Set<String> latest, String name) {
     String path = new File(name).getAbsolutePath();
-    latest.remove(path);
+    boolean isNew = !latest.remove(path);
     latest.add(path);
     if (latest.size() > MOST) {
       latest.remove(latest.iterator().next());
     }
+    return isNew;
   }
 }

@@ -45,6 +45,7 @@ public final class ReadHooks {
         }
         case READS -> read.ifPresent(it -> reads.noteFile(Kind.FILE, it, false));
         case WRITES -> file.ifPresent(reads::noteWritten);
+        case CREATES -> file.filter(it -> !new File(it).exists()).ifPresent(reads::noteWritten);
         case COPIES -> {
           read.ifPresent(it -> reads.noteFile(Kind.FILE, it, false));
           fileOf(second).ifPresent(reads::noteWritten);

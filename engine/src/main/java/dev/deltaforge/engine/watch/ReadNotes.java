@@ -36,12 +36,13 @@ final class ReadNotes extends MethodVisitor {
             + "|nio/file/Files\\.newByteChannel)"),
     COPIES("java/nio/file/Files\\.copy\\("),
     MOVES("java/(nio/file/Files\\.move|io/File\\.renameTo)\\("),
+    CREATES("java/(io/File\\.(createNew|mkdir)|nio/file/Files\\.create(?!Temp))"),
     WRITES(
         "java/(io/(FileOutputStream|FileWriter|Print\\w+)|util/(Formatter|logging/FileHandler))"
             + "\\.<init>\\(Ljava/(io/File|lang/String);"
-            + "|java/io/File\\.(createNew|delete|mkdir)"
-            + "|java/nio/file/Files\\.(write|newBufferedWriter|newOutputStream|create(?!Temp)|delete)"
-            + "|javax/[^.]*Result\\.<init>\\(Ljava/(io/File|lang/String);"),
+            + "|java/io/File\\.delete"
+            + "|java/nio/file/Files\\.(write|newBufferedWriter|newOutputStream|delete)"
+            + "|javax/[^.]*(Result|OutputStream)\\.<init>\\(Ljava/(io/File|lang/String);"),
     FINDS(
         "java/(io/File\\.(exists|isFile|isDirectory|canRead)"
             + "|nio/file/Files\\.(exists|notExists|isRegularFile|isDirectory|isReadable))\\("),

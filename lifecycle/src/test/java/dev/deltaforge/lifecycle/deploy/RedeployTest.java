@@ -315,6 +315,7 @@ class RedeployTest {
   static List<String> aFileThatAStepIsSeenToReadMixesNoRows() {
     return List.of(
         "return Files.readString(FILE);",
+        "FILE.toFile().createNewFile(); return Files.readString(FILE);",
         "interface In { String of(Path file) throws Exception; } In in = Files::readString; return in.of(FILE);",
         "interface In { java.io.Reader of(java.io.File file) throws Exception; } In in = java.io.FileReader::new; try (var all = new Scanner(in.of(FILE.toFile()))) { return all.next(); }",
         "return System.getProperties().getProperty(\"REDEPLOY.TEST\".toLowerCase(Locale.ROOT), \"old\");",
@@ -372,6 +373,32 @@ class RedeployTest {
     words.publish(Mode.INCREMENTAL);
 
     assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void norDoesADefaultThatTheJobHasWritten() throws IOException {
+    Path list =
+        buildReading(
+            "Path mine = Path.of(FILE + \".mine\"); if (!Files.exists(mine)) Files.writeString(mine, \"old\"); return Files.readString(mine);");
+    restart();
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    Files.writeString(Path.of(list + ".mine"), "new");
+    restart();
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":3}]");
+  }
+
+  @Test
+  void aScratchFileIsNoReasonToRebuild() throws IOException {
+    buildReading(
+        "synchronized (CACHE) { Path mine = Path.of(FILE + \".mine\"); Files.writeString(mine, \"\" + UUID.randomUUID()); return \"\" + Files.readString(mine).length(); }");
+
+    for (int i = 0; i < 2; i++) {
+      assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+      restart();
+    }
   }
 
   @Test
