@@ -10,4 +10,4 @@
 
 **Test.** `WarcTest.aBatchThatAnEarlierReleaseReadOtherwiseIsADuplicate`, `DecimalInputTest.onlyABatchOfTheFirstReleaseIsRepeatedWithoutItsScales` and `ParquetTest.aRepeatNeedNotPassTheChecksOfFoldersAndCalendars`.
 
-**Cost.** A repeated WARC is decoded three times; not measured. A receipt ends in `!`, so an earlier build refuses the repeat of a new batch. An old receipt does not name its release, so 5.50 also repeats a 5.5 that a later build than 0.1 accepted. Still refused, with the advice not to use a new id: a page of over 2 MiB that is now decoded otherwise, and a Parquet `MAP` that was read as nulls.
+**Cost.** A repeated WARC is decoded four times; not measured. A receipt ends in `!`, so an earlier build refuses the repeat of a new batch. An old receipt does not name its release, so 5.50 also repeats a 5.5 that a later build than 0.1 accepted. Still refused, with the advice not to use a new id: a page of over 2 MiB that is now decoded otherwise, and a Parquet `MAP` that was read as nulls.
