@@ -45,7 +45,6 @@ YARN and a real Spark installation under faults; TLS; the console in a browser; 
 ## Tried, and held
 
 - A Parquet file of about 100 bytes that describes two billion rows wrote 1.1 GB in 24 s. A heap of 256 MB held, and other uploads took under 0.2 s. [There are no quotas](../docs/operations/security.md), and a limit on the ratio would refuse sound files.
-- A footer with 500,000 columns got 400, with the limit named, in 2.5 s with heaps of 512 MB and 1 GB.
 - A store whose folder inherits an erasure-coding policy: its own files are replicated all the same (`HdfsStorageIT.anErasureCodedFileIsNotTakenForAReplicatedOne`).
 - A bare `clean` can expire an older version that `verify` or `export` is reading on a folder. They then fail with `EXPIRED`, as [documented](../docs/reference/cli.md#reading), and a pin beforehand would break the promise that they only read a store at rest.
 - A restore uses input versions again. They count batches, so the runbook's replay gives each batch its old one; no request reads rows by one, and ids say which batches a store has.

@@ -26,8 +26,14 @@ final class ParquetSink implements RowSink {
   private static final int LONGEST_STATISTIC = 64;
   private static final int ROWS_BETWEEN_SIZE_CHECKS = 64;
 
-  private final ParquetProperties properties =
+  /**
+   * The group's size is checked after each such row, and from the first on no statistics are kept.
+   */
+  private static final int LARGE_ROW = 256 << 10;
+
+  private ParquetProperties properties =
       ParquetProperties.builder().withStatisticsTruncateLength(LONGEST_STATISTIC).build();
+  private boolean hasLargeRows;
   private final ParquetColumns columns;
   private final MessageType schema;
   private final ParquetFileWriter file;
@@ -50,23 +56,33 @@ final class ParquetSink implements RowSink {
 
   @Override
   public void add(byte[] row) throws IOException {
+    if (row.length >= LARGE_ROW && !hasLargeRows) {
+      // The library holds each group's least and greatest values, whole, until the file ends.
+      hasLargeRows = true;
+      properties = ParquetProperties.builder().withStatisticsEnabled(false).build();
+      endGroup();
+    }
     if (group == null) {
       group = new RowGroup();
     }
     columns.write(row, group.records);
-    if (++group.rows % ROWS_BETWEEN_SIZE_CHECKS == 0
+    if ((++group.rows % ROWS_BETWEEN_SIZE_CHECKS == 0 || row.length >= LARGE_ROW)
         && group.values.getBufferedSize() >= GROUP_BYTES) {
-      group.write();
-      group = null;
+      endGroup();
     }
   }
 
   @Override
   public void finish() throws IOException {
+    endGroup();
+    file.end(Map.of());
+  }
+
+  private void endGroup() throws IOException {
     if (group != null) {
       group.write();
+      group = null;
     }
-    file.end(Map.of());
   }
 
   private final class RowGroup {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.api.Rows;
+import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.Descending;
+import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.job.JobCode;
@@ -23,6 +25,8 @@ import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.Storage;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.zset.Partitions;
 import java.io.IOException;
 import java.io.Serializable;
 import java.math.BigDecimal;
@@ -116,6 +120,43 @@ class ExportTest {
             "1|é\u00011|TUESDAY|-12.05|false|[{'x': 0, 'label': NULL}]",
             "2|é\u00012|WEDNESDAY|-12.05|true|0.5|[{'x': 0, 'label': NULL}, {'x': -1, 'label': p}]");
     assertThat(query("SELECT count(id) FROM 'OUT/nothing/*.parquet'")).containsExactly("0");
+  }
+
+  /** The writer holds a row group, and each group's least and greatest values until the end. */
+  @Test
+  void largeRowsMakeSmallRowGroupsWithoutStatistics() throws Exception {
+    publish(1, "1");
+    Path file = Files.createDirectories(folder.resolve("out")).resolve("large.parquet");
+    Table sales =
+        store.head().tables().stream()
+            .filter(it -> it.name().equals("sales"))
+            .findAny()
+            .orElseThrow();
+
+    try (var out = Files.newOutputStream(file)) {
+      RowSink sink = new ParquetSink(sales, out);
+      for (int id = 0; id < 12; id++) {
+        String name = id < 2 ? "small" : id + "x".repeat(5 << 20);
+        RowWriter row = new RowWriter();
+        row.writeFixed(0, Partitions.PREFIX);
+        Codec.of(Sale.class)
+            .write(
+                row,
+                new Sale(
+                    id, name, DayOfWeek.MONDAY, BigDecimal.ONE, true, Optional.empty(), List.of()));
+        sink.add(row.toArray());
+      }
+      sink.finish();
+    }
+
+    assertThat(
+            query(
+                """
+                SELECT concat_ws('|', row_group_num_rows, stats_max_value)
+                FROM parquet_metadata('OUT/large.parquet') WHERE path_in_schema = 'name' ORDER BY row_group_id"""))
+        .containsExactly("2|small", "7", "3");
+    assertThat(query("SELECT id FROM 'OUT/large.parquet' WHERE name LIKE '9x%'"))
+        .containsExactly("9");
   }
 
   @Test
