@@ -33,11 +33,6 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
   while the rows into the stage for hot keys went from 0 to 40,516. So that second count says only which route rows took.
 - One fault campaign failed `ONCE` on a batch that [the record of the next load has](fault-campaigns.md#a-batch-that-nobody-had-sent).
 
-## Tried, and held
-
-- A quarantine without a fingerprint makes one pass over the pending keys: 5 s for 3,000 batches of 1,000 records, on a busy machine.
-- A costly map whose service always refuses one value fails each run within its attempts, and says so. Once the record is quarantined by hand, the next run publishes.
-
 ## Never tried
 
 YARN and a real Spark installation under faults; TLS; the console in a browser; the upgrade of a cluster.
@@ -56,3 +51,5 @@ YARN and a real Spark installation under faults; TLS; the console in a browser; 
 - An open file that is named by a hard link outside the inbox is copied like any file outside it, and nothing is taken or deleted.
 - `export --input` gives the kept records, so a check that the job has gained since refuses that batch, and names the line. Nothing is lost.
 - `submit --spark` parses on executors only if every location is a URL. A confirmed snapshot deletes pages whose fetch got a 503 because that is what `--confirm` asks for; without it, it is refused.
+- A quarantine without a fingerprint makes one pass over the pending keys: 5 s for 3,000 batches of 1,000 records, on a busy machine.
+- A costly map whose service always refuses one value fails each run within its attempts, and says so. Once the record is quarantined by hand, the next run publishes.

@@ -29,6 +29,7 @@ import dev.deltaforge.cli.command.sample.DemoCommand;
 import dev.deltaforge.cli.command.sample.GenerateCommand;
 import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.Product;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "deltaforge",
     description = "Incremental map-reduce: exact results at a cost that follows the change.",
-    version = "DeltaForge 0.2.0",
+    version = "DeltaForge " + Product.RELEASE,
     mixinStandardHelpOptions = true,
     synopsisSubcommandLabel = "COMMAND",
     footer = "%nNew here? Try: deltaforge demo")

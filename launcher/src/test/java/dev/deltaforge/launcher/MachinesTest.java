@@ -55,6 +55,16 @@ class MachinesTest {
   }
 
   @Test
+  void aWorkerThatAnotherReleaseStartedIsNotHealthy() throws IOException {
+    Descriptions.create(folder, withControl("127.0.9.[1-3]"));
+    ClusterFolder cluster = ClusterFolder.open(folder);
+    Daemon worker = cluster.topology().of(Role.WORKER).get(0);
+    Files.createFile(Files.createDirectories(cluster.conf(worker)).resolve("RELEASE"));
+
+    assertThatThrownBy(Program.of(cluster, worker)::state).hasMessageContaining("another release");
+  }
+
+  @Test
   void aNameNodeIsNotGivenAJournalNodeWhoseNameIsGone() throws IOException {
     Descriptions.create(folder, withControl("127.0.9.1,127.0.9.2,gone.invalid"));
     ClusterFolder cluster = ClusterFolder.open(folder);

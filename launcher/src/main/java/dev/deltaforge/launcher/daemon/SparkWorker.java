@@ -1,5 +1,6 @@
 package dev.deltaforge.launcher.daemon;
 
+import dev.deltaforge.errors.Product;
 import dev.deltaforge.launcher.catchup.Disks;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
@@ -34,7 +35,7 @@ final class SparkWorker extends Program {
     HadoopSettings.writeForExecutor(cluster, conf);
     // These two make Spark take the folder for an installation.
     Path empty = Files.createDirectories(conf.resolve("jars"));
-    DiskFiles.write(conf.resolve("RELEASE"), "");
+    DiskFiles.write(conf.resolve("RELEASE"), Product.RELEASE);
     if (SparkSettings.archivesClasses(cluster)) {
       // As Spark will put it together.
       String classPath =
@@ -71,6 +72,10 @@ final class SparkWorker extends Program {
 
   @Override
   public String state() throws IOException {
+    Path release = cluster.conf(daemon).resolve("RELEASE");
+    if (Files.exists(release) && !Files.readString(release).equals(Product.RELEASE)) {
+      throw new IOException("a restart, since another release of DeltaForge started it");
+    }
     if (Probe.get(daemon, "/json/").path("masterurl").asText().isEmpty()) {
       throw new IOException("a Spark master to accept it");
     }

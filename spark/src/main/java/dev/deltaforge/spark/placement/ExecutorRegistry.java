@@ -1,5 +1,8 @@
 package dev.deltaforge.spark.placement;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.spi.RunnerState;
 import java.time.Duration;
 import java.time.Instant;
@@ -25,6 +28,7 @@ import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 public final class ExecutorRegistry extends SparkListener implements RunnerState {
   private final Set<String> everAdded = new HashSet<>();
   private final CompletableFuture<String> idReused = new CompletableFuture<>();
+  private final Map<String, String> otherReleases = new HashMap<>();
   private final int partitions;
   private final InstantSource clock;
   private final WorkInProgress workInProgress = new WorkInProgress();
@@ -101,6 +105,28 @@ public final class ExecutorRegistry extends SparkListener implements RunnerState
   /** Returns whether this application gives executors back. */
   public synchronized boolean isShared() {
     return mostExecutors > 0;
+  }
+
+  /** Notes an executor's release, which is null if it is too old to say. */
+  public synchronized void hasRelease(String executor, String release) {
+    if (!Product.RELEASE.equals(release)) {
+      otherReleases.put(executor, release == null ? "an earlier release" : "release " + release);
+    }
+  }
+
+  /** Throws while it has an executor of another release, whose engine might compute other rows. */
+  public synchronized void checkReleases() {
+    otherReleases.forEach(
+        (executor, release) -> {
+          if (isAlive(executor) && membership.executors().contains(executor)) {
+            throw new DeltaForgeException(
+                ErrorCode.UNAVAILABLE,
+                """
+                The executor on %s runs %s of DeltaForge, and this server runs %s. Nothing was \
+                published. Upgrade and restart every worker, and run again."""
+                    .formatted(membership.hostOf(executor), release, Product.RELEASE));
+          }
+        });
   }
 
   /** Notes that an executor is ready, and has its cache in that folder of its host. */

@@ -157,6 +157,7 @@ final class SparkWorkflow implements Workflow {
     running.await(
         () -> {
           checkWanted();
+          application.registry().checkReleases();
           finished.forEach(earlier -> throwFailure(earlier, true));
           throwFailure(outcomes, false);
         });

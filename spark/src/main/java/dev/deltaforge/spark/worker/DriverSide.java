@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
 import dev.deltaforge.spark.shuffle.HopChoices;
 import java.io.Serializable;
@@ -11,6 +12,8 @@ import org.apache.spark.api.plugin.PluginContext;
 
 /** Answers the executors' questions, and keeps what the driver knows of them. */
 public final class DriverSide implements DriverPlugin {
+  static final String RELEASE = "release";
+
   private static volatile DriverSide current;
 
   private final HopChoices hopChoices = new HopChoices();
@@ -44,7 +47,7 @@ public final class DriverSide implements DriverPlugin {
     callLease = new CallLease(registry::isAlive);
     spark.addSparkListener(registry);
     current = this;
-    return Map.of();
+    return Map.of(RELEASE, Product.RELEASE);
   }
 
   @Override
@@ -55,6 +58,7 @@ public final class DriverSide implements DriverPlugin {
 
   private Serializable answer(Object message) {
     if (message instanceof ExecutorMaintenance.Introduction first) {
+      registry.hasRelease(first.executor(), first.release());
       registry.introduce(first.executor(), first.cache());
       return null;
     } else if (message instanceof MapAttempts.Report report) {

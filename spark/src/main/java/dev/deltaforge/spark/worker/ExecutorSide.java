@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.worker;
 
+import dev.deltaforge.errors.Product;
 import dev.deltaforge.spark.cache.CacheSettings;
 import dev.deltaforge.spark.host.Scratch;
 import dev.deltaforge.zset.NativeCode;
@@ -25,6 +26,12 @@ final class ExecutorSide implements ExecutorPlugin {
 
   @Override
   public void init(PluginContext context, Map<String, String> fromDriver) {
+    if (!fromDriver.containsKey(DriverSide.RELEASE)) {
+      // Any later driver compares the releases itself, and can say so to its users.
+      throw new IllegalStateException(
+          "This executor is of DeltaForge %s, and its driver of an earlier release."
+              .formatted(Product.RELEASE));
+    }
     NativeCode.load();
     WorkerPlugin.loadLogContext();
     SparkConf conf = context.conf();
@@ -40,7 +47,8 @@ final class ExecutorSide implements ExecutorPlugin {
     try {
       scratch = Scratch.create(conf);
       context.send(
-          new ExecutorMaintenance.Introduction(context.executorID(), cache.folder().toString()));
+          new ExecutorMaintenance.Introduction(
+              context.executorID(), cache.folder().toString(), Product.RELEASE));
 
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -16,6 +16,7 @@ import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.TaskCounts;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Load;
 import dev.deltaforge.spark.runner.SyntheticWorkflow.Receipt;
+import dev.deltaforge.spark.worker.DriverSide;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.zset.Segment;
@@ -617,6 +618,19 @@ class SparkRunnerTest {
       workflow.run(new Stage<>(1, "read", List.of(), List.of(new Senders(0))));
 
       assertThat(workflow.attemptsDiffered()).isEqualTo(differently);
+    }
+  }
+
+  @Test
+  void noStageEndsWhileAnExecutorOfAnotherReleaseIsThere() {
+    start();
+    try (Workflow workflow = runner.open(SyntheticWorkflow.NO_JOB, 1)) {
+      workflow.run(new Stage<>(0, "first", List.of(), List.of(new Senders(0))));
+      DriverSide.current().registry().hasRelease("driver", null);
+
+      assertThatThrownBy(
+              () -> workflow.run(new Stage<>(1, "next", List.of(), List.of(new Senders(0)))))
+          .hasMessageContaining("runs an earlier release of DeltaForge");
     }
   }
 
