@@ -1,6 +1,7 @@
 package dev.deltaforge.server.schedule;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -28,6 +30,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +56,7 @@ public final class Scheduler implements Leader {
   private final Schedule schedule;
   private final Election election;
   private final Signal wakeUp;
+  private final BooleanSupplier hasRivals;
   private final Maintenance maintenance;
   private final ActivityReporter reporter;
   private final DeploymentPoller deploymentPoller;
@@ -99,6 +103,7 @@ public final class Scheduler implements Leader {
     this.schedule = schedule;
     this.election = election;
     this.wakeUp = wakeUp;
+    this.hasRivals = hasRivals;
     maintenance = new Maintenance(work);
     reporter = new ActivityReporter(election, work);
     deploymentPoller = new DeploymentPoller(work, reporter, this::onCutover);
@@ -209,8 +214,23 @@ public final class Scheduler implements Leader {
         }
       }
       result.completeExceptionally(failure);
+      resignIfUnreachable(failure);
     }
     return true;
+  }
+
+  /** Each further try would wait a minute, and the executors may well reach another server. */
+  private void resignIfUnreachable(DeltaForgeException failure) {
+    try {
+      if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+              .limit(16)
+              .anyMatch(NoExecutorException.class::isInstance)
+          && hasRivals.getAsBoolean()) {
+        resignation.complete(null);
+      }
+    } catch (DeltaForgeException e) {
+      LOG.debug("The other servers cannot be listed.", e);
+    }
   }
 
   private JsonNode run(LeaderRequest request) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.protocol.Mode;
@@ -96,6 +97,24 @@ class SchedulerTest {
       leader.resignation().get();
     } finally {
       cluster.answers.complete(null);
+    }
+  }
+
+  @Test
+  @Timeout(30)
+  void leaderThatNoExecutorReachesResignsAfterOneRun() throws Exception {
+    cluster.trouble = new NoExecutorException("no executor");
+    try (Scheduler leader =
+        new Scheduler(
+            cluster,
+            Schedule.OFF,
+            new SingleServerElection(),
+            new Signal(),
+            Duration.ofHours(1),
+            () -> true)) {
+      assertFails(leader, new LeaderRequest.Run(Mode.AUTO), "no executor");
+
+      leader.resignation().get();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.spark.placement.ExecutorRegistry;
@@ -143,8 +144,7 @@ final class Application implements AutoCloseable {
   /** Stops it, since a new application may fare better, and returns what to tell the caller. */
   DeltaForgeException giveUpForLackOfExecutors() {
     close();
-    return new DeltaForgeException(
-        ErrorCode.UNAVAILABLE,
+    return new NoExecutorException(
         """
         Spark at %s gives no executor. Nothing was published. Check that workers are up, that \
         each offers %s of memory, and that no other application holds their cores."""
