@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A full run mends older versions whose files are damaged, but only with the live job. So those that a replaced job made stay unreadable, though their
+"""A full run mends older versions whose files are damaged. That must hold for those that a replaced job made too, since their
 input and that job's jar are intact. The control flips nothing."""
 from common import *
 import random

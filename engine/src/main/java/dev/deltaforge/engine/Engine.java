@@ -29,6 +29,7 @@ import dev.deltaforge.store.model.Version;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -166,13 +167,14 @@ public final class Engine {
   }
 
   /**
-   * Computes again the tables of the job's versions before {@code head} that damage has made
-   * unreadable. Nothing depends on that, so a failure is only logged.
+   * Computes again the tables of the versions before {@code head} that damage has made unreadable.
+   * Nothing depends on that, so a failure is only logged.
    */
-  public void mendBefore(long head, JobSource job) {
+  public void mendBefore(long head, Function<Version, JobCode> makerOf) {
     try {
-      new Mender(store, Run.on(store, runner.uncached(), job.get(), ProgressTracker.unwatched()))
-          .mendBefore(head);
+      JobCode job = makerOf.apply(store.head());
+      Run run = Run.on(store, runner.uncached(), job, ProgressTracker.unwatched());
+      new Mender(store, run, makerOf).mendBefore(head);
     } catch (RuntimeException e) {
       LOG.warn(
           "Version {} is published, but older ones may be unreadable. {}", head, e.getMessage());

@@ -1,6 +1,7 @@
 package dev.deltaforge.engine.run;
 
 import dev.deltaforge.engine.input.PendingInput;
+import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.state.Destination;
 import dev.deltaforge.engine.state.StateEdit;
 import dev.deltaforge.errors.DamagedFileException;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,18 +35,21 @@ public final class Mender {
 
   private final Store store;
   private final Run run;
+  private final Function<Version, JobCode> makerOf;
   private final Set<Segment> sound = new HashSet<>();
 
-  public Mender(Store store, Run run) {
+  /**
+   * {@code makerOf} is asked only for damaged versions, and may give a job that did not make one.
+   */
+  public Mender(Store store, Run run, Function<Version, JobCode> makerOf) {
+    this.makerOf = makerOf;
     this.store = store;
     this.run = run;
   }
 
   public void mendBefore(long head) {
     List<Version> older =
-        store.kept().history(Integer.MAX_VALUE).stream()
-            .filter(it -> it.number() < head && it.job().equals(run.job().identity()))
-            .toList();
+        store.kept().history(Integer.MAX_VALUE).stream().filter(it -> it.number() < head).toList();
     if (damageIn(older).isEmpty()) {
       return;
     }
@@ -57,6 +62,14 @@ public final class Mender {
       if (damage.isEmpty()) {
         continue;
       }
+      JobCode maker = makerOf.apply(version);
+      if (!maker.identity().equals(version.job())) {
+        LOG.warn(
+            "Version {} stays unreadable, since its job cannot be loaded as it was. {}",
+            version.number(),
+            damage.get().getMessage());
+        continue;
+      }
       if (mended++ == MOST_VERSIONS) {
         LOG.warn("Version {} cannot be read yet. Make another full run.", version.number());
         return;
@@ -65,7 +78,7 @@ public final class Mender {
           "The tables of version {} are computed again. {}",
           version.number(),
           damage.get().getMessage());
-      store.kept().mended().save(version.number(), folder -> tablesOf(version, folder));
+      store.kept().mended().save(version.number(), folder -> tablesOf(version, maker, folder));
     }
   }
 
@@ -93,9 +106,10 @@ public final class Mender {
     }
   }
 
-  private State tablesOf(Version version, String folder) {
+  private State tablesOf(Version version, JobCode maker, String folder) {
     State computed =
-        run.compute(
+        run.with(maker)
+            .compute(
                 store.state(version.number()),
                 PendingInput.of(List.of()),
                 ModeChoice.full("an older version is damaged"),

@@ -177,7 +177,9 @@ public class LocalService implements Service {
   /** A full run that was asked for also repairs the tables of older versions. */
   private RunReport mended(Mode asked, RunReport report) {
     if (asked == Mode.FULL) {
-      connected().engine().mendBefore(report.version(), deployments.publisherOr(job));
+      connected()
+          .engine()
+          .mendBefore(report.version(), version -> deployments.makerOf(version).orElseGet(job));
     }
     return report;
   }

@@ -16,6 +16,7 @@ import dev.deltaforge.lifecycle.Lifecycle;
 import dev.deltaforge.protocol.Format;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Table;
@@ -107,7 +108,7 @@ class KeptVersionsTest {
       RandomPipelinesTest.submitSome(driver, random);
       driver.run(Mode.FULL);
 
-      driver.engine().mendBefore(13, driver::job);
+      driver.engine().mendBefore(13, version -> driver.job());
 
       store.clean(9);
       try (TableReader uncached = new TableReader(store)) {
@@ -152,6 +153,27 @@ class KeptVersionsTest {
           assertThat(answersOf(store, uncached, old)).isEqualTo(answers.get(old));
         }
       }
+    }
+  }
+
+  @Test
+  void aVersionOfAnEarlierJobIsMendedWithThatJob() throws IOException {
+    Store store = Drivers.newStore(folder, 4);
+    try (JobDriver driver =
+            new JobDriver(
+                new Pages(new AtomicLong()), store, new ThreadRunner(store.storage(), 1));
+        TableReader tables = new TableReader(store);
+        TableReader uncached = new TableReader(store)) {
+      JobCode later = JobCode.of("later", new Pages(new AtomicLong()));
+      driver.submit("pages", Pages.range(0, 20, Change::upsert));
+      driver.run(Mode.FULL);
+      List<String> answers = answersOf(store, tables, 1);
+      driver.engine().run(later, Mode.FULL);
+      store.storage().delete(store.state(1).files().stream().filter(Folders::isDerived).toList());
+
+      driver.engine().mendBefore(2, version -> version.number() == 1 ? driver.job() : later);
+
+      assertThat(answersOf(store, uncached, 1)).isEqualTo(answers);
     }
   }
 
