@@ -11,6 +11,8 @@ import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Branch;
 import dev.deltaforge.store.Store;
+import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.PendingRollback;
 import dev.deltaforge.store.model.Version;
 import java.util.List;
 
@@ -64,9 +66,13 @@ public record Cutover(Store store, Engine engine, Runner runner, Runner backgrou
   private void build(Request request, ShadowBuild shadow, Version base) {
     if (request.takesPending()) {
       try {
-        shadow.build(
-            background, store.batches(base.inputVersion(), store.accepted()), request.mode());
-        return;
+        List<Batch> pending = store.batches(base.inputVersion(), store.accepted());
+        // Only a run of the live job can keep the records of an input that it does not declare.
+        if (PendingRollback.of(pending).later().stream()
+            .allMatch(it -> request.job().hasInput(it.input()))) {
+          shadow.build(background, pending, request.mode());
+          return;
+        }
       } catch (DeltaForgeException e) {
         // Once another process has published the batches, clean-up may delete them.
         boolean isGone = e.code() == ErrorCode.EXPIRED || e.code() == ErrorCode.DAMAGED_FILE;

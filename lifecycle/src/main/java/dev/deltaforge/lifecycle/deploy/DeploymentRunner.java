@@ -2,7 +2,6 @@ package dev.deltaforge.lifecycle.deploy;
 
 import dev.deltaforge.engine.Engine;
 import dev.deltaforge.engine.JobSource;
-import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.task.Cancellations;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -12,9 +11,6 @@ import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.Progress;
 import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
-import dev.deltaforge.store.model.Batch;
-import dev.deltaforge.store.model.PendingRollback;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
@@ -116,7 +112,7 @@ public final class DeploymentRunner {
     return deployments
         .toBuild()
         .or(() -> deployments.toBuildAlone().filter(it -> deployments.liveJob().isPresent()))
-        .flatMap(it -> build(it, mode, !hasBatchesUnknownTo(it.job()), progress));
+        .flatMap(it -> build(it, mode, true, progress));
   }
 
   /**
@@ -190,13 +186,6 @@ public final class DeploymentRunner {
     if (!deployments.claimCutover(build)) {
       throw new DeltaForgeException(ErrorCode.CANCELLED, "The new job is no longer wanted.");
     }
-  }
-
-  private boolean hasBatchesUnknownTo(JobCode job) {
-    List<Batch> pending =
-        store.atHead(head -> store.batches(head.inputVersion(), store.accepted()));
-    return PendingRollback.of(pending).later().stream()
-        .anyMatch(batch -> !job.hasInput(batch.input()));
   }
 
   /** A failure of the old job says nothing about the new job, and the next run will report it. */
