@@ -6,7 +6,7 @@
 
 **Cause.** The link listed as an empty folder.
 
-**Fix.** The export is refused.
+**Fix.** The export is refused, also if the link leads to an empty folder, as a mount point is.
 
 **Test.** `ExportTest.anExportDoesNotReplaceALinkToAFolderThatIsAway`.
 

@@ -17,8 +17,12 @@ final class ErrorResponseException extends DeltaForgeException {
 
   private final Duration retryAfter;
 
-  private ErrorResponseException(ErrorCode code, String message, Duration retryAfter) {
+  private final boolean isUnknownToAProxy;
+
+  private ErrorResponseException(
+      ErrorCode code, String message, Duration retryAfter, boolean isUnknownToAProxy) {
     super(code, message);
+    this.isUnknownToAProxy = isUnknownToAProxy;
     this.retryAfter = retryAfter;
   }
 
@@ -29,12 +33,21 @@ final class ErrorResponseException extends DeltaForgeException {
         Arrays.stream(ErrorCode.values())
             .filter(known -> known.name().equalsIgnoreCase(problem.path("code").asText()))
             .findAny()
-            .orElse(status == 429 || status >= 500 ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_USAGE);
+            .orElse(
+                status == 408 || status == 429 || status >= 500
+                    ? ErrorCode.UNAVAILABLE
+                    : ErrorCode.BAD_USAGE);
     String seconds = response.headers().firstValue("Retry-After").orElse("");
     return new ErrorResponseException(
         code,
         problem.path("detail").asText("The server answered with status " + status + "."),
-        Duration.ofSeconds(seconds.matches("\\d{1,4}") ? Long.parseLong(seconds) : 0));
+        Duration.ofSeconds(seconds.matches("\\d{1,4}") ? Long.parseLong(seconds) : 0),
+        status == 404 && !problem.has("code"));
+  }
+
+  /** Returns whether this is a 404 that no server made, as a gateway's that has lost its route. */
+  boolean isUnknownToAProxy() {
+    return isUnknownToAProxy;
   }
 
   Duration retryAfter() {

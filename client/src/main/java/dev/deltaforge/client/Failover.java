@@ -111,6 +111,7 @@ final class Failover {
     int first = preferred + offset;
     long firstFailureNanos = 0;
     int outages = 0;
+    boolean mayHaveArrived = false;
     for (int round = 0; ; round++) {
       var problems = new StringBuilder();
       boolean wasWorkedOn = false;
@@ -132,9 +133,11 @@ final class Failover {
           return response;
         } catch (ErrorResponseException error) {
           isWorthWaitingFor = true;
-          if (error.code().blame() != ErrorCode.Blame.CIRCUMSTANCE) {
+          if (error.code().blame() != ErrorCode.Blame.CIRCUMSTANCE
+              && !(mayHaveArrived && error.isUnknownToAProxy())) {
             throw error;
           }
+          mayHaveArrived = true;
           pauseMillis = Math.max(pauseMillis, error.retryAfter().toMillis());
           problems.append("\n  %s: %s".formatted(server, error.getMessage()));
         } catch (ConnectException | SSLHandshakeException e) {
@@ -142,6 +145,7 @@ final class Failover {
           problems.append("\n  %s: cannot connect (%s)".formatted(server, e));
         } catch (IOException e) {
           isWorthWaitingFor = true;
+          mayHaveArrived = true;
           problems.append("\n  %s: %s".formatted(server, e.getMessage()));
         }
         // Only a server that showed signs of life can have held the request for so long.

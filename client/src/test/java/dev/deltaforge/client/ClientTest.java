@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submitted;
 import java.io.IOException;
 import java.io.InputStream;
@@ -301,6 +302,17 @@ class ClientTest {
       System.setProperty("java.io.tmpdir", temporary);
     }
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aGatewayThatHasLostItsServerDoesNotRefuseABatchThatMayBeIn() throws IOException {
+    var statuses = List.of(404, 408, 502, 404, 200).iterator();
+    String accepted = "{\"input_version\": 1, \"duplicate\": true}";
+    Client client = client(serve(call -> reply(call, statuses.next(), accepted)));
+    var batch = new NewBatch("pages", "a", Submission.Kind.CHANGES);
+
+    assertThatThrownBy(() -> client.accept(batch, List.of())).hasMessageContaining("404");
+    assertThat(client.accept(batch, List.of()).duplicate()).isTrue();
   }
 
   @Test

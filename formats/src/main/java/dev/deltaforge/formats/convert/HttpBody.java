@@ -28,6 +28,9 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
   private static final Pattern CHUNK_HEADER =
       Pattern.compile("(?s)0*(\\p{XDigit}{1,15})[ \\t]*+(;.*|\\r)?");
 
+  private static final Pattern RANGE =
+      Pattern.compile("(?i)bytes[ =]([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
+
   private static final String LAST_CHUNK = "\r\n0\r\n\r\n";
 
   /** Some writers count up to so many line ends as part of the record. */
@@ -48,7 +51,9 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
 
   /** Returns why what {@link #read} gives is probably not the page, if it is not. */
   Optional<String> doubt() {
-    if (!isChunked()) {
+    if (isPart()) {
+      return Optional.of("it is only a range of the page");
+    } else if (!isChunked()) {
       // So does the answer to a HEAD end, and one whose connection broke after the header.
       return Optional.of("it has no body, and does not say that it is empty")
           .filter(any -> areLineEnds(start) && statedLength().isEmpty());
@@ -57,6 +62,15 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
     return Optional.of("its chunks are garbled")
         .filter(any -> last >= start && chunkSize(start) < 0)
         .filter(any -> new String(block, last, block.length - last, ISO_8859_1).equals(LAST_CHUNK));
+  }
+
+  /** Some servers give a range the status 200, and some then send the whole page all the same. */
+  private boolean isPart() {
+    Matcher range = RANGE.matcher(headers.first("Content-Range").orElse(""));
+    return range.matches()
+        && Long.parseLong(range.group(2)) - Long.parseLong(range.group(1)) + 1
+            < Long.parseLong(range.group(3))
+        && block.length - start < Long.parseLong(range.group(3));
   }
 
   private boolean isChunked() {

@@ -110,9 +110,9 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     }
   }
 
-  /** If asked to, reads early dates whatever their calendar, as earlier releases did. */
-  public ParquetLines withAnyCalendar(boolean isAsked) {
-    values = isAsked ? new ParquetValues(Map.of()) : values;
+  /** If asked to, passes the values that only later releases refuse, such as early dates. */
+  public ParquetLines withAnyValues(boolean isAsked) {
+    values = isAsked ? new ParquetValues() : values;
     return this;
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.io.api.Binary;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -23,6 +24,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapKeyValueTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.StringLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.UUIDLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.VariantLogicalTypeAnnotation;
@@ -50,11 +52,23 @@ final class ParquetValues {
   /** Before this, the old calendar also has other offsets of time zones. */
   private static final Instant FIRST_SAME_INSTANT = Instant.parse("1900-01-01T00:00:00Z");
 
+  private static final Pattern NO_TEXT =
+      Pattern.compile("INTERVAL|GEOMETRY|GEOGRAPHY|FLOAT16|BSON");
+
+  private final boolean refusesOtherBinary;
   private final boolean hasJulianDates;
   private final boolean hasJulianInt96;
 
+  /** Refuses nothing that an earlier release accepted. */
+  ParquetValues() {
+    refusesOtherBinary = false;
+    hasJulianDates = false;
+    hasJulianInt96 = false;
+  }
+
   /** Takes the keys and values of the file's footer, where Spark notes its calendar. */
   ParquetValues(Map<String, String> footer) {
+    refusesOtherBinary = true;
     // Most releases of Spark 2 do not say which they are.
     boolean isSpark2 =
         footer.containsKey("org.apache.spark.sql.parquet.row.metadata")
@@ -274,7 +288,7 @@ final class ParquetValues {
   }
 
   /** Text passes as bytes, so that bad UTF-8 is caught where that of every other format is. */
-  private static void writeBytes(Binary value, LogicalTypeAnnotation meaning, JsonGenerator out)
+  private void writeBytes(Binary value, LogicalTypeAnnotation meaning, JsonGenerator out)
       throws IOException {
     byte[] bytes = value.getBytesUnsafe();
     if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
@@ -286,6 +300,12 @@ final class ParquetValues {
     } else if (meaning instanceof UUIDLogicalTypeAnnotation) {
       ByteBuffer halves = ByteBuffer.wrap(bytes);
       out.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
+    } else if (refusesOtherBinary
+        && meaning != null
+        && !(meaning instanceof StringLogicalTypeAnnotation)
+        && NO_TEXT.matcher(meaning.toString()).lookingAt()) {
+      throw new IOException(
+          "it has a value of the type %.40s, which fills only a byte[]".formatted(meaning));
     } else {
       out.writeUTF8String(bytes, 0, bytes.length);
     }

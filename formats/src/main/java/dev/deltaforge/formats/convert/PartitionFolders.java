@@ -42,7 +42,7 @@ public final class PartitionFolders {
     }
   }
 
-  /** Returns the same lines, which fail at the end of the first if it lacks a folder's field. */
+  /** Returns the same lines, which fail at the first upsert if it lacks a folder's field. */
   public InputStream checkFirstLine(InputStream lines) {
     return byField.isEmpty() ? lines : new FirstLine(lines);
   }
@@ -60,7 +60,9 @@ public final class PartitionFolders {
     }
   }
 
-  /** Follows the first object as it passes, however long it is. Its parser judges all else. */
+  /**
+   * Follows the objects up to the first upsert, however long they are. Its parser judges all else.
+   */
   private final class FirstLine extends BulkStream {
     private final InputStream in;
     private final Set<String> fields = new HashSet<>();
@@ -69,6 +71,7 @@ public final class PartitionFolders {
     private int depth;
     private boolean inText;
     private boolean isEscaped;
+    private boolean isDelete;
     private boolean isDone;
 
     FirstLine(InputStream in) {
@@ -109,16 +112,20 @@ public final class PartitionFolders {
       } else if (next == '{' || next == '[') {
         depth++;
       } else if ((next == '}' || next == ']') && --depth == 0) {
-        isDone = true;
-        checkColumns(fields);
+        // A delete needs no more fields, so the next line decides.
+        isDone = !isDelete;
+        if (isDone) {
+          checkColumns(fields);
+        }
+        fields.clear();
+        isDelete = false;
       } else if (depth == 1 && next == ':') {
         name = nameInText();
         if (byField.containsKey(name)) {
           fields.add(name);
         }
       } else if (depth == 1 && next == 't' && deleteMarker.equals(name)) {
-        // A delete needs no more fields.
-        isDone = true;
+        isDelete = true;
       }
     }
 

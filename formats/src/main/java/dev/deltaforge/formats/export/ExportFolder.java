@@ -155,8 +155,8 @@ public final class ExportFolder implements AutoCloseable {
   /** An earlier export may have had tables that this version lacks. */
   private void refuseToMix() {
     for (String folder : storage.list("")) {
-      if (chosen.contains(folder) && isLink(folder) && storage.stamp(folder).isEmpty()) {
-        throw refusal(folder + " is a link that leads nowhere", "Remove it");
+      if (chosen.contains(folder) && isLink(folder) && filesIn(folder).isEmpty()) {
+        throw refusal(folder + " is a link that leads nowhere, or to an empty folder", "Remove it");
       }
       for (String file : filesIn(folder)) {
         long version = Staging.versionOf(file);

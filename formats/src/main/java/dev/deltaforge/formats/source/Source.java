@@ -126,7 +126,7 @@ public interface Source {
                             bytes ->
                                 buffers.reserveForReader(bytes, source instanceof UploadSource),
                             buffers.limits())
-                        .withAnyCalendar(isRepeat),
+                        .withAnyValues(isRepeat),
                 buffers,
                 Borrower.READER);
       };

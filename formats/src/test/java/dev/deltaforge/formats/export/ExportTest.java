@@ -261,6 +261,8 @@ class ExportTest {
     Files.createSymbolicLink(link, folder.resolve("not-mounted"));
 
     assertThatThrownBy(() -> export(1, Format.JSONL)).hasMessageContaining("leads nowhere");
+    Files.createDirectory(folder.resolve("not-mounted"));
+    assertThatThrownBy(() -> export(1, Format.JSONL)).hasMessageContaining("an empty folder");
     assertThat(link).isSymbolicLink();
   }
 

@@ -251,6 +251,23 @@ class ParquetTest extends SiteTest {
   }
 
   @Test
+  void anIntervalIsNoText() throws Exception {
+    copy("select 'a' as url, interval 1 day as html", "a.parquet", "format parquet");
+
+    assertRefused(() -> site.submit("a.parquet"), BAD_INPUT, "INTERVAL");
+  }
+
+  @Test
+  void theFirstUpsertDecidesWhetherAFolderGivesAField() throws Exception {
+    String delete = Site.delete("d");
+    site.file("deleted=true/lacks.json", delete + delete + Site.page("c", "x"));
+    site.file("html=x/has.json", delete + Site.page("c", "x"));
+
+    assertRefused(() -> site.submit("deleted=true"), BAD_INPUT, "its folder 'deleted=true'");
+    site.submit("html=x");
+  }
+
+  @Test
   void aTemporaryFolderThatFailsIsNoFaultOfTheFile() throws Exception {
     String rows = "from (values ('a', 'x')) t(url, html)";
     byte[] bytes = Files.readAllBytes(copy(rows, "a.parquet", "compression snappy"));

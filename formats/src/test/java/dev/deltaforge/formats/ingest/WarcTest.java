@@ -433,6 +433,14 @@ class WarcTest extends SiteTest {
     assertThat(site.publish()).isEqualTo(Map.of(url("p"), "GET"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0-3/9, 1", "5-8/9, 1", "0-3/4, 0", "0-1/4, 0"})
+  void aPartOfAPageIsSkippedWhateverItsStatus(String range, int skipped) throws IOException {
+    site.file("crawl.warc", response(url("p"), "Content-Range: bytes " + range + "\r\n", "text"));
+
+    assertThat(site.submit("crawl.warc").skipped()).isEqualTo(skipped);
+  }
+
   @Test
   void aBodyWhoseFirstChunkIsGarbledIsSkipped() throws IOException {
     site.file("crawl.warc", response(url("p"), CHUNKED, "?\r\ntext\r\n0\r\n\r\n"));
