@@ -14,12 +14,10 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - On Spark a costly map may be paid for twice, though one answer counts. Seen: a calling task whose run has lost its folder is retried ten times. Read: the interrupt of a speculation's loser makes a calling task beside it drop its answers, and a speculative attempt that starts just as the first ends may call before it is killed.
 - Read: if a block vanishes on Spark without an error, the job's code gets the other rows before the audit. If that throws, the job is blamed.
 
-## Sending data
-
-
 ## Operating
 
 - Read: a cleaner whose clock is slow by more than clocks may differ shortens other servers' pins.
+- Seen: a pending inbox file with U+F03A in its name makes `backup` from HDFS to a local disk fail, and may come back as `unaccepted-…`. `Hdfs` writes a colon as that character and so reads both as a colon. An escape would have to leave existing names as they are.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 
 ## The cluster
