@@ -27,6 +27,7 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.MultiANewArrayInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
@@ -284,12 +285,21 @@ final class ReachableCode {
     } else if (instruction instanceof TypeInsnNode type && opcode == Opcodes.NEW) {
       instantiate(type.desc);
     } else if (instruction instanceof TypeInsnNode type && opcode == Opcodes.ANEWARRAY) {
-      bound.add(type.desc.replaceAll("^\\[+L|;$", ""));
+      makeArrayOf(type.desc);
+    } else if (instruction instanceof MultiANewArrayInsnNode array) {
+      makeArrayOf(array.desc);
     } else if (instruction instanceof LdcInsnNode load) {
       constant(load.cst);
     } else if (instruction instanceof InvokeDynamicInsnNode site) {
       link(site.bsm, Type.getReturnType(site.desc), site.bsmArgs);
     }
+  }
+
+  /** An array has the supertypes of its elements' class, even if no such element is ever made. */
+  private void makeArrayOf(String type) {
+    String element = type.replaceAll("^\\[+L|;$", "");
+    bound.add(element);
+    jars.hierarchyOf(element).own().forEach(file -> facts.add(file.headerHash()));
   }
 
   /** Any other field counts, since even a call whose result is dropped can throw because of it. */

@@ -279,6 +279,16 @@ class ChangedCodeTest {
             "Object box = new Box();",
             "box instanceof Mark ? 1 : 2"),
         new Edit(
+            "the interface of an array's class",
+            "interface Mark {} static class Box «|implements Mark» {}",
+            "",
+            "(Object) new Box[0] instanceof Mark[] ? 1 : 2"),
+        new Edit(
+            "the interface of a matrix's class",
+            "interface Mark {} static class Box «|implements Mark» {}",
+            "",
+            "(Object) new Box[1][1] instanceof Mark[][] ? 1 : 2"),
+        new Edit(
             "a default method of a lambda",
             "interface F { long g(); default long f() { return g() + «1|2»; } }",
             "F f = () -> 1;",
