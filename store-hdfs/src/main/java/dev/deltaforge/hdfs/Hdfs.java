@@ -44,6 +44,10 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
 
   private static final String FAILOVER = "dfs.client.failover.proxy.provider.";
 
+  /** The quota by which the launcher shuts a store that it has replaced. */
+  private static final Pattern FENCED =
+      Pattern.compile("NameSpace quota .*/logs is exceeded: quota=1 ");
+
   private static final String SERVED_STORE = "deltaforge.hdfs.served-store";
   private static final String SERVED = Folders.LOGS + "/served";
 
@@ -220,6 +224,13 @@ record Hdfs(DistributedFileSystem client, Path root, AtomicLong failoversAtBarri
     if (NO_ROOM.matcher(reason).find()) {
       return new DiskFullException(
           "Cannot %s %s (%s).".formatted(action, resolve(path), reason), cause);
+    }
+    if (FENCED.matcher(reason).find()) {
+      return new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot %s %s: a restore has replaced this store, so only commands can still read it. Use the one that cluster.toml names."
+              .formatted(action, resolve(path)),
+          cause);
     }
     return new DeltaForgeException(
         ErrorCode.UNAVAILABLE,

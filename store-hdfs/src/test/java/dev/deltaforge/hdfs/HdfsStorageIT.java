@@ -107,7 +107,7 @@ class HdfsStorageIT extends StorageContract {
       files.setQuota(logs, 1, HdfsConstants.QUOTA_DONT_SET);
       command.delete(List.of("logs/served"));
 
-      assertThatThrownBy(() -> server.confirm(() -> 1)).hasMessageContaining("Cannot confirm");
+      assertThatThrownBy(() -> server.confirm(() -> 1)).hasMessageContaining("replaced");
       assertThat(command.confirm(() -> 1)).isOne();
     }
   }

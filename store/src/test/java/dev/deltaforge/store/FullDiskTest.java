@@ -46,6 +46,15 @@ class FullDiskTest {
   }
 
   @Test
+  void aReserveThatAnEarlierReleaseMadeSmallerGrows() throws IOException {
+    Path reserve = Files.write(folder.resolve("logs/reserve"), new byte[1]);
+
+    store.clean(1);
+
+    assertThat(reserve).hasSize(256 << 10);
+  }
+
+  @Test
   void whatAKilledCleanUpLeftGoesThoughNothingElseIsDue() throws IOException {
     store.clean(1);
     List<Path> left =

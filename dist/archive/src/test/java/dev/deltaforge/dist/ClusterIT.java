@@ -312,6 +312,14 @@ class ClusterIT {
     Program.of(restored, restored.topology().of(Role.SERVER).get(1))
         .prepare(new LocalDisks(restored));
 
+    // A store that is only renamed stays the current one.
+    String rename =
+        "/webhdfs/v1/restored?op=RENAME&user.name=deltaforge&destination=/with-a-new-name";
+    Probe.answer(Probe.request(nameNode, "PUT", rename));
+    describeStore("with-a-new-name");
+    ClusterFolder renamed = ClusterFolder.open(cluster);
+    Program.of(renamed, renamed.topology().of(Role.SERVER).get(1)).prepare(new LocalDisks(renamed));
+
     describeStore("store");
     ClusterStatus after = new ClusterStatus(up().json());
     submit(after);

@@ -56,6 +56,12 @@ public final class CurrentStore {
     Claim mine = new Claim(number, path);
     // The claim comes before the listing, so of two at once, at least one sees the other.
     ask("PUT", mine.folder() + "?op=MKDIRS");
+    for (Claim other : claims()) {
+      // The same store, before it was renamed.
+      if (other.number() == number && !other.equals(mine)) {
+        ask("DELETE", other.folder() + "?op=DELETE");
+      }
+    }
     List<Claim> claims = claims();
     if (claims.isEmpty() || !claims.get(0).path().equals(path)) {
       throw new IOException(replaced(path, claims.isEmpty() ? "another" : claims.get(0).path()));

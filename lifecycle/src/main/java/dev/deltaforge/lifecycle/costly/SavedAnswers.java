@@ -71,7 +71,8 @@ public final class SavedAnswers {
         store.kept().reading(head.number(), () -> importer.addPublished(published, state));
     start = new UnusedAnswers(passes, users).sweep(start, head, store.kept().oldest());
     UncommittedAnswers uncommitted =
-        new UncommittedAnswers(store.storage(), head.number(), run.job(), functions);
+        new UncommittedAnswers(
+            store.storage(), head.number(), store.numberAfter(head.number()), run.job(), functions);
     start = uncommitted.addTo(start, published, users.keySet(), importer);
     start = withEarlierAnswers(start, importer);
     int earlier = run.irreplaceable().size();
@@ -92,7 +93,9 @@ public final class SavedAnswers {
   public static void keepUncommitted(
       Store store, JobCode job, Functions functions, List<Addition> answers) {
     if (!answers.isEmpty()) {
-      new UncommittedAnswers(store.storage(), store.head().number(), job, functions).keep(answers);
+      long head = store.head().number();
+      new UncommittedAnswers(store.storage(), head, store.numberAfter(head), job, functions)
+          .keep(answers);
     }
   }
 

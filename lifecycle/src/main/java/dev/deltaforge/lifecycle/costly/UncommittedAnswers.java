@@ -23,11 +23,12 @@ import org.slf4j.LoggerFactory;
  * does not waste the calls before it. No version names them yet, so losing them costs only calls.
  *
  * @param head the number of the newest version
+ * @param next that of the version after it, which in a restored store is far off
  * @param job the one that gave them, or is to import them. A label that no version has had may have
  *     stood for another function, so only the same function gets them
  */
 record UncommittedAnswers(
-    Storage storage, long head, JobCode job, SavedAnswers.Functions functions) {
+    Storage storage, long head, long next, JobCode job, SavedAnswers.Functions functions) {
   private static final Logger LOG = LoggerFactory.getLogger(UncommittedAnswers.class);
 
   /** The folders whose answers a state has imported. They can be deleted once it is published. */
@@ -40,7 +41,7 @@ record UncommittedAnswers(
       answers.stream()
           .collect(groupingBy(Addition::set))
           .forEach(
-              (set, ofOneMap) -> UncommittedFolder.make(storage, head, ofOneMap, makerOf(set)));
+              (set, ofOneMap) -> UncommittedFolder.make(storage, next, ofOneMap, makerOf(set)));
     } catch (DeltaForgeException e) {
       LOG.warn(
           "Cannot keep a failed run's answers, which will be asked for again: {}", e.getMessage());

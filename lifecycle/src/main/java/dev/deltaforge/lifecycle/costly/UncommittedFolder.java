@@ -55,8 +55,8 @@ record UncommittedFolder(String path, String set, List<Segment> segments) {
   private static final Codec<UncommittedFolder> CODEC = Codec.of(UncommittedFolder.class);
 
   /** Moves the files of answers that all belong to one set. Those files hold nothing else. */
-  static void make(Storage storage, long head, List<Addition> answers, Maker maker) {
-    String path = Folders.STATE + "/" + Folders.uniqueName(head + KEPT_FOR_VERSIONS);
+  static void make(Storage storage, long next, List<Addition> answers, Maker maker) {
+    String path = Folders.STATE + "/" + Folders.uniqueName(next - 1 + KEPT_FOR_VERSIONS);
     storage.makeFolder(Folders.STATE);
     storage.makeFolder(path);
     List<Segment> segments = answers.stream().map(Addition::segment).toList();

@@ -5,6 +5,7 @@ import dev.deltaforge.errors.DiskFullException;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.Supplier;
 
@@ -36,11 +37,17 @@ public record ReservedSpace(Storage storage) {
   /** Makes what is missing of the reserve, as far as there is room. */
   public void refill() {
     try {
-      if (storage.stamp(PATH).isEmpty()) {
+      int wanted = storage.location().startsWith("hdfs://") ? BYTES_ON_HDFS : BYTES;
+      OptionalLong size = storage.size(PATH);
+      if (size.orElse(0) < wanted) {
         // Zeros would take no room on a file system that compresses.
-        byte[] noise = new byte[storage.location().startsWith("hdfs://") ? BYTES_ON_HDFS : BYTES];
+        byte[] noise = new byte[wanted];
         new Random(0).nextBytes(noise);
-        storage.putIfAbsent(PATH, noise);
+        if (size.isEmpty()) {
+          storage.putIfAbsent(PATH, noise);
+        } else {
+          storage.replace(PATH, noise);
+        }
       }
       if (storage.stamp(INODES.get(INODES.size() - 1)).isEmpty()) {
         INODES.forEach(file -> storage.putIfAbsent(file, new byte[0]));

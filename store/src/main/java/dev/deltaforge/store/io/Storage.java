@@ -95,9 +95,9 @@ public interface Storage extends FileIO, AutoCloseable {
     return at(url);
   }
 
-  /** Puts a whole file in the place of another, in one step. Needed only after {@link #isCopy}. */
+  /** Puts a whole file in the place of another, in one step. */
   default void replace(String path, byte[] content) {
-    throw new UnsupportedOperationException();
+    throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This storage cannot replace " + path);
   }
 
   /** Marks a folder so that {@link #isCopy} can tell it from its copies. This never fails. */

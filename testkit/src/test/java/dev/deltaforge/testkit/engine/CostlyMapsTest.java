@@ -231,6 +231,22 @@ class CostlyMapsTest {
   }
 
   @Test
+  void theAnswersOfARestoredStoresFailedRunOutlastItsFirstVersion() {
+    try (Store original = Store.create(new LocalStorage(folder.resolve("original")), 7)) {
+      original.copyTo(new LocalStorage(folder.resolve("store")));
+    }
+    store = Store.open(new LocalStorage(folder.resolve("store")));
+    driver = new JobDriver(new Scoring(map), store, runner(3));
+    driver.submit("notes", notes("w", 200));
+    service.failAfter(7);
+    assertThatThrownBy(driver::run).hasMessageContaining("503");
+
+    assertThat(uncommittedAnswerFiles())
+        .isNotEmpty()
+        .allMatch(file -> Folders.numberIn(file.getParent().toString()) > store.numberAfter(0));
+  }
+
+  @Test
   void aCallThatFailsOnceIsMadeAgain() {
     AtomicBoolean failed = new AtomicBoolean();
     service.duringEachCall(
