@@ -130,12 +130,15 @@ final class HdfsStorage implements Storage {
     }
   }
 
-  /** The mark is an empty folder that is named after its parent's id. */
+  /** The mark is an empty file that is named after its folder's id. */
   @Override
   public void markAsOriginal(String folder) {
     try {
       if (!marked.contains(folder)) {
-        makeFolder(folder + "/" + markOf(folder));
+        String mark = folder + "/" + markOf(folder);
+        if (stamp(mark).isEmpty()) {
+          putIfAbsent(mark, new byte[0]);
+        }
         marked.add(folder);
       }
     } catch (DeltaForgeException e) {

@@ -96,6 +96,19 @@ class PlainCopyTest {
   }
 
   @Test
+  void aCopyWithTheMarkOfHdfsIsACopy() throws Exception {
+    advance(Store.create(new LocalStorage(folder), 1), "monday", 1);
+    run("sh", "-c", "cd \"$0\"/logs && rm original-* && touch original-16386", folder);
+
+    advance(open(folder), "tuesday", 1);
+    long first = open(folder).head().number();
+    advance(open(folder), "wednesday", 1);
+
+    assertThat(first).isGreaterThan(1_000_000);
+    assertThat(open(folder).head().number()).isEqualTo(first + 1);
+  }
+
+  @Test
   void aWriterFromBeforeTheJumpMayWinOrLoseTheVersion() throws Exception {
     Path root = folder.resolve("store");
     Store server = Store.create(new LocalStorage(root), 1);

@@ -25,6 +25,8 @@ record OriginalMark(Path folder, Ownership ownership) {
   boolean isCopied() throws IOException {
     boolean isCopied = false;
     for (String name : names()) {
+      // The mark of a store on HDFS.
+      isCopied |= name.matches(PREFIX + "[0-9]+");
       int end = name.indexOf(SEPARATOR);
       try {
         if (end >= 0) {
