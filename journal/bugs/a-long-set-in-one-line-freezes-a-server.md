@@ -6,8 +6,8 @@
 
 **Cause.** `Entries` made an object for each element, to sort them.
 
-**Fix.** It sorts 16,384 entries at a time, as bytes, and merges those runs. Where the input has `checkingRecords`, which must make objects, each element is charged.
+**Fix.** It sorts 16,384 entries at a time, as bytes, and merges those runs. Where the input has `checkingRecords`, which must make objects, each element is charged. A later trial filled the heap with a million small sets (`many-small-sets-in-one-line-exhaust-the-heap`), so each collection is charged too.
 
-**Test.** `LargeRecordsIT` submits such a line with a small heap. `EntriesTest` holds the encoding.
+**Test.** `LargeRecordsIT` submits such a line with a small heap. `EntriesTest` holds the encoding, and `LineReaderTest.collectionsAreChargedIfACheckDecodesThem` the charge.
 
 **Cost.** None in format. Speed was not measured.

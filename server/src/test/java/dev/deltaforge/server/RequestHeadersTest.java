@@ -49,6 +49,12 @@ class RequestHeadersTest extends ServerCase {
   }
 
   @Test
+  void aHeaderCannotChangeTheMethod() throws IOException {
+    assertThat(Rig.raw(rig.start(), "GET /v1/runs", "x-http-method-override: POST").status())
+        .isEqualTo(405);
+  }
+
+  @Test
   void aLongFieldIsRefusedBeforeItEnds() throws IOException {
     Server server = rig.start();
     String unfinished = "GET /healthz HTTP/1.1\r\nTransfer-Encoding: " + "1,".repeat(100_000);

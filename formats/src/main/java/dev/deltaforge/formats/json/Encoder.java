@@ -111,9 +111,10 @@ interface Encoder {
 
   /**
    * Appends true and an element for each one before {@code closer}, and moves past that. Each would
-   * be decoded to so many {@code objects}.
+   * be decoded to so many {@code objects}, and the collection itself to twice that.
    */
   static void elements(Encoder element, char closer, JsonScanner in, RowWriter out, int objects) {
+    in.objects += 2L * objects;
     for (boolean more = !in.take(closer); more; more = in.more(closer)) {
       out.writeBoolean(true);
       element.encode(in, out);
@@ -199,6 +200,7 @@ interface Encoder {
       throw new TypeMismatchException("has an exponent beyond " + WIDEST_SCALE);
     }
     out.writeDecimal(value);
+    in.objects++;
   }
 
   private static int choose(JsonScanner in, List<String> names) {

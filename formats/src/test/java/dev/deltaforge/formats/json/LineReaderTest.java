@@ -13,9 +13,13 @@ import dev.deltaforge.engine.schema.InputSchema;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,6 +104,34 @@ class LineReaderTest {
           """)
   void saysWhatIsWrong(String field, String problem) {
     assertThatThrownBy(() -> encode("{" + GOOD + "," + field + "}")).hasMessage(problem);
+  }
+
+  record Nested(
+      long id, List<Set<Long>> sets, List<List<Long>> lists, List<Map<Long, Long>> maps) {}
+
+  /** The smallest of each kind takes about so many bytes once it is decoded. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"sets | [1] | 280", "lists | [1] | 120", "maps | {\"1\":1} | 280"})
+  void collectionsAreChargedIfACheckDecodesThem(String field, String value, int bytes) {
+    Input<Nested> input = Input.of("nested", Nested.class, "id");
+    byte[] line =
+        "{\"%s\":[%s]}\n"
+            .formatted(field, String.join(",", Collections.nCopies(1000, value)))
+            .getBytes(UTF_8);
+    var reader =
+        new LineReader(
+            input,
+            InputSchema.of(input),
+            Arrays.copyOf(line, line.length + LineReader.PADDING),
+            line.length);
+    AtomicLong charged = new AtomicLong();
+    reader.chargeTo(new RecordMemory(0, Long.MAX_VALUE, true, charged::set));
+
+    reader.next();
+
+    assertThat(5 * charged.get()).isGreaterThan(1000L * bytes);
   }
 
   record Blob(long id, byte[] data) {}

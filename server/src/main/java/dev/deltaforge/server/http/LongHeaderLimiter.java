@@ -83,7 +83,10 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
                   throw tooLarge(
                       "it has over %d header fields, or 32 KiB of them".formatted(MOST_FIELDS));
                 }
-                super.parsedHeader(field);
+                // Javalin would obey it, past a proxy's rules for methods.
+                if (!field.is("X-HTTP-Method-Override")) {
+                  super.parsedHeader(field);
+                }
               }
 
               /** No route reads a trailer, so none is kept. */
