@@ -96,13 +96,14 @@ public final class Exporter {
       FileIO files,
       Function<String, SignedSegments> tables)
       throws IOException {
-    RowSink sink =
+    try (RowSink sink =
         format == Format.JSONL
             ? new JsonLinesSink(split.table(), out)
-            : new ParquetSink(split.table(), out);
-    Digest written = split.read(sink, files, tables);
-    sink.finish();
-    return written;
+            : new ParquetSink(split.table(), out)) {
+      Digest written = split.read(sink, files, tables);
+      sink.finish();
+      return written;
+    }
   }
 
   private Export export(

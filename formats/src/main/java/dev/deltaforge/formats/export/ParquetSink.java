@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ColumnWriteStore;
 import org.apache.parquet.column.ParquetProperties;
@@ -23,6 +24,12 @@ import org.apache.parquet.schema.MessageType;
  */
 final class ParquetSink implements RowSink {
   private static final long GROUP_BYTES = 32 << 20;
+  private static final long LEAST_GROUP_BYTES = 1 << 20;
+
+  /** A group's buffers have spare room, and are copied as it is written. */
+  private static final int COPIES = 2;
+
+  private static final AtomicInteger OPEN = new AtomicInteger();
   private static final int LONGEST_STATISTIC = 64;
   private static final int ROWS_BETWEEN_SIZE_CHECKS = 64;
 
@@ -52,6 +59,20 @@ final class ParquetSink implements RowSink {
             null,
             properties);
     file.start();
+    OPEN.incrementAndGet();
+  }
+
+  /**
+   * A server streams many splits at once. Their groups share a quarter of the heap, and none waits.
+   */
+  private static long groupBytes() {
+    long share = Runtime.getRuntime().maxMemory() / 4 / COPIES / OPEN.get();
+    return Math.max(LEAST_GROUP_BYTES, Math.min(GROUP_BYTES, share));
+  }
+
+  @Override
+  public void close() {
+    OPEN.decrementAndGet();
   }
 
   @Override
@@ -67,7 +88,7 @@ final class ParquetSink implements RowSink {
     }
     columns.write(row, group.records);
     if ((++group.rows % ROWS_BETWEEN_SIZE_CHECKS == 0 || row.length >= LARGE_ROW)
-        && group.values.getBufferedSize() >= GROUP_BYTES) {
+        && group.values.getBufferedSize() >= groupBytes()) {
       endGroup();
     }
   }

@@ -28,6 +28,7 @@ import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.zset.Partitions;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -133,18 +134,10 @@ class ExportTest {
             .findAny()
             .orElseThrow();
 
-    try (var out = Files.newOutputStream(file)) {
-      RowSink sink = new ParquetSink(sales, out);
+    try (var out = Files.newOutputStream(file);
+        RowSink sink = new ParquetSink(sales, out)) {
       for (int id = 0; id < 12; id++) {
-        String name = id < 2 ? "small" : id + "x".repeat(5 << 20);
-        RowWriter row = new RowWriter();
-        row.writeFixed(0, Partitions.PREFIX);
-        Codec.of(Sale.class)
-            .write(
-                row,
-                new Sale(
-                    id, name, DayOfWeek.MONDAY, BigDecimal.ONE, true, Optional.empty(), List.of()));
-        sink.add(row.toArray());
+        sink.add(row(id, id < 2 ? "small" : id + "x".repeat(5 << 20)));
       }
       sink.finish();
     }
@@ -157,6 +150,47 @@ class ExportTest {
         .containsExactly("2|small", "7", "3");
     assertThat(query("SELECT id FROM 'OUT/large.parquet' WHERE name LIKE '9x%'"))
         .containsExactly("9");
+  }
+
+  @Test
+  void filesThatAreWrittenAtOnceShareTheHeap() throws Exception {
+    publish(1, "1");
+    Path file = Files.createDirectories(folder.resolve("out")).resolve("shared.parquet");
+    Table sales =
+        store.head().tables().stream()
+            .filter(it -> it.name().equals("sales"))
+            .findAny()
+            .orElseThrow();
+    List<RowSink> others = new ArrayList<>();
+
+    try (var out = Files.newOutputStream(file);
+        RowSink sink = new ParquetSink(sales, out)) {
+      while (others.size() < Runtime.getRuntime().maxMemory() >> 23) {
+        others.add(new ParquetSink(sales, OutputStream.nullOutputStream()));
+      }
+      for (int id = 0; id < 3; id++) {
+        sink.add(row(id, id + "x".repeat(2 << 20)));
+      }
+      sink.finish();
+    } finally {
+      others.forEach(RowSink::close);
+    }
+
+    assertThat(
+            query(
+                "SELECT count(DISTINCT row_group_id) FROM parquet_metadata('OUT/shared.parquet')"))
+        .containsExactly("3");
+  }
+
+  private static byte[] row(int id, String name) {
+    RowWriter row = new RowWriter();
+    row.writeFixed(0, Partitions.PREFIX);
+    Codec.of(Sale.class)
+        .write(
+            row,
+            new Sale(
+                id, name, DayOfWeek.MONDAY, BigDecimal.ONE, true, Optional.empty(), List.of()));
+    return row.toArray();
   }
 
   @Test
