@@ -74,13 +74,24 @@ public final class KeptVersions {
     requirePublished(version);
     long base = baseOf(version);
     return mended
-        .firstIn(version, base)
+        .firstIn(version, base, this::isOfThisStore)
         .map(copy -> tableFrom(copy.version(), copy.tables(), version, name))
         .orElseGet(() -> tableFrom(base, version, name));
   }
 
   public MendedTables mended() {
     return mended;
+  }
+
+  /** Returns whether a version's tables were computed again after damage. */
+  public boolean isMended(long version) {
+    return mended.firstIn(version, version, this::isOfThisStore).isPresent();
+  }
+
+  /** A backup may have copied the tables of a version that its original published later. */
+  private boolean isOfThisStore(MendedTables.Copy copy) {
+    return !logs.versions().isSkipped(copy.version())
+        && logs.versions().version(copy.version()).filter(copy::hasTheTablesOf).isPresent();
   }
 
   /**

@@ -114,7 +114,6 @@ public record Verifier(Store store, Run run, Phases phases) {
 
   private boolean isFullVersion(Version version) {
     long number = version.number();
-    return store.kept().baseOf(number) == number
-        && store.kept().mended().firstIn(number, number).isEmpty();
+    return store.kept().baseOf(number) == number && !store.kept().isMended(number);
   }
 }

@@ -5,11 +5,14 @@ import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.log.EntryFile;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.model.Table;
+import dev.deltaforge.store.model.Version;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * The tables of older versions that were computed again, because a file that they were read from is
@@ -23,7 +26,12 @@ public record MendedTables(Storage storage) {
   private static final String LIST = "/segments";
 
   /** All tables of a version, in files of their own. */
-  public record Copy(long version, State tables) {}
+  public record Copy(long version, State tables) {
+    public boolean hasTheTablesOf(Version published) {
+      return published.tables().stream()
+          .allMatch(table -> tables.digest(Table.setOf(table.name())).equals(table.digest()));
+    }
+  }
 
   /** Has {@code write} fill a new folder with a version's tables, and drops any earlier copy. */
   public void save(long version, Function<String, State> write) {
@@ -41,10 +49,11 @@ public record MendedTables(Storage storage) {
     storage.delete(earlier);
   }
 
-  /** Returns the copy of the earliest version from {@code first} to {@code last} that has one. */
-  public Optional<Copy> firstIn(long first, long last) {
+  /** Returns the earliest copy that fits, of a version from {@code first} to {@code last}. */
+  public Optional<Copy> firstIn(long first, long last, Predicate<Copy> fits) {
     return folders(number -> first <= number && number <= last).stream()
         .flatMap(folder -> read(folder).stream())
+        .filter(fits)
         .findFirst();
   }
 

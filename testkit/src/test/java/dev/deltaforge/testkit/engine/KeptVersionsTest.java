@@ -177,6 +177,24 @@ class KeptVersionsTest {
     }
   }
 
+  @Test
+  void mendedTablesOfAnotherHistoryAreIgnored() {
+    Store store = Drivers.newStore(folder, 4);
+    try (JobDriver driver =
+        new JobDriver(new Pages(new AtomicLong()), store, new ThreadRunner(store.storage(), 1))) {
+      for (int version = 1; version <= 2; version++) {
+        driver.submit("pages", Pages.range(0, 20 * version, Change::upsert));
+        driver.run(Mode.FULL);
+      }
+      String table = store.version(1).tables().get(0).name();
+      var published = store.kept().table(1, table);
+
+      store.kept().mended().save(1, unused -> store.state(2));
+
+      assertThat(store.kept().table(1, table)).isEqualTo(published);
+    }
+  }
+
   /** With two leaders, one may free the state that the other's run is about to read. */
   @Test
   void anOvertakenRunDoesNotTakeFreedFilesForDamage() {
