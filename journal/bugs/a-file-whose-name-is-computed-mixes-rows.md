@@ -11,4 +11,4 @@ To count whether a file exists was tried, and lost: sound jobs wait for such sig
 
 **Test.** `RedeployTest.aFileThatAStepIsSeenToReadMixesNoRows`, `aJobThatReadsTooManyFilesToCompareGetsFullRuns` and `norOneOfALibraryThatOnlyReflectionLeadsTo`.
 
-**Cost.** Each process hashes such a file once, and each task looks at its inode. A job that reads over 4,096 files gets only full runs. The state has a new note, and the first run after the upgrade rebuilds the steps with an unknown dependency. Not measured.
+**Cost.** Each process hashes such a file once, and each task looks at its inode. A job that reads over 4,096 files gets only full runs. So does each new process of one that opens an H2 file for writing, since H2 rewrites that as it closes, which no hash can tell from an edit. The state has a new note, and the first run after the upgrade rebuilds the steps with an unknown dependency. Not measured.

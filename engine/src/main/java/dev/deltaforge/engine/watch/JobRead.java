@@ -3,19 +3,30 @@ package dev.deltaforge.engine.watch;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.File;
 import java.io.Serializable;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Something outside its jars that a job's code was seen to read. Part of the store's format.
  *
  * @param name a path as the job gave it, or the name of a setting
- * @param byDefine whether {@code define} read it. A loaded job goes on with that value
+ * @param byDefine whether {@code define}, or a costly map's function, read it. A loaded job goes on
+ *     with that value
  */
 public record JobRead(Kind kind, String name, boolean byDefine) implements Serializable {
   /** Stands for all reads beyond those that are kept. It never has the same value again. */
   public static final JobRead TOO_MANY = new JobRead(Kind.TOO_MANY, "", false);
+
+  /** As the name of a setting, it stands for all properties that the operator has given the JVM. */
+  static final String ALL_OPTIONS = "*";
+
+  /** The options that differ between a command, a server and an executor. */
+  private static final Pattern OF_THE_PLATFORM =
+      Pattern.compile(
+          "-D(java|jdk|sun|user|file|spark|deltaforge|hadoop|zookeeper|log4j2?|io\\.netty|(org\\.)?slf4j)\\.");
 
   /** What is read. */
   public enum Kind {
@@ -65,9 +76,19 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
             : Arrays.stream(names).mapToLong(JobRead::hash).sum() + hash("folder");
       }
       case SETTING, POSSIBLE_SETTING ->
-          31 * hash(System.getProperty(name)) + hash(System.getenv(name));
+          name.equals(ALL_OPTIONS)
+              ? hashOfOptions()
+              : 31 * hash(System.getProperty(name)) + hash(System.getenv(name));
       case ABSENCE, TOO_MANY -> FileHashes.MISSING;
     };
+  }
+
+  private static long hashOfOptions() {
+    return hash(
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+            .filter(it -> it.startsWith("-D") && !OF_THE_PLATFORM.matcher(it).lookingAt())
+            .toList()
+            .toString());
   }
 
   private static long hash(String text) {
@@ -79,7 +100,10 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
     return switch (kind) {
       case FILE, WRITABLE_FILE, ABSENCE -> "the file " + name;
       case LISTING -> "the folder " + name;
-      case SETTING, POSSIBLE_SETTING -> "the system property or environment variable " + name;
+      case SETTING, POSSIBLE_SETTING ->
+          name.equals(ALL_OPTIONS)
+              ? "one of the JVM's -D options"
+              : "the system property or environment variable " + name;
       case TOO_MANY -> "one of over %d files and settings".formatted(JobReads.MOST);
     };
   }

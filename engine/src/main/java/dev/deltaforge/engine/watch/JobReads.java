@@ -3,13 +3,16 @@ package dev.deltaforge.engine.watch;
 import dev.deltaforge.engine.watch.FileHashes.Stamp;
 import dev.deltaforge.engine.watch.JobRead.Kind;
 import java.io.File;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,6 +30,8 @@ public final class JobReads {
   /** How many reads are kept, here and in a version's state. */
   public static final int MOST = 4_096;
 
+  private static final int MOST_PROGRAMS = 256;
+
   private static final Pattern OF_THIS_MACHINE =
       Pattern.compile(
           "/(proc|sys|dev|run|var/run)(/.*)?|/etc/(host\\w*|resolv\\.conf|machine-id|[\\w-]+-release)");
@@ -36,7 +41,7 @@ public final class JobReads {
           "user\\.(dir|home|name)|java\\.(io\\.tmpdir|home|(class|library)\\.path|(runtime\\.|vm\\.)?version)"
               + "|sun\\.java\\.command|os\\.version|HOME|HOSTNAME|PATH|PWD|TMPDIR|USER");
 
-  private static final InheritableThreadLocal<Boolean> UNWATCHED = new InheritableThreadLocal<>();
+  private static final InheritableThreadLocal<Boolean> COSTLY = new InheritableThreadLocal<>();
 
   /** The files that jobs in this process have last written, as absolute paths. */
   private static final Set<String> WRITTEN = new LinkedHashSet<>();
@@ -50,7 +55,17 @@ public final class JobReads {
   private final Map<JobRead, Seen> known = new ConcurrentHashMap<>();
   private volatile int ofDefine;
   private volatile boolean isDefined;
-  private volatile long firstProgramMillis = Long.MAX_VALUE;
+
+  /** The latest programs that it has started, which write files unseen. */
+  private final Deque<Program> programs = new ConcurrentLinkedDeque<>();
+
+  private record Program(long startMillis, CompletableFuture<Long> endMillis) {
+    /** A file's times may lag the clock by a tick. */
+    boolean mayHaveWritten(Stamp stamp) {
+      long millis = stamp.changed().toMillis();
+      return startMillis - 20 <= millis && millis <= endMillis.getNow(Long.MAX_VALUE);
+    }
+  }
 
   /**
    * One value, as first read. A large file is hashed after the task, and so on no record's time.
@@ -61,10 +76,10 @@ public final class JobReads {
     private Long hash;
     private boolean hasChanged;
 
-    Seen(JobRead read, Stamp stamp) {
+    Seen(JobRead read, Stamp stamp, boolean isDefined) {
       this.read = read;
       this.stamp = stamp;
-      hash = read.isOfContent() && !read.byDefine() && stamp.showsEdits() ? null : read.hash();
+      hash = read.isOfContent() && isDefined && stamp.showsEdits() ? null : read.hash();
     }
 
     synchronized boolean hasChanged() {
@@ -90,9 +105,12 @@ public final class JobReads {
     }
   }
 
-  /** Says that no row depends on what this thread reads, nor the threads that it starts. */
-  public static void ignoreThisThread() {
-    UNWATCHED.set(true);
+  /**
+   * Says that this thread, and those that it starts, call a costly map's function. What they read
+   * matters only if they leave it for a step, and so counts like what {@code define} reads.
+   */
+  public static void noteCostlyThread() {
+    COSTLY.set(true);
   }
 
   /** Returns whether a setting says where or as whom a process runs, which differs between them. */
@@ -146,9 +164,12 @@ public final class JobReads {
     isDefined = true;
   }
 
-  /** Other programs write files unseen, so from now on a new file may be the job's own. */
-  void noteProgram() {
-    firstProgramMillis = Math.min(firstProgramMillis, System.currentTimeMillis() - 20);
+  void noteProgram(long startMillis, Process process) {
+    programs.add(
+        new Program(startMillis, process.onExit().thenApply(it -> System.currentTimeMillis())));
+    if (programs.size() > MOST_PROGRAMS) {
+      programs.stream().filter(it -> it.endMillis.isDone()).findFirst().ifPresent(programs::remove);
+    }
   }
 
   /** The bytecode shows which literal names the job's own steps read, and which they only log. */
@@ -187,9 +208,16 @@ public final class JobReads {
 
   private void note(JobRead read) {
     // The threads of a fork-join pool work for anybody, whoever started them.
-    if (UNWATCHED.get() != null && !(Thread.currentThread() instanceof ForkJoinWorkerThread)) {
-      return;
+    if (COSTLY.get() == null || Thread.currentThread() instanceof ForkJoinWorkerThread) {
+      keep(read);
+    } else if (read.isOfContent()) {
+      keep(new JobRead(Kind.WRITABLE_FILE, read.name(), true));
+    } else if (read.kind() == Kind.SETTING || read.kind() == Kind.POSSIBLE_SETTING) {
+      keep(new JobRead(Kind.POSSIBLE_SETTING, read.name(), true));
     }
+  }
+
+  private void keep(JobRead read) {
     Seen seen = known.get(read);
     if (seen != null) {
       // The edit may be undone before the task ends.
@@ -200,13 +228,13 @@ public final class JobReads {
       }
     } else if (read.kind() != Kind.WRITABLE_FILE || known.size() - ofDefine < MOST / 2) {
       Stamp stamp = read.isOfContent() ? Stamp.of(read.name()) : Stamp.NONE;
-      if (read.kind() == Kind.FILE && stamp.changed().toMillis() >= firstProgramMillis) {
+      if (read.kind() == Kind.FILE && programs.stream().anyMatch(it -> it.mayHaveWritten(stamp))) {
         noteWritten(read.name());
         note(read);
       } else {
         JobRead kept =
             known.size() - ofDefine < MOST ? read : new JobRead(Kind.TOO_MANY, "", read.byDefine());
-        known.putIfAbsent(kept, new Seen(kept, stamp));
+        known.putIfAbsent(kept, new Seen(kept, stamp, isDefined));
       }
     }
   }

@@ -27,6 +27,9 @@ public final class ReadHooks {
   private static final Pattern LOGGING =
       Pattern.compile("(org)\\.(slf4j|apache\\.(logging|log4j))\\.|(ch)\\.qos\\.logback\\.");
 
+  /** When this thread last began to start a program. */
+  private static final ThreadLocal<Long> STARTED = ThreadLocal.withInitial(() -> 0L);
+
   private ReadHooks() {}
 
   /** Comes before a call, with its first two operands, or null for those that are no objects. */
@@ -60,7 +63,12 @@ public final class ReadHooks {
           Kind kind = USES[use] == ReadNotes.Use.FINDS ? Kind.ABSENCE : Kind.LISTING;
           file.filter(it -> job.isOwn(caller)).ifPresent(it -> reads.noteFile(kind, it, false));
         }
-        case STARTS_PROGRAM -> reads.noteProgram();
+        case STARTS_PROGRAM -> STARTED.set(System.currentTimeMillis());
+        case ALL_PROPERTIES -> {
+          if (counts) {
+            reads.noteSetting(JobRead.ALL_OPTIONS, true, false);
+          }
+        }
       }
     }
   }
@@ -75,6 +83,15 @@ public final class ReadHooks {
           && !LOGGING.matcher(caller.getName()).lookingAt()) {
         // It may be only logged, as a library's may.
         job.settings().reads().noteSetting(name, true, false);
+      }
+    }
+  }
+
+  /** Comes after a call that has started a program, or a pipeline of them. */
+  public static void started(Object result) {
+    if (STACK.getCallerClass().getClassLoader() instanceof JobClasses job) {
+      for (Object process : result instanceof List<?> all ? all : List.of(result)) {
+        job.settings().reads().noteProgram(STARTED.get(), (Process) process);
       }
     }
   }

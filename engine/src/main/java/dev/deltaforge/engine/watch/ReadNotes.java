@@ -31,6 +31,7 @@ final class ReadNotes extends MethodVisitor {
         "java/lang/(System\\.get(env|Property)|Integer\\.getInteger|Long\\.getLong"
             + "|Boolean\\.getBoolean)\\(L"),
     LITERAL_SETTING("(?!)"),
+    ALL_PROPERTIES("java/lang/System\\.getProperties\\("),
     OPENS(
         "java/(io/RandomAccessFile\\.<init>|nio/channels/\\w*FileChannel\\.open"
             + "|nio/file/Files\\.newByteChannel)"),
@@ -117,11 +118,16 @@ final class ReadNotes extends MethodVisitor {
     }
     constants = 0;
     super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
-    if (isJdk && MAKES_TEMPORARY.matcher(call).lookingAt()) {
+    boolean starts = isJdk && Use.STARTS_PROGRAM.calls.matcher(call).lookingAt();
+    if (starts || (isJdk && MAKES_TEMPORARY.matcher(call).lookingAt())) {
       hasNote = true;
       super.visitInsn(Opcodes.DUP);
       super.visitMethodInsn(
-          Opcodes.INVOKESTATIC, HOOKS, "madeTemporary", "(Ljava/lang/Object;)V", false);
+          Opcodes.INVOKESTATIC,
+          HOOKS,
+          starts ? "started" : "madeTemporary",
+          "(Ljava/lang/Object;)V",
+          false);
     }
   }
 

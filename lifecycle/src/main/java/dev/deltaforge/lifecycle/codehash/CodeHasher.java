@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.codehash;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.job.ValueHasher;
 import dev.deltaforge.lifecycle.codehash.ReachableCode.Ability;
@@ -39,6 +40,7 @@ public final class CodeHasher {
   private final Jars jars;
   private final Initializers initializers;
   private final MachineSized machineSized;
+  private final boolean hasCostlyMaps;
   private Boolean readsOutside;
 
   /**
@@ -76,6 +78,7 @@ public final class CodeHasher {
     }
     jars = new Jars(job.jars(), job.className());
     initializers = new Initializers(jars);
+    hasCostlyMaps = !CostlyVersions.mapsOf(job.graph()).isEmpty();
     machineSized = new MachineSized(job.className(), loader);
   }
 
@@ -304,7 +307,10 @@ public final class CodeHasher {
           (defineMayReadOutside() && !isTransient(field) ? reads : mayRead).add(readOf(field));
         }
       }
-      if (reachable.reflection().isPresent()
+      // A costly map's function may load a file first, and leave it for a step that could too.
+      boolean mayShare = hasCostlyMaps && reachable.unknownDependency().isPresent();
+      if (mayShare
+          || reachable.reflection().isPresent()
           || objects.metClosedObjectOr(machineSized)
           || reachable.staticsUsed().stream().anyMatch(CodeHasher.this::isComparedInPart)) {
         mayRead.add(ExternalRead.CLOSED);
@@ -312,6 +318,10 @@ public final class CodeHasher {
       reachable.settingsRead().stream()
           .sorted(Comparator.comparing(ExternalRead::toString))
           .forEach(reads::add);
+      if (reachable.can(Ability.COPIES_SETTINGS)) {
+        // A library may look one of these up in its copy.
+        mayRead.addAll(reachable.wordsAsSettings());
+      }
       // Too many calls ask for it to list them.
       mayRead.add(new ExternalRead(ExternalRead.Kind.TIME_ZONE, "", ""));
       if (reachable.reachesAnyClass()) {

@@ -49,6 +49,7 @@ final class ReachableCode {
     LOGS,
     SHOWS_LINES,
     READS_ANY_SETTING,
+    COPIES_SETTINGS,
     READS_FILES,
     WRITES_FILES,
     WRITES_FILES_IN_OWN_CODE,
@@ -167,11 +168,17 @@ final class ReachableCode {
     Set<ExternalRead> all = new HashSet<>(settingsRead);
     if (can(Ability.READS_ANY_SETTING)) {
       // As a rule, a helper was given one of these.
-      words.stream()
-          .filter(word -> !JdkCalls.namesThisProcess(word))
-          .forEach(word -> all.add(new ExternalRead(ExternalRead.Kind.SETTING, "", word)));
+      all.addAll(wordsAsSettings());
     }
     return all;
+  }
+
+  List<ExternalRead> wordsAsSettings() {
+    return words.stream()
+        .filter(word -> !JdkCalls.namesThisProcess(word))
+        .sorted()
+        .map(word -> new ExternalRead(ExternalRead.Kind.SETTING, "", word))
+        .toList();
   }
 
   boolean reaches(ClassFile file, String selector) {
@@ -424,6 +431,7 @@ final class ReachableCode {
               () -> {
                 unknownCall(method, "is given a computed name; " + CAPTURE_IT);
                 noteIf(isInOwnCode() && !isCallOnlyLogged(), Ability.READS_ANY_SETTING);
+                noteIf(method.descriptor().startsWith("()"), Ability.COPIES_SETTINGS);
               });
       case READS_OUTSIDE -> unknownCall(method, READS_OUTSIDE);
       case NONE -> {}

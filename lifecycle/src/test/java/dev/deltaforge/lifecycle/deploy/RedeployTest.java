@@ -391,6 +391,70 @@ class RedeployTest {
   }
 
   @Test
+  void norDoesAFileThatIsNewerThanAProgramThatTheJobHasRun() throws IOException {
+    Path list =
+        buildReading(
+            """
+            if (CACHE.add("ran")) new ProcessBuilder("true").start().onExit().join();
+            Path later = Path.of(FILE + ".later");
+            return later.toFile().length() > 0 ? Files.readString(later) : "";""");
+    Path later = Path.of(list + ".later");
+    words.tick();
+    Files.writeString(later, "old");
+    words.tick();
+    Files.writeString(later, "new");
+
+    words.tick();
+
+    assertThat(words.words()).contains("new-fox").doesNotContain("old-fox");
+  }
+
+  @Test
+  void norDoesAFileThatACostlyMapLoadsFirst() throws IOException {
+    String job =
+        """
+        import java.nio.file.*;
+        public class Mine implements Job {
+          record Note(String id, String text) {}
+          record Word(String word, long count) {}
+          %s
+          static class Lazy { static final String TEXT = read(Path.of("%s", "PREFIX".toLowerCase(Locale.ROOT))); }
+          public void define(Pipeline job) {
+            var map = dev.deltaforge.api.costly.CostlyMap.of("ask", String.class, Integer.class, id -> Lazy.TEXT.length()).version("1");
+            job.output("words", job.input(Input.of("notes", Note.class, "id"))
+                .costlyMap(map, Note::id, Note.class, (note, answer) -> new Note(note.id(), Lazy.TEXT))
+                .groupBy(String.class, Note::text).reduce("count", Reducers.count()).map(Word.class, Word::new), "word");
+          }
+        }"""
+            .formatted(READ, folder);
+    jar = JobJars.build(folder, folder.resolve("mine.jar"), job);
+    new Deployer("Mine", List.of(jar), Map.of()).deployTo(store);
+    words.tick();
+    write("new");
+    restart();
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new\",\"count\":2}]");
+  }
+
+  @Test
+  void norDoesASettingThatALibraryTakesFromACopyOfAll() throws IOException {
+    System.setProperty(SETTING, "old");
+    String library =
+        "package org.library; public class Conf { public static Object get(String key) { return new java.util.HashMap<>(System.getProperties()).get(key); } }";
+    String job = SOURCE.formatted("org.library.Conf.get(\"" + SETTING + "\")");
+    jar = JobJars.of(folder, "mine.jar", Map.of("Mine.java", job, "Conf.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
+    System.setProperty(SETTING, "new");
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
   void aScratchFileIsNoReasonToRebuild() throws IOException {
     buildReading(
         "synchronized (CACHE) { Path mine = Path.of(FILE + \".mine\"); Files.writeString(mine, \"\" + UUID.randomUUID()); return \"\" + Files.readString(mine).length(); }");

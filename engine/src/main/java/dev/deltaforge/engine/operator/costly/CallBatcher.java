@@ -145,8 +145,7 @@ final class CallBatcher<V, A> implements AutoCloseable {
     Thread thread =
         new Thread(
             () -> {
-              // Saved answers count as input, whatever the function has read.
-              JobReads.ignoreThisThread();
+              JobReads.noteCostlyThread();
               work.run();
             },
             "deltaforge-call-" + map.name());
