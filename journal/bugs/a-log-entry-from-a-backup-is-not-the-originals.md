@@ -6,7 +6,7 @@
 
 **Cause.** The backup ended its pins in the copy by commits.
 
-**Fix.** It takes them out of the copy's last entry instead, so every entry of a new backup says what the original's does. The runbook now warns against the logs of a backup that has been written to, or that an earlier build made. A version's entry from such a backup has another number, and is called damaged.
+**Fix.** It takes them out of the copy's last entry instead, so every entry of a new backup says what the original's does. The runbook now warns against the logs of a backup that has been written to, or that an earlier build made.
 
 **Test.** `BackupTest.aBackupAddsNoLogEntryThatCouldBeTakenForItsOriginals` in `store`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A repeat is compared in the schema of its first try, and its answer did not say that this schema kept less.
 
-**Fix.** The answer has `lacks_new_fields`, and `submit` warns and says how to add the values. That ends the silence, and not the drop, which is still open (`a-restore-that-skips-a-deployment-never-gets-its-field`). The restored store never saw the deployment, so the batch is to it like any other with an undeclared field, which must be accepted and ignored. To apply the repeat would count a batch twice, over newer records, and to refuse it would make producers send accepted batches under new ids.
+**Fix.** The answer has `lacks_new_fields`, and `submit` warns and says how to add the values. That ends the silence, and not the drop, which is still open (`a-restore-that-skips-a-deployment-never-gets-its-field`). The restored store never saw the deployment, so the batch is to it like any other with an undeclared field, which must be accepted and ignored. To apply the repeat would count a batch twice, over newer records, and to refuse it would make producers send accepted batches under new ids. One fix is left to try: a restored store could refuse undeclared fields until the operator ends the replay. It would also refuse every producer that always sends some.
 
 **Test.** `RepeatedBatchesTest.aRepeatIsToldOfFieldsThatItsFirstTryCouldNotKeep`.
 

@@ -20,6 +20,7 @@ def original_after_a_trial(store, later_name):
     os.rename(store, later_name)
     attempt("submit", f"{store}-copy", write("a.jsonl", [dict(id="trial", n=3)]))
     attempt("run", f"{store}-copy")
+    attempt("run", f"{store}-copy", "--mode", "full"), attempt("clean", f"{store}-copy", "--keep", "1")
     done = attempt("export", later_name, "--input", "items", "--out", f"{store}-out")
     kept = sorted(json.loads(line)["id"] for file in glob.glob(f"{store}-out/items/*.jsonl") for line in open(file))
     return kept, done.stderr.strip().splitlines()[-2:]

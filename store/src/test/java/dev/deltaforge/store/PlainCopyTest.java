@@ -108,6 +108,44 @@ class PlainCopyTest {
     assertThat(open(folder).head().number()).isEqualTo(first + 1);
   }
 
+  /** As the roots of two volumes do, the copy's directory has the inode of the original's. */
+  @Test
+  void aCopyIsNotKnownByItsDirectorysInodeAlone() throws Exception {
+    Path original = storeWithLinkedInput();
+    advance(open(original), "monday", 1);
+    spoilMark(original);
+    advance(open(original), "after a chmod", 1);
+    Path input = original.resolve("input");
+    Files.delete(input);
+    Files.createSymbolicLink(input, folder.resolve("large"));
+    advance(open(original), "after a new link", 1);
+
+    Path aside = Files.createDirectory(folder.resolve("aside"));
+    run("sh", "-c", "sleep 0.05 && mv \"$0\"/* \"$1\" && cp -a \"$1\"/* \"$0\"", original, aside);
+
+    assertThatThrownBy(() -> open(original).clean(1)).hasMessageContaining("cp -aL");
+  }
+
+  @Test
+  void metadataFromBeforeAJumpCanReplaceADamagedFile() throws Exception {
+    Path root = folder.resolve("store");
+    advance(Store.create(new LocalStorage(root), 1), "monday", 1);
+    open(root).copyTo(new LocalStorage(folder.resolve("backup")));
+    copy(root, "copy");
+    for (String day : List.of("tuesday", "wednesday", "thursday")) {
+      advance(open(root), day, 3);
+      spoilMark(root);
+    }
+    List<Version> history = open(root).kept().history(99);
+
+    for (String source : List.of("backup", "copy")) {
+      run("cp", folder.resolve(source + "/logs/charter"), root.resolve("logs/charter"));
+      assertThat(open(root).kept().history(99)).isEqualTo(history).hasSize(10);
+      assertThat(wordsOf(open(root), 2)).hasSize(2);
+      open(root).checkLogs();
+    }
+  }
+
   @Test
   void aWriterFromBeforeTheJumpMayWinOrLoseTheVersion() throws Exception {
     Path root = folder.resolve("store");

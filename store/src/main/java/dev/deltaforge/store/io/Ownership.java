@@ -18,6 +18,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -44,7 +45,8 @@ final class Ownership {
   /** The operator's word that the linked folders are now this store's. */
   private static final String TAKE_OVER = "take-over-links";
 
-  private static final Pattern MARK = Pattern.compile("(?:(-?[0-9]+) )?(/.*)", Pattern.DOTALL);
+  private static final Pattern MARK =
+      Pattern.compile("(?:(-?[0-9]+)(?::([0-9]+))? )?(/.*)", Pattern.DOTALL);
   private static final long LINK_MADE_WITHIN_MILLIS = 100;
 
   private static final boolean IS_ROOT = "root".equals(System.getProperty("user.name"));
@@ -54,8 +56,12 @@ final class Ownership {
   /** The user and group to give new files to, which may be none. Null until the first change. */
   private volatile Map<String, Object> heir;
 
-  /** {@code inode} is null in the mark of an earlier build. */
-  private record Owner(Long inode, Path path) {}
+  /**
+   * The numbers are null in the mark of an earlier build.
+   *
+   * @param linked when the store's link to the folder last changed, in microseconds
+   */
+  private record Owner(Long inode, Long linked, Path path) {}
 
   Ownership(Path root) {
     this.root = root;
@@ -80,13 +86,12 @@ final class Ownership {
               .toList();
       // Read before the marks, since a process that has taken over deletes it after them.
       boolean takesOver = !linked.isEmpty() && Files.exists(root.resolve(TAKE_OVER));
-      Owner self = new Owner((Long) Files.getAttribute(root, "unix:ino"), root.toRealPath());
       for (String top : linked) {
-        refuseIfAnothers(top, self, takesOver);
+        refuseIfAnothers(top, self(top), takesOver);
       }
       boolean isMarked = true;
       for (String top : linked) {
-        isMarked &= mark(top, self);
+        isMarked &= mark(top, self(top));
       }
       if (takesOver && isMarked) {
         Files.deleteIfExists(root.resolve(TAKE_OVER));
@@ -130,6 +135,24 @@ final class Ownership {
     }
   }
 
+  private Owner self(String top) throws IOException {
+    var linked = (FileTime) Files.getAttribute(root.resolve(top), "unix:ctime", NOFOLLOW_LINKS);
+    return new Owner(
+        (Long) Files.getAttribute(root, "unix:ino"),
+        linked.to(TimeUnit.MICROSECONDS),
+        root.toRealPath());
+  }
+
+  /**
+   * The roots of all volumes have the same inode. So a store is also a copy if both its link and
+   * its logs seem new. Either alone may follow from a new link, or from {@code chmod -R}.
+   */
+  private boolean isCopyOf(Owner owner, Owner self) throws IOException {
+    return !owner.inode.equals(self.inode)
+        || (!self.linked.equals(owner.linked)
+            && new OriginalMark(root.resolve(Folders.LOGS), this).isCopied());
+  }
+
   private void refuseIfAnothers(String top, Owner self, boolean takesOver) throws IOException {
     Path link = root.resolve(top);
     Optional<Owner> owner = ownerOf(link);
@@ -150,7 +173,7 @@ final class Ownership {
     // Without extended attributes, the folder of derived files never gets a mark.
     boolean isCopy =
         inode.isPresent()
-            ? !inode.get().equals(self.inode)
+            ? isCopyOf(owner.get(), self)
             : !top.equals(Folders.STATE) && seemsCopied(link);
     if (!takesOver && isCopy) {
       throw new DeltaForgeException(
@@ -158,7 +181,7 @@ final class Ownership {
           """
           %s is a link, and this store seems to be a copy that shares that folder with its \
           original%s, so nothing was changed. Copy a store with `backup` or `cp -aL`. If no other \
-          store needs that folder, as after a move to another disk, run `touch %s` and repeat."""
+          store needs that folder, as after a move to another disk or a chown, run `touch %s` and repeat."""
               .formatted(
                   link,
                   other.map(" (last seen at %s)"::formatted).orElse(""),
@@ -187,7 +210,8 @@ final class Ownership {
           ? Optional.of(
               new Owner(
                   parts.group(1) == null ? null : Long.valueOf(parts.group(1)),
-                  Path.of(parts.group(2))))
+                  parts.group(2) == null ? null : Long.valueOf(parts.group(2)),
+                  Path.of(parts.group(3))))
           : Optional.empty();
     } catch (InvalidPathException | NumberFormatException torn) {
       return Optional.empty();
@@ -200,7 +224,7 @@ final class Ownership {
     if (ownerOf(folder).equals(Optional.of(owner))) {
       return true;
     }
-    byte[] mark = (owner.inode + " " + owner.path).getBytes(UTF_8);
+    byte[] mark = (owner.inode + ":" + owner.linked + " " + owner.path).getBytes(UTF_8);
     try {
       try {
         Files.setAttribute(folder, ATTRIBUTE, mark);

@@ -228,6 +228,10 @@ public final class VersionLog {
     return isRight ? last.numbers : numbers();
   }
 
+  private Optional<Long> numberFoundIn(long slot) {
+    return log.read(slot, entry -> versionIn(entry).number());
+  }
+
   /** Returns nothing if the entry is gone. */
   private Optional<Long> numberFoundIn(long slot, long expected) {
     if (versions.getIfPresent(expected) != null) {
@@ -257,7 +261,9 @@ public final class VersionLog {
         continue;
       }
       VersionNumbers right =
-          found.get() == expected ? last.numbers : place.numbers().having(slot, found.get());
+          found.get() == expected
+              ? last.numbers
+              : place.numbers().having(slot, found.get(), this::numberFoundIn);
       checked.compareAndSet(last, new Checked(right, slot));
     }
   }

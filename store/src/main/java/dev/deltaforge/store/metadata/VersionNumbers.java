@@ -4,6 +4,8 @@ import dev.deltaforge.errors.DamagedFileException;
 import dev.deltaforge.store.io.Folders;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /**
  * Says which version each entry of the log of versions holds. In a new store, entry n holds version
@@ -46,18 +48,38 @@ record VersionNumbers(List<Jump> jumps) {
     return slot;
   }
 
-  /** Returns numbers whose last jump up to {@code slot} leads to the version that is there. */
-  VersionNumbers having(long slot, long number) {
+  /**
+   * Returns numbers that agree with the log, whose entry in {@code slot} has {@code number}. If
+   * these do not, the jumps are found by bisection, as a number less its slot never falls.
+   *
+   * @param entries gives the number in a slot, unless its entry is gone
+   */
+  VersionNumbers having(long slot, long number, LongFunction<Optional<Long>> entries) {
     if (numberIn(slot) == number) {
       return this;
     }
-    long jump =
-        jumps.stream()
-            .mapToLong(Jump::slot)
-            .filter(it -> it <= slot)
-            .max()
-            .orElseThrow(() -> unknown(number));
-    return jumpingAt(jump, number - (slot - jump));
+    List<Jump> found = new ArrayList<>();
+    long last = slot;
+    for (long offset = number - slot; offset != 0; ) {
+      long before = 0;
+      while (last - before > 1) {
+        long middle = (before + last) >>> 1;
+        if (entries.apply(middle).equals(Optional.of(middle + offset))) {
+          last = middle;
+        } else {
+          before = middle;
+        }
+      }
+      found.add(0, new Jump(last, last + offset));
+      last--;
+      long earlier = entries.apply(last).orElse(last) - last;
+      if (earlier < 0 || earlier > offset) {
+        throw unknown(number);
+      }
+      offset = earlier;
+    }
+    jumps.stream().filter(jump -> jump.slot > slot && jump.number > number).forEach(found::add);
+    return new VersionNumbers(found);
   }
 
   static DamagedFileException unknown(long number) {
