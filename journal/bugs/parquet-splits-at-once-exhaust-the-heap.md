@@ -1,6 +1,6 @@
 # Many Parquet splits at once exhausted the heap
 
-**Found by** a reading of the code, in an independent trial of the clients.
+**Found by** an independent trial of the fix for large rows.
 
 **How it showed.** Sixteen clients read a table of 80 MB as Parquet from a server with 512 MB, and some got 500.
 
