@@ -6,8 +6,8 @@
 
 **Cause.** Checks run outside tasks, and so had no watchdog.
 
-**Fix.** `CallTimer` stops a check after 200 s on one line, not counting class initializers. The batch gets 400, with the line's number, and the job is loaded afresh.
+**Fix.** `CallTimer` stops a check after 200 s on one line, not counting class initializers. The batch gets 400, with the line's number, and the job is loaded afresh. A later trial showed that a check which reads a silent socket does not heed the stop (`a-check-that-waits-for-a-socket-is-never-stopped`). After three more seconds its thread is now left behind, and the batch is refused all the same.
 
 **Test.** `EndlessCheckTest`.
 
-**Cost.** A web archive is refused for such a page, since to skip it would depend on time. The limit is fixed. A check that is blocked in native code, as on a socket, cannot be stopped. Speed was not measured.
+**Cost.** A web archive is refused for such a page, since to skip it would depend on time. The limit is fixed. A thread that is left behind stays until its read returns. None is left behind, so the request still waits, if the check runs in a task or is that of a job which was deployed during the upload. Speed was not measured.

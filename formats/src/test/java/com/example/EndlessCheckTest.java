@@ -9,15 +9,59 @@ import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.formats.json.InputChecks;
 import dev.deltaforge.formats.json.LineReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** It is in a job's package, since DeltaForge's own code is never stopped. */
 class EndlessCheckTest {
   public record Note(String id) {}
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCheckThatReadsASilentSocketIsGivenUp() throws Exception {
+    var givenUp = new CompletableFuture<Void>();
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var socket = new Socket(silent.getInetAddress(), silent.getLocalPort())) {
+      Input<Note> notes = Input.of("notes", Note.class, "id").checkingRecords(note -> read(socket));
+      InputSchema schema = InputSchema.of(notes);
+      byte[] text = "{\"id\":\"a\"}\n".getBytes(UTF_8);
+      var lines =
+          new LineReader(
+              notes, schema, Arrays.copyOf(text, text.length + LineReader.PADDING), text.length);
+      lines.next();
+      Thread checker =
+          new Thread(
+              () -> {
+                try (var timer = new CallTimer(InputChecks.class, Duration.ofSeconds(1))) {
+                  timer.onGivingUp(() -> givenUp.complete(null));
+                  new InputChecks<>(notes, schema, getClass().getClassLoader(), timer)
+                      .problemWith(lines);
+                }
+              });
+      checker.setDaemon(true);
+      checker.setUncaughtExceptionHandler((thread, refusal) -> {});
+      checker.start();
+
+      givenUp.get();
+    }
+  }
+
+  private static Optional<String> read(Socket socket) {
+    try {
+      return Optional.of("it said " + socket.getInputStream().read());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -12,16 +12,19 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class CallTimer implements AutoCloseable {
   private static final long PERIOD_MILLIS = 1000;
+  private static final int MOST_STOPS = 3;
 
   private final Thread thread = Thread.currentThread();
   private final String[] callers;
   private final Duration limit;
-  private Future<?> sampling;
+  private volatile Future<?> sampling;
 
   /** Odd during a call. */
   private final AtomicLong position = new AtomicLong();
 
+  private volatile Runnable giveUp = () -> {};
   private volatile boolean hasStopped;
+  private int stops;
   private long lastPosition;
   private long stalledMillis;
 
@@ -29,6 +32,14 @@ public final class CallTimer implements AutoCloseable {
   public CallTimer(Class<?> caller, Duration limit) {
     this.limit = limit;
     callers = new String[] {caller.getName()};
+  }
+
+  /**
+   * Takes what another thread runs if a call does not heed its stop, as while it reads a socket.
+   * Should the call ever wake, it throws at once.
+   */
+  public void onGivingUp(Runnable action) {
+    giveUp = action;
   }
 
   /** Is called before each call, and after it. */
@@ -73,6 +84,10 @@ public final class CallTimer implements AutoCloseable {
       } else if (ForcedStop.isSafe(thread, callers) && position.get() == now) {
         hasStopped = true;
         ForcedStop.stop(thread);
+        if (++stops > MOST_STOPS) {
+          sampling.cancel(false);
+          giveUp.run();
+        }
       }
     } catch (OutOfMemoryError ignored) {
       // The next sample tries again.

@@ -151,14 +151,18 @@ public final class InputChecks<T extends Record> {
       timer.step();
     }
     if (timer.hasStopped()) {
-      if (loader instanceof JobClasses classes) {
-        classes.taint();
-      }
       // Another try might pass, so not even a web archive may skip the record.
-      throw new BadLineException(
-          "makes the job's check take over %d s".formatted(timer.limit().toSeconds()));
+      throw new BadLineException(noteStop());
     }
     return problem.map(InputChecks::describe);
+  }
+
+  /** Has the job loaded afresh, and returns the line's fault. Any thread may call it. */
+  public String noteStop() {
+    if (loader instanceof JobClasses classes) {
+      classes.taint();
+    }
+    return "makes the job's check take over %d s".formatted(timer.limit().toSeconds());
   }
 
   private static String describe(String problem) {

@@ -9,6 +9,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -26,20 +28,26 @@ final class CheckThreads {
 
   private CheckThreads() {}
 
-  /** Does work that runs the checks of a job and of an outgoing one, which may be null. */
-  static <T> T call(ClassLoader job, ClassLoader outgoing, Supplier<T> work) {
+  /**
+   * Does work that runs the checks of a job and of an outgoing one, which may be null. The work is
+   * given what lets the caller go on with a result, should the work's thread never return.
+   */
+  static <T> T call(ClassLoader job, ClassLoader outgoing, Function<Consumer<T>, T> work) {
     if (Thread.currentThread() instanceof TaskThread) {
       // Its runner looks after it.
-      return work.get();
+      return work.apply(result -> {});
     }
+    CompletableFuture<T> instead = new CompletableFuture<>();
     ClassLoader callers = Thread.currentThread().getContextClassLoader();
     Supplier<T> asCaller =
         () -> {
           try (var unused = ContextLoader.set(callers)) {
-            return work.get();
+            return work.apply(instead::complete);
           }
         };
-    return HelperThreads.join(List.of(start(job, outgoing, asCaller))).get(0);
+    return HelperThreads.join(
+            List.of(start(job, outgoing, asCaller).applyToEither(instead, result -> result)))
+        .get(0);
   }
 
   private static synchronized <T> CompletableFuture<T> start(

@@ -36,6 +36,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -251,16 +252,16 @@ public final class Parser {
       Supplier<ChunkResult> work =
           () ->
               !hasChecks()
-                  ? parse(chunker, chunk)
+                  ? parse(chunker, chunk, instead -> {})
                   : CheckThreads.call(
                       jobLoader,
                       outgoing.map(Graph::loader).orElse(null),
-                      () -> parse(chunker, chunk));
+                      giveUp -> parse(chunker, chunk, giveUp));
       boolean shared = chunker.hasNext() && onlyPart.isEmpty();
       return shared ? threads.share(work) : HelperThreads.doHere(work);
     }
 
-    private ChunkResult parse(Chunker<?> chunker, Chunk chunk) {
+    private ChunkResult parse(Chunker<?> chunker, Chunk chunk, Consumer<ChunkResult> giveUp) {
       boolean good = false;
       RecordReader lines = chunk.reader(input, config.schema());
       if (config.isRepeat()) {
@@ -277,6 +278,13 @@ public final class Parser {
                 buffers.limits().largestRecord(),
                 checks.stream().anyMatch(InputChecks::decodesRecords),
                 size -> chunker.hold(chunk, size));
+        timer.onGivingUp(
+            () -> {
+              String problem = checks.stream().map(InputChecks::noteStop).toList().get(0);
+              failIf(true, number);
+              chunk.close();
+              giveUp.accept(ChunkResult.bad(lines.line(), problem));
+            });
         lines.chargeTo(memory);
         PartWriter part = onlyPart.orElseGet(this::newPart);
         while (lines.next()) {

@@ -121,6 +121,7 @@ public final class BufferPool {
     private final int cost;
     private boolean grown;
     private boolean isHuge;
+    private boolean isClosed;
     private int takenFromReaders;
 
     private Loan(byte[] bytes, int cost) {
@@ -155,7 +156,11 @@ public final class BufferPool {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
+      if (isClosed) {
+        return;
+      }
+      isClosed = true;
       if (grown) {
         freeReadersMib.release(takenFromReaders);
         oversized.release(1);
