@@ -39,7 +39,9 @@ public final class JobReads {
   private static final Pattern OF_THIS_PROCESS =
       Pattern.compile(
           "user\\.(dir|home|name)|java\\.(io\\.tmpdir|home|(class|library)\\.path|(runtime\\.|vm\\.)?version)"
-              + "|sun\\.java\\.command|os\\.version|HOME|HOSTNAME|PATH|PWD|TMPDIR|USER");
+              + "|sun\\.java\\.command|os\\.version|HOME|HOSTNAME|PATH|PWD|TMPDIR|USER"
+              + "|java\\.vm\\.info|spark\\.(app|driver|executor)\\..*|SPARK_.*|deltaforge\\..*|DELTAFORGE_.*"
+              + "|_|OLDPWD|SHLVL|CONTAINER_ID|NM_.*|LOCAL_DIRS|LOG_DIRS|JVM_PID");
 
   private static final InheritableThreadLocal<Boolean> COSTLY = new InheritableThreadLocal<>();
 
@@ -53,6 +55,7 @@ public final class JobReads {
   private static final Set<String> TEMPORARY = new LinkedHashSet<>();
 
   private final Map<JobRead, Seen> known = new ConcurrentHashMap<>();
+  private final Set<String> walkers = ConcurrentHashMap.newKeySet();
   private volatile int ofDefine;
   private volatile boolean isDefined;
 
@@ -172,6 +175,15 @@ public final class JobReads {
     }
   }
 
+  /** A class that goes through all settings asks for each, so what it asks for says nothing. */
+  void noteWalkOfSettings(Class<?> caller) {
+    walkers.add(caller.getName());
+  }
+
+  boolean walksSettings(Class<?> caller) {
+    return walkers.contains(caller.getName());
+  }
+
   /** The bytecode shows which literal names the job's own steps read, and which they only log. */
   void noteSetting(String name, boolean isLiteral, boolean inOwnCode) {
     if (!name.isEmpty() && !(isLiteral && inOwnCode && isDefined) && !namesThisProcess(name)) {
@@ -240,7 +252,9 @@ public final class JobReads {
   }
 
   private static boolean isOwn(JobRead read) {
-    if (!read.isOfContent() && read.kind() != Kind.ABSENCE && read.kind() != Kind.LISTING) {
+    if (read.kind() == Kind.SETTING
+        || read.kind() == Kind.POSSIBLE_SETTING
+        || read.kind() == Kind.TOO_MANY) {
       return false;
     }
     String path = new File(read.name()).getAbsolutePath();
@@ -251,10 +265,13 @@ public final class JobReads {
         }
       }
       return (read.kind() == Kind.WRITABLE_FILE ? REWRITTEN : WRITTEN).contains(path)
-          || (read.kind() == Kind.LISTING
+          || ((read.kind() == Kind.LISTING || read.kind() == Kind.TREE)
               && Stream.concat(WRITTEN.stream(), TEMPORARY.stream())
                   .anyMatch(
-                      it -> it.startsWith(path + "/") && it.lastIndexOf('/') == path.length()));
+                      it ->
+                          it.startsWith(path + "/")
+                              && (read.kind() == Kind.TREE
+                                  || it.lastIndexOf('/') == path.length())));
     }
   }
 

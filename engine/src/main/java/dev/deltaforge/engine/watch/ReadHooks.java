@@ -42,7 +42,8 @@ public final class ReadHooks {
       Optional<String> read = file.filter(it -> counts);
       switch (USES[use]) {
         case SETTING, LITERAL_SETTING -> {
-          if (counts && first instanceof String name) {
+          boolean isOfWalk = USES[use] == ReadNotes.Use.SETTING && reads.walksSettings(caller);
+          if (counts && !isOfWalk && first instanceof String name) {
             reads.noteSetting(name, USES[use] == ReadNotes.Use.LITERAL_SETTING, job.isOwn(caller));
           }
         }
@@ -59,8 +60,11 @@ public final class ReadHooks {
         }
         case OPENS -> file.ifPresent(it -> opens(reads, it, counts ? second : "w"));
         // Libraries look for what sets a machine apart, and for their own files of other processes.
-        case FINDS, LISTS -> {
-          Kind kind = USES[use] == ReadNotes.Use.FINDS ? Kind.ABSENCE : Kind.LISTING;
+        case FINDS, LISTS, WALKS -> {
+          Kind kind =
+              USES[use] == ReadNotes.Use.FINDS
+                  ? Kind.ABSENCE
+                  : USES[use] == ReadNotes.Use.LISTS ? Kind.LISTING : Kind.TREE;
           file.filter(it -> job.isOwn(caller)).ifPresent(it -> reads.noteFile(kind, it, false));
         }
         case STARTS_PROGRAM -> STARTED.set(System.currentTimeMillis());
@@ -73,16 +77,24 @@ public final class ReadHooks {
     }
   }
 
-  /** Comes before a look-up in a map, which may be that of all variables or properties. */
+  /**
+   * Comes before a look-up in a map or a walk through it, which may be that of all variables or
+   * properties.
+   */
   @SuppressWarnings("ReferenceEquality")
   public static void looksUp(Object map, Object key) {
-    if ((map == ENVIRONMENT || map instanceof Properties) && key instanceof String name) {
+    if (map == ENVIRONMENT || map instanceof Properties) {
       Class<?> caller = STACK.getCallerClass();
       if (caller.getClassLoader() instanceof JobClasses job
           && (map == ENVIRONMENT || job.settings().areProperties(map))
           && !LOGGING.matcher(caller.getName()).lookingAt()) {
-        // It may be only logged, as a library's may.
-        job.settings().reads().noteSetting(name, true, false);
+        JobReads reads = job.settings().reads();
+        if (!(key instanceof String name)) {
+          reads.noteWalkOfSettings(caller);
+        } else if (!reads.walksSettings(caller)) {
+          // It may be only logged, as a library's may.
+          reads.noteSetting(name, true, false);
+        }
       }
     }
   }

@@ -23,7 +23,8 @@ final class ReadNotes extends MethodVisitor {
       Pattern.compile("java/(io/File|nio/file/Files)\\.createTemp");
 
   private static final Pattern LOOKS_UP =
-      Pattern.compile("java/util/(Map|Properties)\\.(get|getOrDefault|getProperty|containsKey)\\(");
+      Pattern.compile(
+          "java/util/(Map|Properties)\\.(get|getOrDefault|getProperty|containsKey|keySet|entrySet|keys|forEach|\\w*ropertyNames)\\(");
 
   /** What a call does with its first operands. The first that matches its descriptor holds. */
   enum Use {
@@ -47,8 +48,8 @@ final class ReadNotes extends MethodVisitor {
     FINDS(
         "java/(io/File\\.(exists|isFile|isDirectory|canRead)"
             + "|nio/file/Files\\.(exists|notExists|isRegularFile|isDirectory|isReadable))\\("),
-    LISTS(
-        "java/(io/File\\.list(Files)?|nio/file/Files\\.(list|walk\\w*|find|newDirectoryStream))\\("),
+    LISTS("java/(io/File\\.list(Files)?|nio/file/Files\\.(list|newDirectoryStream))\\("),
+    WALKS("java/nio/file/Files\\.(walk\\w*|find)\\("),
     READS(
         "java/(io/(FileInputStream|FileReader)|util/(zip/ZipFile|jar/JarFile))\\.<init>"
             + "|java/nio/file/Files\\.(read(All|String)|lines|newBufferedReader|newInputStream)"

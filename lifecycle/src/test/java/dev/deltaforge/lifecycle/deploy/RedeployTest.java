@@ -315,6 +315,7 @@ class RedeployTest {
   static List<String> aFileThatAStepIsSeenToReadMixesNoRows() {
     return List.of(
         "return Files.readString(FILE);",
+        "try (var all = Files.walk(FILE.getParent().getParent().resolve(\"tree\"))) { return all.count() > 2 ? \"new\" : \"old\"; }",
         "FILE.toFile().createNewFile(); return Files.readString(FILE);",
         "interface In { String of(Path file) throws Exception; } In in = Files::readString; return in.of(FILE);",
         "interface In { java.io.Reader of(java.io.File file) throws Exception; } In in = java.io.FileReader::new; try (var all = new Scanner(in.of(FILE.toFile()))) { return all.next(); }",
@@ -342,6 +343,7 @@ class RedeployTest {
     assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
     Files.writeString(list, "new");
     Files.writeString(Path.of(list + ".new"), "");
+    Files.writeString(folder.resolve("tree/below/rule"), "");
     System.setProperty(SETTING, "new");
     if (body.contains("\"rw\"")) {
       // To the process that has opened it, such an edit looks like its own.
@@ -455,6 +457,17 @@ class RedeployTest {
   }
 
   @Test
+  void aJobMayGoThroughAllSettings() throws IOException {
+    System.setProperty(SETTING, "one process");
+    buildReading(
+        "for (String name : System.getProperties().stringPropertyNames()) System.getProperty(name); return \"same\";");
+    System.setProperty(SETTING, "another");
+    restart();
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
   void aScratchFileIsNoReasonToRebuild() throws IOException {
     buildReading(
         "synchronized (CACHE) { Path mine = Path.of(FILE + \".mine\"); Files.writeString(mine, \"\" + UUID.randomUUID()); return \"\" + Files.readString(mine).length(); }");
@@ -506,6 +519,7 @@ class RedeployTest {
   }
 
   private Path buildReading(String body) throws IOException {
+    Files.createDirectories(folder.resolve("tree/below"));
     Path list =
         Files.writeString(Files.createDirectory(folder.resolve("conf")).resolve("words"), "old");
     String file = "Path.of(\"%s\", \"CONF/WORDS\".toLowerCase(Locale.ROOT))".formatted(folder);
