@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Asks Linux itself for a file's writers. It grants no read lease while any process has the file
@@ -87,6 +89,24 @@ final class ReadLeases {
 
   /** Loaded on first use, and held so that it is not closed again. */
   private static final class Libc {
-    static final NativeLibrary LIBRARY = NativeLibrary.getProcess();
+    private static final String FOLDER = "jna.tmpdir";
+    static final NativeLibrary LIBRARY = load();
+
+    /** Leaves the system's properties as they were, since jobs read them. */
+    private static NativeLibrary load() {
+      List<String> unset =
+          Stream.of(FOLDER, "jna.loaded", "jna.platform.library.path", "jnidispatch.path")
+              .filter(name -> System.getProperty(name) == null)
+              .toList();
+      try {
+        // The home of a user without a name is "?", which JNA would make in the current folder.
+        if (unset.contains(FOLDER) && !System.getProperty("user.home", "").startsWith("/")) {
+          System.setProperty(FOLDER, System.getProperty("java.io.tmpdir"));
+        }
+        return NativeLibrary.getProcess();
+      } finally {
+        unset.forEach(System::clearProperty);
+      }
+    }
   }
 }

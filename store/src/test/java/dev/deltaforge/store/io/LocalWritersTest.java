@@ -101,6 +101,15 @@ class LocalWritersTest {
     assertThat(leases.writerOf(file)).isNotEqualTo(Writer.SOME);
   }
 
+  /** A job may read all properties, which must not depend on whether an inbox was looked at. */
+  @Test
+  void askingLeavesNoPropertyBehind() throws IOException {
+    new ReadLeases().writerOf(Files.createFile(proc.resolve("file")));
+
+    assertThat(System.getProperties().stringPropertyNames())
+        .noneMatch(name -> name.startsWith("jna.") || name.startsWith("jnidispatch."));
+  }
+
   private void process(String name, int user, int group) throws IOException {
     Files.writeString(
         Files.createDirectory(proc.resolve(name)).resolve("status"),
