@@ -86,6 +86,7 @@ interface Encoder {
       boolean present = !in.take(JsonScanner.NULL);
       out.writeBoolean(present);
       if (present) {
+        in.objects++;
         value.encode(in, out);
       }
     };
@@ -172,6 +173,7 @@ interface Encoder {
   private static void string(JsonScanner in, RowWriter out) {
     require(in.peek() == '"', "a string");
     in.string(out);
+    in.objects++;
   }
 
   private static void truth(JsonScanner in, RowWriter out) {

@@ -277,6 +277,7 @@ public final class Parser {
                 buffers.limits().largeRecord(),
                 buffers.limits().largestRecord(),
                 checks.stream().anyMatch(InputChecks::decodesRecords),
+                buffers.limits().mostObjects(),
                 size -> chunker.hold(chunk, size));
         timer.onGivingUp(
             () -> {

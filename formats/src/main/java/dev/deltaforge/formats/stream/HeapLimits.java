@@ -39,6 +39,14 @@ public record HeapLimits(long heapBytes) {
     return longestLine() + 4096L;
   }
 
+  /**
+   * Returns how many small objects the checks may make of one record. Unlike text, they never
+   * shrink.
+   */
+  public long mostObjects() {
+    return heapBytes / 64;
+  }
+
   /** Throws unless a page of a web archive may have so many bytes. */
   public void checkPage(long bytes) {
     check(bytes, heapBytes / 12, "a page of a web archive");

@@ -127,11 +127,28 @@ class LineReaderTest {
             Arrays.copyOf(line, line.length + LineReader.PADDING),
             line.length);
     AtomicLong charged = new AtomicLong();
-    reader.chargeTo(new RecordMemory(0, Long.MAX_VALUE, true, charged::set));
+    reader.chargeTo(new RecordMemory(0, Long.MAX_VALUE, true, Long.MAX_VALUE, charged::set));
 
     reader.next();
 
     assertThat(5 * charged.get()).isGreaterThan(1000L * bytes);
+  }
+
+  record Tags(long id, List<String> tags) {}
+
+  @Test
+  void aStringCountsAsTwoOfTheObjectsThatACheckMayMake() {
+    Input<Tags> input = Input.of("tags", Tags.class, "id");
+    byte[] line = ("{\"tags\":[" + "\"a\",".repeat(600) + "\"a\"]}\n").getBytes(UTF_8);
+    var reader =
+        new LineReader(
+            input,
+            InputSchema.of(input),
+            Arrays.copyOf(line, line.length + LineReader.PADDING),
+            line.length);
+    reader.chargeTo(new RecordMemory(0, Long.MAX_VALUE, true, 1000, size -> {}));
+
+    assertThatThrownBy(reader::next).hasMessageContaining("over 1000 objects");
   }
 
   record Blob(long id, byte[] data) {}
