@@ -11,6 +11,7 @@ import dev.deltaforge.launcher.description.Daemon;
 import dev.deltaforge.launcher.description.Description;
 import dev.deltaforge.launcher.description.Role;
 import dev.deltaforge.launcher.description.Topology;
+import dev.deltaforge.launcher.settings.SparkSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,16 @@ class MachinesTest {
     Files.createFile(Files.createDirectories(cluster.conf(worker)).resolve("RELEASE"));
 
     assertThatThrownBy(Program.of(cluster, worker)::state).hasMessageContaining("another release");
+  }
+
+  @Test
+  void norIsSuchAServer() throws IOException {
+    Descriptions.create(folder, withControl("127.0.9.[1-3]"));
+    ClusterFolder cluster = ClusterFolder.open(folder);
+    Daemon server = cluster.topology().of(Role.SERVER).get(0);
+    Files.createFile(Files.createDirectories(cluster.conf(server)).resolve(SparkSettings.FILE));
+
+    assertThatThrownBy(Program.of(cluster, server)::state).hasMessageContaining("another release");
   }
 
   @Test

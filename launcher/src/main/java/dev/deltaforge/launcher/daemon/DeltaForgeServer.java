@@ -4,6 +4,7 @@ import static dev.deltaforge.launcher.description.Topology.REPLICAS;
 
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.errors.Product;
 import dev.deltaforge.launcher.catchup.Disks;
 import dev.deltaforge.launcher.description.ClusterFolder;
 import dev.deltaforge.launcher.description.Daemon;
@@ -36,6 +37,7 @@ public final class DeltaForgeServer extends Program {
   public JavaCommand prepare(Disks disks) throws IOException, InterruptedException {
     Daemon nameNode = awaitAny(Role.NAMENODE, NameNode.ACTIVE::equals, "an active NameNode");
     Path conf = cluster.conf(daemon);
+    DiskFiles.write(conf.resolve("RELEASE"), Product.RELEASE);
     HadoopSettings.writeForFencedServer(cluster, conf);
     SparkSettings.writeForDriver(cluster, conf, daemon.host(), daemon.port("driver"));
     if (!hasStore(nameNode)) {
@@ -68,6 +70,12 @@ public final class DeltaForgeServer extends Program {
 
   @Override
   public String state() throws IOException {
+    Path release = cluster.conf(daemon).resolve("RELEASE");
+    // Only the machine that started it has its settings. Before 0.2.0 they named no release.
+    if (Files.exists(release.resolveSibling(SparkSettings.FILE))
+        && !(Files.exists(release) && Files.readString(release).equals(Product.RELEASE))) {
+      throw new IOException("a restart, since another release of DeltaForge started it");
+    }
     if (ClientAccess.usesTls(cluster)) {
       // The launcher may not trust the certificate, so it only checks that the port is open.
       Probe.say(daemon, "http", "");
