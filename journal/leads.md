@@ -16,6 +16,9 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
+- Read: a process that saves a jump of version numbers, and loses that version to a server from before it, names its folders far ahead. Clean-up does not look at them, and after a second jump may delete derived files of a branch that older versions need.
+- Read: a backup of a store in an earlier format only warns of damage to an older version's input, since it may be a restore.
+- Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.
 - Read: a cleaner whose clock is slow by more than clocks may differ shortens other servers' pins.
 - Seen: a pending inbox file with U+F03A in its name makes `backup` from HDFS to a local disk fail, and may come back as `unaccepted-…`. `Hdfs` writes a colon as that character and so reads both as a colon. An escape would have to leave existing names as they are.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
