@@ -248,10 +248,24 @@ public final class ParquetLines extends Conversion implements LineChunker.Conver
     for (long at = 0; at < footerStart - end + Integer.BYTES; at++) {
       length = length >>> Byte.SIZE | (int) magics << 24;
       magics = magics >>> Byte.SIZE | (long) in.read() << 56;
-      if (magics == ((long) MAGIC << Integer.SIZE | MAGIC) && length > 0 && length < at) {
+      if (magics == ((long) MAGIC << Integer.SIZE | MAGIC)
+          && length > 0
+          && startsFooter(at + 1 - TAIL_BYTES - Integer.BYTES - length)) {
         throw new IOException("it is several files that were joined. Submit them as they were");
       }
     }
+  }
+
+  /** A footer starts with the format's version. A text may look like a seam, but not like both. */
+  private boolean startsFooter(long at) throws IOException {
+    if (at < Integer.BYTES) {
+      return false;
+    }
+    long before = file.position();
+    byte[] start = Channels.newInputStream(file.position(at)).readNBytes(3);
+    file.position(before);
+    // In Thrift: the first field is the number 1 or 2, and the second is a list.
+    return start[0] == 0x15 && (start[1] == 2 || start[1] == 4) && start[2] == 0x19;
   }
 
   /** A footer has no checksum, but it states the number of rows in three ways, and names twice. */

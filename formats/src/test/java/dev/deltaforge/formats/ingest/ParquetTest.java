@@ -136,6 +136,9 @@ class ParquetTest extends SiteTest {
 
     assertRefused(() -> upload(joined.toByteArray()), BAD_INPUT, "several files");
     upload(second);
+    // Bloom filters leave bytes unexplained, and the first value looks like a seam.
+    String lookalike = "select 'PAR1PAR1' as url, (i % 100)::varchar as html from range(5000) t(i)";
+    upload(Files.readAllBytes(copy(lookalike, "c.parquet", options)));
   }
 
   @Test
