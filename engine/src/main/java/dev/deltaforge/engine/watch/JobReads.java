@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -56,6 +57,7 @@ public final class JobReads {
 
   private final Map<JobRead, Seen> known = new ConcurrentHashMap<>();
   private final Set<String> walkers = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger callingTasks = new AtomicInteger();
   private volatile int ofDefine;
   private volatile boolean isDefined;
 
@@ -114,6 +116,19 @@ public final class JobReads {
    */
   public static void noteCostlyThread() {
     COSTLY.set(true);
+  }
+
+  /**
+   * Says that this thread's task begins to call a costly map, in a stage that runs no other
+   * function. Returns what says that it has ended.
+   */
+  public static Runnable noteCostlyTask() {
+    if (!(Thread.currentThread().getContextClassLoader() instanceof JobClasses job)) {
+      return () -> {};
+    }
+    AtomicInteger tasks = job.settings().reads().callingTasks;
+    tasks.incrementAndGet();
+    return tasks::decrementAndGet;
   }
 
   /** Returns whether a setting says where or as whom a process runs, which differs between them. */
@@ -220,7 +235,8 @@ public final class JobReads {
 
   private void note(JobRead read) {
     // The threads of a fork-join pool work for anybody, whoever started them.
-    if (COSTLY.get() == null || Thread.currentThread() instanceof ForkJoinWorkerThread) {
+    boolean isOfPool = Thread.currentThread() instanceof ForkJoinWorkerThread;
+    if (isOfPool ? callingTasks.get() == 0 : COSTLY.get() == null) {
       keep(read);
     } else if (read.isOfContent()) {
       keep(new JobRead(Kind.WRITABLE_FILE, read.name(), true));

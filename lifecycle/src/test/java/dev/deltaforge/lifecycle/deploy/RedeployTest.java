@@ -468,6 +468,34 @@ class RedeployTest {
   }
 
   @Test
+  void whatOnlyACostlyMapReadsOnTheCommonPoolIsNoReasonToRebuild() throws IOException {
+    String job =
+        """
+        import java.nio.file.*;
+        public class Mine implements Job {
+          record Note(String id, String text) {}
+          %s
+          static String ask(String id) {
+            var answer = new java.util.concurrent.ArrayBlockingQueue<String>(1);
+            java.util.concurrent.ForkJoinPool.commonPool().execute(() -> answer.add(read(Path.of("%s"))));
+            try { return answer.take(); } catch (InterruptedException e) { throw new IllegalStateException(e); }
+          }
+          public void define(Pipeline job) {
+            var map = dev.deltaforge.api.costly.CostlyMap.of("ask", String.class, String.class, Mine::ask).version("1");
+            job.output("notes", job.input(Input.of("notes", Note.class, "id"))
+                .costlyMap(map, Note::id, Note.class, (note, answer) -> new Note(note.id(), answer)), "id");
+          }
+        }"""
+            .formatted(READ, folder.resolve("prefix"));
+    jar = JobJars.build(folder, folder.resolve("mine.jar"), job);
+    new Deployer("Mine", List.of(jar), Map.of()).deployTo(store);
+    words.tick();
+    write("new");
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+  }
+
+  @Test
   void aScratchFileIsNoReasonToRebuild() throws IOException {
     buildReading(
         "synchronized (CACHE) { Path mine = Path.of(FILE + \".mine\"); Files.writeString(mine, \"\" + UUID.randomUUID()); return \"\" + Files.readString(mine).length(); }");

@@ -43,6 +43,7 @@ final class CallBatcher<V, A> implements AutoCloseable {
   private final RowWriter row = new RowWriter();
   private final List<byte[]> keys = new ArrayList<>();
   private final List<V> values = new ArrayList<>();
+  private final Runnable noteEnd = JobReads.noteCostlyTask();
   private long batchBytes;
   private long saved;
 
@@ -92,6 +93,7 @@ final class CallBatcher<V, A> implements AutoCloseable {
 
   @Override
   public void close() {
+    noteEnd.run();
     caller.abandon();
     pool.shutdownNow();
   }
