@@ -74,7 +74,10 @@ public final class KeptVersions {
     requirePublished(version);
     long base = baseOf(version);
     return mended
-        .firstIn(version, base, this::isOfThisStore)
+        .firstIn(
+            version,
+            Long.MAX_VALUE,
+            copy -> isOfThisStore(copy) && deltasLead(version, copy.version()))
         .map(copy -> tableFrom(copy.version(), copy.tables(), version, name))
         .orElseGet(() -> tableFrom(base, version, name));
   }
@@ -86,6 +89,16 @@ public final class KeptVersions {
   /** Returns whether a version's tables were computed again after damage. */
   public boolean isMended(long version) {
     return mended.firstIn(version, version, this::isOfThisStore).isPresent();
+  }
+
+  /** A delta's files stay for as long as the version before it is kept. */
+  private boolean deltasLead(long from, long to) {
+    for (long number = to; number > from; number = logs.versions().before(number)) {
+      if (logs.versions().delta(number).isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** A backup may have copied the tables of a version that its original published later. */

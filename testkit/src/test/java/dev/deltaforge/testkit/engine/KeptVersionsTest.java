@@ -178,6 +178,28 @@ class KeptVersionsTest {
   }
 
   @Test
+  void oneMendedVersionServesThoseThatCleanUpHasNotSeenYet() throws IOException {
+    Store store = Drivers.newStore(folder, 4);
+    try (JobDriver driver =
+            new JobDriver(
+                new Pages(new AtomicLong()), store, new ThreadRunner(store.storage(), 1));
+        TableReader tables = new TableReader(store);
+        TableReader uncached = new TableReader(store)) {
+      for (int version = 1; version <= 4; version++) {
+        driver.submit("pages", Pages.range(20 * version, 20 * version + 20, Change::upsert));
+        driver.run(version == 1 ? Mode.FULL : Mode.INCREMENTAL);
+      }
+      List<String> answers = answersOf(store, tables, 1);
+      store.storage().delete(store.state(1).files().stream().filter(Folders::isDerived).toList());
+      driver.run(Mode.FULL);
+
+      driver.engine().mendBefore(5, version -> driver.job());
+
+      assertThat(answersOf(store, uncached, 1)).isEqualTo(answers);
+    }
+  }
+
+  @Test
   void mendedTablesOfAnotherHistoryAreIgnored() {
     Store store = Drivers.newStore(folder, 4);
     try (JobDriver driver =
