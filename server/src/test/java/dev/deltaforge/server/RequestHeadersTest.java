@@ -55,6 +55,11 @@ class RequestHeadersTest extends ServerCase {
   }
 
   @Test
+  void aBadEscapeAfterASemicolonIsRefused() throws IOException {
+    assertThat(Rig.raw(rig.start(), "GET /v1/tables/c;w%l/rows").status()).isEqualTo(400);
+  }
+
+  @Test
   void aLongFieldIsRefusedBeforeItEnds() throws IOException {
     Server server = rig.start();
     String unfinished = "GET /healthz HTTP/1.1\r\nTransfer-Encoding: " + "1,".repeat(100_000);

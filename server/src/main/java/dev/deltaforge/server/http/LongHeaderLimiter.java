@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
@@ -38,6 +39,7 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
   private static final int READ_BYTES = 32 << 10;
   private static final int LONG_HEADERS_AT_ONCE = 4;
   private static final int MOST_FIELDS = 128;
+  private static final Pattern BAD_ESCAPE = Pattern.compile("%(?!\\p{XDigit}{2})");
 
   private final Set<EndPoint> withLongHeaders = Collections.newSetFromMap(new WeakHashMap<>());
 
@@ -72,6 +74,11 @@ final class LongHeaderLimiter extends HttpConnectionFactory {
                 if (method.length() + (query < 0 ? uri.length() : query) > USUAL_HEADER_BYTES) {
                   throw new HttpException.RuntimeException(
                       HttpStatus.URI_TOO_LONG_414, "its path has over 32 KiB");
+                }
+                // Jetty does not look behind a semicolon, but Javalin decodes that too.
+                if (BAD_ESCAPE.matcher(uri).region(0, query < 0 ? uri.length() : query).find()) {
+                  throw new HttpException.RuntimeException(
+                      HttpStatus.BAD_REQUEST_400, "its path is not percent-encoded");
                 }
                 super.startRequest(method, uri, version);
               }
