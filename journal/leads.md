@@ -14,6 +14,8 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Jobs
 
+- Seen: 750 steps in a row are too many for some chains. 745 unions overflow the stack in `init`, and 745 flatMaps that use streams blame every record; 700 and 500 work.
+- Read: `release --all` misses the records that a pending automatic quarantine only stands for.
 - Seen: a job whose `define` opens and keeps a port or an H2 file is refused by `init`, which defines it twice.
 - Seen: a file that only an input's check reads can cause a full run on a server. `verify` on a server warns of a file that has not changed since the last run.
 - Read: if a step has an unknown dependency, an edit of a file that only a costly map has read causes a full run.

@@ -33,8 +33,9 @@ import java.util.TreeSet;
  *
  * <p>Many rows may point to one large value, and must not each pay for it. So such a value is noted
  * for its first two rows, and compared with that copy once it is no longer in use. If it has
- * changed by then, some rows may have seen that, and the task is repeated with every row noted. For
- * one thread.
+ * changed by then, some rows may have seen that, and the task is repeated with every row noted. The
+ * change may be a sound refill, so that is kept up only for so long, and then for the 4th, 8th,
+ * 16th row and so on, unless a function has been seen to change anything. For one thread.
  */
 public final class SharedArrays {
   private static final int DEEPEST = 64;
@@ -71,11 +72,14 @@ public final class SharedArrays {
     List<Object> copy;
 
     long work;
+    final long size;
+    long rows = 1;
     long lastRow;
     boolean wasSkipped;
 
-    Recurring(Object value) {
+    Recurring(Object value, long size) {
       super(value);
+      this.size = size;
     }
   }
 
@@ -102,6 +106,10 @@ public final class SharedArrays {
   private long rows;
   private boolean hasSeenChange;
   private boolean hasMissedChange;
+  private boolean watches = monitor.mayRepeat();
+
+  /** What it may still spend on noting large values for every row: about 512 MB of copies. */
+  private long spareWork = 1 << 25;
 
   /** Returns a sink that leaves each row's arrays as it found them. */
   public static <T> Sink<T> restoredAfter(Sink<T> sink) {
@@ -163,7 +171,6 @@ public final class SharedArrays {
 
   private void settle(Recurring value) {
     hasMissedChange |= value.wasSkipped && !isUnchanged(value);
-    hasSeenChange |= hasMissedChange;
     watchedWork -= value.work;
     value.copy = null;
     value.wasSkipped = false;
@@ -176,15 +183,24 @@ public final class SharedArrays {
     return hasMissedChange;
   }
 
-  /** Whoever makes the rows may fill one buffer for each. That is no reason to repeat the task. */
   private boolean maySkip(Recurring value) {
     value.lastRow = rows;
-    if (value.copy == null || hasSeenChange) {
+    value.rows++;
+    if (hasSeenChange) {
+      return false;
+    } else if (watches && value.copy != null) {
+      // Whoever makes the rows may fill one buffer for each. That is no reason to repeat the task.
+      watches = value.wasSkipped || isUnchanged(value);
+      value.wasSkipped = watches;
+      return watches;
+    } else if (value.rows == 2) {
+      return false;
+    } else if (spareWork > 0) {
+      spareWork -= value.size;
       return false;
     }
-    hasSeenChange = !value.wasSkipped && !isUnchanged(value);
-    value.wasSkipped = !hasSeenChange;
-    return value.wasSkipped;
+    watches = false;
+    return Long.bitCount(value.rows) > 1;
   }
 
   private void visit(Object value, int depth) {
@@ -202,18 +218,18 @@ public final class SharedArrays {
     long before = work;
     int first = noted.size();
     visitParts(value, depth + 1);
-    if (recurs && known.copy == null && !hasSeenChange) {
+    if (recurs && known.copy == null && watches && !hasSeenChange) {
       known.copy = List.copyOf(noted.subList(first, noted.size()));
       known.work = work - before + LARGE;
       watchedWork += known.work;
       watched.add(known);
       work = before;
-    } else if (!recurs && work - before >= LARGE && monitor.mayRepeat()) {
+    } else if (!recurs && work - before >= LARGE) {
       if (large == null) {
         large = new Recurring[LARGE_VALUES];
         monitor.repeatIf(this::hasMissedChange);
       }
-      large[slotOf(value)] = new Recurring(value);
+      large[slotOf(value)] = new Recurring(value, work - before);
       // What holds this value counts as large only by its other parts.
       work = before;
     }

@@ -31,6 +31,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -316,6 +317,35 @@ class JobMistakesTest {
                           .map(Note.class, slice -> new Note("other")));
                 }))
         .containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1000})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void norDoTheyIfItIsFilledAgain(int refilledAt) {
+    record Slice(byte[] whole, int at) {}
+
+    assertThat(
+            notes(
+                1,
+                sales -> {
+                  Rows<Slice> slices =
+                      sales.flatMap(
+                          Slice.class,
+                          (sale, out) -> {
+                            byte[] whole = new byte[16 << 20];
+                            for (int at = 0; at < 200_000; at++) {
+                              whole[0] = (byte) (at < refilledAt ? 0 : 1);
+                              out.accept(new Slice(whole, at));
+                            }
+                          });
+                  Function<Slice, Note> first = slice -> new Note("" + slice.whole()[0]);
+                  return slices
+                      .filter(slice -> slice.at() == 0)
+                      .map(Note.class, first)
+                      .union(slices.filter(slice -> slice.at() == 5000).map(Note.class, first));
+                }))
+        .containsExactlyInAnyOrder("0", "1");
   }
 
   @Test
