@@ -127,6 +127,21 @@ class PlainCopyTest {
   }
 
   @Test
+  void aCopyThatSharesItsLogsIsKnownByItsLink() throws Exception {
+    Path original = folder.resolve("original");
+    Store.create(new LocalStorage(original), 1).close();
+    Path logs = original.resolve("logs");
+    Files.createSymbolicLink(logs, Files.move(logs, folder.resolve("fast")));
+    advance(open(original), "monday", 1);
+    advance(open(original), "tuesday", 1);
+
+    Path aside = Files.createDirectory(folder.resolve("aside"));
+    run("sh", "-c", "sleep 0.05 && mv \"$0\"/* \"$1\" && cp -a \"$1\"/* \"$0\"", original, aside);
+
+    assertThatThrownBy(() -> open(original).clean(1)).hasMessageContaining("cp -aL");
+  }
+
+  @Test
   void metadataFromBeforeAJumpCanReplaceADamagedFile() throws Exception {
     Path root = folder.resolve("store");
     advance(Store.create(new LocalStorage(root), 1), "monday", 1);

@@ -148,9 +148,11 @@ final class Ownership {
    * its logs seem new. Either alone may follow from a new link, or from {@code chmod -R}.
    */
   private boolean isCopyOf(Owner owner, Owner self) throws IOException {
+    // Logs behind a link are shared with a copy, and so tell nothing.
+    Path logs = root.resolve(Folders.LOGS);
     return !owner.inode.equals(self.inode)
         || (!self.linked.equals(owner.linked)
-            && new OriginalMark(root.resolve(Folders.LOGS), this).isCopied());
+            && (Files.isSymbolicLink(logs) || new OriginalMark(logs, this).isCopied()));
   }
 
   private void refuseIfAnothers(String top, Owner self, boolean takesOver) throws IOException {
