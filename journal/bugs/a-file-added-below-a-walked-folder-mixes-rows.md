@@ -6,8 +6,8 @@
 
 **Cause.** Only the names at the top were compared.
 
-**Fix.** A walk counts all names below the folder, up to 4,096.
+**Fix.** The names of each folder between the top and a file that is read count too. To hash the whole tree [lost](a-shallow-walk-above-the-store-fails-every-run.md).
 
 **Test.** `RedeployTest.aFileThatAStepIsSeenToReadMixesNoRows`.
 
-**Cost.** Each task walks such a folder too.
+**Cost.** Each task lists those folders.

@@ -6,7 +6,7 @@
 
 **Cause.** The job asked for each variable by name, so each was compared.
 
-**Fix.** What a class asks for after it has gone through all settings is not noted, and nor are the settings of Spark, YARN and DeltaForge.
+**Fix.** A name that a class has from going through all settings is not noted, and nor are the settings of Spark, YARN and DeltaForge.
 
 **Test.** `RedeployTest.aJobMayGoThroughAllSettings`.
 

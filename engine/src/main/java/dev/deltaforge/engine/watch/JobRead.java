@@ -4,12 +4,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.File;
 import java.io.Serializable;
 import java.lang.management.ManagementFactory;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -48,9 +44,7 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
     SETTING,
     /** One that {@code define} reads, or a library by a literal name, perhaps only to log it. */
     POSSIBLE_SETTING,
-    TOO_MANY,
-    /** The names in a folder and in all below it. */
-    TREE
+    TOO_MANY
   }
 
   /** Returns whether a sound job's workers may have different values. */
@@ -85,26 +79,8 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
           name.equals(ALL_OPTIONS)
               ? hashOfOptions()
               : 31 * hash(System.getProperty(name)) + hash(System.getenv(name));
-      case TREE -> hashOfTree();
       case ABSENCE, TOO_MANY -> FileHashes.MISSING;
     };
-  }
-
-  /** A tree with more names than are kept counts only as large. */
-  private long hashOfTree() {
-    long sum = 0;
-    int names = 0;
-    Deque<File> unread = new ArrayDeque<>(List.of(new File(name)));
-    while (!unread.isEmpty()) {
-      for (File file : Objects.requireNonNullElse(unread.remove().listFiles(), new File[0])) {
-        if (++names > JobReads.MOST) {
-          return hash("large");
-        }
-        sum += hash(file.getPath());
-        unread.add(file);
-      }
-    }
-    return sum + hash("tree");
   }
 
   private static long hashOfOptions() {
@@ -123,7 +99,7 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
   public String toString() {
     return switch (kind) {
       case FILE, WRITABLE_FILE, ABSENCE -> "the file " + name;
-      case LISTING, TREE -> "the folder " + name;
+      case LISTING -> "the folder " + name;
       case SETTING, POSSIBLE_SETTING ->
           name.equals(ALL_OPTIONS)
               ? "one of the JVM's -D options"

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -58,6 +59,7 @@ public final class JobReads {
   private final Map<JobRead, Seen> known = new ConcurrentHashMap<>();
   private final Set<String> walkers = ConcurrentHashMap.newKeySet();
   private final AtomicInteger callingTasks = new AtomicInteger();
+  private final Set<File> walked = ConcurrentHashMap.newKeySet();
   private volatile int ofDefine;
   private volatile boolean isDefined;
 
@@ -190,13 +192,18 @@ public final class JobReads {
     }
   }
 
-  /** A class that goes through all settings asks for each, so what it asks for says nothing. */
+  /** A class that goes through all settings asks for each, which says nothing. */
   void noteWalkOfSettings(Class<?> caller) {
     walkers.add(caller.getName());
   }
 
-  boolean walksSettings(Class<?> caller) {
-    return walkers.contains(caller.getName());
+  /** Such a name is the very object that the map has, and no computed one is. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isFromWalk(Class<?> caller, String name) {
+    return walkers.contains(caller.getName())
+        && Stream.concat(
+                System.getenv().keySet().stream(), System.getProperties().keySet().stream())
+            .anyMatch(key -> key == name);
   }
 
   /** The bytecode shows which literal names the job's own steps read, and which they only log. */
@@ -216,6 +223,28 @@ public final class JobReads {
       noteWritten(name);
     } else if (!OF_THIS_MACHINE.matcher(name).matches()) {
       note(new JobRead(kind, name, !isDefined && !mayStayOpen));
+      if (kind == Kind.FILE && !walked.isEmpty()) {
+        noteFoldersAbove(new File(name));
+      }
+    }
+  }
+
+  /** A walk may skip most of a tree, so a folder in it counts only once a file below is read. */
+  void noteWalk(String folder) {
+    if (walked.size() < MOST) {
+      walked.add(new File(folder));
+    }
+    noteFile(Kind.LISTING, folder, false);
+  }
+
+  private void noteFoldersAbove(File file) {
+    List<File> above =
+        Stream.iterate(file.getParentFile(), Objects::nonNull, File::getParentFile).toList();
+    for (int top = above.size() - 1; top > 0; top--) {
+      if (walked.contains(above.get(top))) {
+        above.subList(0, top).forEach(it -> noteFile(Kind.LISTING, it.getPath(), false));
+        return;
+      }
     }
   }
 
@@ -281,13 +310,10 @@ public final class JobReads {
         }
       }
       return (read.kind() == Kind.WRITABLE_FILE ? REWRITTEN : WRITTEN).contains(path)
-          || ((read.kind() == Kind.LISTING || read.kind() == Kind.TREE)
+          || (read.kind() == Kind.LISTING
               && Stream.concat(WRITTEN.stream(), TEMPORARY.stream())
                   .anyMatch(
-                      it ->
-                          it.startsWith(path + "/")
-                              && (read.kind() == Kind.TREE
-                                  || it.lastIndexOf('/') == path.length())));
+                      it -> it.startsWith(path + "/") && it.lastIndexOf('/') == path.length()));
     }
   }
 

@@ -42,8 +42,9 @@ public final class ReadHooks {
       Optional<String> read = file.filter(it -> counts);
       switch (USES[use]) {
         case SETTING, LITERAL_SETTING -> {
-          boolean isOfWalk = USES[use] == ReadNotes.Use.SETTING && reads.walksSettings(caller);
-          if (counts && !isOfWalk && first instanceof String name) {
+          if (counts
+              && first instanceof String name
+              && !(USES[use] == ReadNotes.Use.SETTING && reads.isFromWalk(caller, name))) {
             reads.noteSetting(name, USES[use] == ReadNotes.Use.LITERAL_SETTING, job.isOwn(caller));
           }
         }
@@ -60,13 +61,11 @@ public final class ReadHooks {
         }
         case OPENS -> file.ifPresent(it -> opens(reads, it, counts ? second : "w"));
         // Libraries look for what sets a machine apart, and for their own files of other processes.
-        case FINDS, LISTS, WALKS -> {
-          Kind kind =
-              USES[use] == ReadNotes.Use.FINDS
-                  ? Kind.ABSENCE
-                  : USES[use] == ReadNotes.Use.LISTS ? Kind.LISTING : Kind.TREE;
+        case FINDS, LISTS -> {
+          Kind kind = USES[use] == ReadNotes.Use.FINDS ? Kind.ABSENCE : Kind.LISTING;
           file.filter(it -> job.isOwn(caller)).ifPresent(it -> reads.noteFile(kind, it, false));
         }
+        case WALKS -> file.filter(it -> job.isOwn(caller)).ifPresent(reads::noteWalk);
         case STARTS_PROGRAM -> STARTED.set(System.currentTimeMillis());
         case ALL_PROPERTIES -> {
           if (counts) {
@@ -91,7 +90,7 @@ public final class ReadHooks {
         JobReads reads = job.settings().reads();
         if (!(key instanceof String name)) {
           reads.noteWalkOfSettings(caller);
-        } else if (!reads.walksSettings(caller)) {
+        } else if (!reads.isFromWalk(caller, name)) {
           // It may be only logged, as a library's may.
           reads.noteSetting(name, true, false);
         }

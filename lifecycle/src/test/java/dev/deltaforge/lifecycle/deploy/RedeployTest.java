@@ -315,7 +315,8 @@ class RedeployTest {
   static List<String> aFileThatAStepIsSeenToReadMixesNoRows() {
     return List.of(
         "return Files.readString(FILE);",
-        "try (var all = Files.walk(FILE.getParent().getParent().resolve(\"tree\"))) { return all.count() > 2 ? \"new\" : \"old\"; }",
+        "System.getenv().keySet().size(); return System.getProperty(\"REDEPLOY.TEST\".toLowerCase(Locale.ROOT), \"old\");",
+        "try (var all = Files.walk(FILE.getParent().getParent().resolve(\"tree\"))) { return all.filter(Files::isRegularFile).filter(it -> read(it).isEmpty()).count() > 1 ? \"new\" : \"old\"; }",
         "FILE.toFile().createNewFile(); return Files.readString(FILE);",
         "interface In { String of(Path file) throws Exception; } In in = Files::readString; return in.of(FILE);",
         "interface In { java.io.Reader of(java.io.File file) throws Exception; } In in = java.io.FileReader::new; try (var all = new Scanner(in.of(FILE.toFile()))) { return all.next(); }",
@@ -496,6 +497,15 @@ class RedeployTest {
   }
 
   @Test
+  void aJobMayWalkTheTopOfAFolderThatHoldsItsStore() throws IOException {
+    buildReading("Files.walk(FILE.getParent().getParent(), 1).close(); return \"same\";");
+
+    words.tick();
+
+    assertThat(words.words()).contains("\"count\":2");
+  }
+
+  @Test
   void aScratchFileIsNoReasonToRebuild() throws IOException {
     buildReading(
         "synchronized (CACHE) { Path mine = Path.of(FILE + \".mine\"); Files.writeString(mine, \"\" + UUID.randomUUID()); return \"\" + Files.readString(mine).length(); }");
@@ -547,14 +557,15 @@ class RedeployTest {
   }
 
   private Path buildReading(String body) throws IOException {
-    Files.createDirectories(folder.resolve("tree/below"));
+    Files.createFile(Files.createDirectories(folder.resolve("tree/below")).resolve("first"));
     Path list =
         Files.writeString(Files.createDirectory(folder.resolve("conf")).resolve("words"), "old");
     String file = "Path.of(\"%s\", \"CONF/WORDS\".toLowerCase(Locale.ROOT))".formatted(folder);
     build(
         "word()",
-        "static String word() { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }"
-            .formatted(body.replace("FILE", file)));
+        READ
+            + "static String word() { try { %s } catch (Exception e) { throw new IllegalStateException(e); } }"
+                .formatted(body.replace("FILE", file)));
     return list;
   }
 
