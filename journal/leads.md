@@ -24,6 +24,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
+- Seen: a gateway's bare 403 or 302 after a lost answer, and its 499 or a 200 with HTML, end `submit` as a refusal although the batch may be accepted. A repeat under the same id tells.
 - Read: a process that saves a jump of version numbers, and loses that version to a server from before it, names its folders far ahead. Clean-up does not look at them, and after a second jump may delete derived files of a branch that older versions need.
 - Read: a backup of a store in an earlier format only warns of damage to an older version's input, since it may be a restore.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.

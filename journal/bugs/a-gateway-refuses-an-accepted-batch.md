@@ -10,4 +10,6 @@
 
 **Test.** `ClientTest.aGatewayThatHasLostItsServerDoesNotRefuseABatchThatMayBeIn`.
 
+A later trial found that a 404 with a gateway's own `code` passed for a server's, which `a-gateways-404-with-a-code-is-taken-for-a-refusal` shows. Only a known code does now.
+
 **Cost.** None.

@@ -10,4 +10,6 @@
 
 **Test.** `WarcTest.aPartOfAPageIsSkippedWhateverItsStatus`, `ParquetTest.anIntervalIsNoText` and `theFirstUpsertDecidesWhetherAFolderGivesAField`.
 
+A later trial found that a range of unknown total, or in chunks, still passed; `a-range-of-unknown-total-replaces-a-page` shows that, and the body is now measured without its framing.
+
 **Cost.** Under such a folder, leading deletes are scanned twice. Not measured.

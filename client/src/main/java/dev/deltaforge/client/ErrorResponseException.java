@@ -42,7 +42,7 @@ final class ErrorResponseException extends DeltaForgeException {
         code,
         problem.path("detail").asText("The server answered with status " + status + "."),
         Duration.ofSeconds(seconds.matches("\\d{1,4}") ? Long.parseLong(seconds) : 0),
-        status == 404 && !problem.has("code"));
+        status == 404 && !code.name().equalsIgnoreCase(problem.path("code").asText()));
   }
 
   /** Returns whether this is a 404 that no server made, as a gateway's that has lost its route. */

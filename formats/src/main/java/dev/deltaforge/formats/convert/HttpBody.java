@@ -29,7 +29,7 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
       Pattern.compile("(?s)0*(\\p{XDigit}{1,15})[ \\t]*+(;.*|\\r)?");
 
   private static final Pattern RANGE =
-      Pattern.compile("(?i)bytes[ =]([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18})");
+      Pattern.compile("(?i)(?:bytes[ =])?([0-9]{1,18})-([0-9]{1,18})/([0-9]{1,18}|\\*)");
 
   private static final String LAST_CHUNK = "\r\n0\r\n\r\n";
 
@@ -50,7 +50,7 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
   }
 
   /** Returns why what {@link #read} gives is probably not the page, if it is not. */
-  Optional<String> doubt() {
+  Optional<String> doubt() throws IOException {
     if (isPart()) {
       return Optional.of("it is only a range of the page");
     } else if (!isChunked()) {
@@ -65,12 +65,15 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
   }
 
   /** Some servers give a range the status 200, and some then send the whole page all the same. */
-  private boolean isPart() {
+  private boolean isPart() throws IOException {
     Matcher range = RANGE.matcher(headers.first("Content-Range").orElse(""));
-    return range.matches()
-        && Long.parseLong(range.group(2)) - Long.parseLong(range.group(1)) + 1
-            < Long.parseLong(range.group(3))
-        && block.length - start < Long.parseLong(range.group(3));
+    if (!range.matches()) {
+      return false;
+    }
+    long part = Long.parseLong(range.group(2)) - Long.parseLong(range.group(1)) + 1;
+    long total = range.group(3).equals("*") ? part + 1 : Long.parseLong(range.group(3));
+    long size = new HttpBody(block, start, headers, true).read().length;
+    return part < total && (valuesOf("Content-Encoding").isEmpty() ? size < total : size == part);
   }
 
   private boolean isChunked() {

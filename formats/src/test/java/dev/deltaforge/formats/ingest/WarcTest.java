@@ -434,7 +434,7 @@ class WarcTest extends SiteTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0-3/9, 1", "5-8/9, 1", "0-3/4, 0", "0-1/4, 0"})
+  @CsvSource({"0-3/9, 1", "5-8/9, 1", "5-8/*, 1", "0-3/4, 0", "0-1/4, 0"})
   void aPartOfAPageIsSkippedWhateverItsStatus(String range, int skipped) throws IOException {
     site.file("crawl.warc", response(url("p"), "Content-Range: bytes " + range + "\r\n", "text"));
 
