@@ -6,8 +6,8 @@
 
 **Cause.** What such a function read was not noted.
 
-**Fix.** It is noted like what `define` reads, and counts if a step has an unknown dependency.
+**Fix.** It is noted if it is read in a static initializer. A cache that the function fills in another way is still not seen.
 
 **Test.** `RedeployTest.norDoesAFileThatACostlyMapLoadsFirst`.
 
-**Cost.** For such a job, an edit of any file that the function has read causes a full run, which asks nothing again.
+**Cost.** An edit of such a file causes a full run, which asks nothing again.

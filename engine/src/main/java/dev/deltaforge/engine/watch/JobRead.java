@@ -13,8 +13,7 @@ import java.util.regex.Pattern;
  * Something outside its jars that a job's code was seen to read. Part of the store's format.
  *
  * @param name a path as the job gave it, or the name of a setting
- * @param byDefine whether {@code define}, or a costly map's function, read it. A loaded job goes on
- *     with that value
+ * @param byDefine whether {@code define} read it. A loaded job goes on with that value
  */
 public record JobRead(Kind kind, String name, boolean byDefine) implements Serializable {
   /** Stands for all reads beyond those that are kept. It never has the same value again. */

@@ -114,7 +114,7 @@ public final class JobReads {
 
   /**
    * Says that this thread, and those that it starts, call a costly map's function. What they read
-   * matters only if they leave it for a step, and so counts like what {@code define} reads.
+   * matters only if they leave it for a step, and so counts only in a static initializer.
    */
   public static void noteCostlyThread() {
     COSTLY.set(true);
@@ -267,10 +267,12 @@ public final class JobReads {
     boolean isOfPool = Thread.currentThread() instanceof ForkJoinWorkerThread;
     if (isOfPool ? callingTasks.get() == 0 : COSTLY.get() == null) {
       keep(read);
+    } else if (!ClassInitializers.areIn(Thread.currentThread().getStackTrace())) {
+      return;
     } else if (read.isOfContent()) {
-      keep(new JobRead(Kind.WRITABLE_FILE, read.name(), true));
+      keep(new JobRead(Kind.WRITABLE_FILE, read.name(), false));
     } else if (read.kind() == Kind.SETTING || read.kind() == Kind.POSSIBLE_SETTING) {
-      keep(new JobRead(Kind.POSSIBLE_SETTING, read.name(), true));
+      keep(new JobRead(Kind.POSSIBLE_SETTING, read.name(), false));
     }
   }
 

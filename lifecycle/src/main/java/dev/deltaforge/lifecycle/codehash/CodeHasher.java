@@ -3,7 +3,6 @@ package dev.deltaforge.lifecycle.codehash;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
-import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.job.ValueHasher;
 import dev.deltaforge.lifecycle.codehash.ReachableCode.Ability;
@@ -40,7 +39,6 @@ public final class CodeHasher {
   private final Jars jars;
   private final Initializers initializers;
   private final MachineSized machineSized;
-  private final boolean hasCostlyMaps;
   private Boolean readsOutside;
 
   /**
@@ -78,7 +76,6 @@ public final class CodeHasher {
     }
     jars = new Jars(job.jars(), job.className());
     initializers = new Initializers(jars);
-    hasCostlyMaps = !CostlyVersions.mapsOf(job.graph()).isEmpty();
     machineSized = new MachineSized(job.className(), loader);
   }
 
@@ -307,10 +304,7 @@ public final class CodeHasher {
           (defineMayReadOutside() && !isTransient(field) ? reads : mayRead).add(readOf(field));
         }
       }
-      // A costly map's function may load a file first, and leave it for a step that could too.
-      boolean mayShare = hasCostlyMaps && reachable.unknownDependency().isPresent();
-      if (mayShare
-          || reachable.reflection().isPresent()
+      if (reachable.reflection().isPresent()
           || objects.metClosedObjectOr(machineSized)
           || reachable.staticsUsed().stream().anyMatch(CodeHasher.this::isComparedInPart)) {
         mayRead.add(ExternalRead.CLOSED);
