@@ -70,6 +70,21 @@ class PlainCopyTest {
     assertThatThrownBy(() -> open(copy).clean(1)).hasMessageContaining("cp -aL");
   }
 
+  /** The copy gets its original's directory, as the roots of two volumes have one inode. */
+  @Test
+  void aCopyFromBeforeTheFirstRunDoesNotTakeALinkedFolder() throws Exception {
+    Path store = storeWithLinkedInput();
+    open(store).clean(1);
+    run(
+        "sh",
+        "-c",
+        "rm -f \"$0\"/logs/original-* && mkdir \"$1\" && mv \"$0\"/* \"$1\" && sleep 0.1 && cp -a \"$1\"/. \"$0\"",
+        store,
+        folder.resolve("aside"));
+
+    assertThatThrownBy(() -> open(store).clean(1)).hasMessageContaining("cp -aL");
+  }
+
   @Test
   void aCopyNeverUsesItsOriginalsVersionNumbersAndARenamedStoreCountsOn() throws Exception {
     Path original = folder.resolve("original");

@@ -48,6 +48,9 @@ public final class SharedArrays {
 
   private static final int LARGE_VALUES = 1 << 10;
 
+  /** How many slots a value may take. With one, the arrays of a row would evict each other. */
+  private static final int WAYS = 16;
+
   /** Others may be the job's own code, or a cache that threads share. */
   private static final Set<Class<?>> MODIFIABLE =
       Set.of(
@@ -77,8 +80,9 @@ public final class SharedArrays {
     long lastRow;
     boolean wasSkipped;
 
-    Recurring(Object value, long size) {
+    Recurring(Object value, long size, long row) {
       super(value);
+      this.lastRow = row;
       this.size = size;
     }
   }
@@ -229,7 +233,7 @@ public final class SharedArrays {
         large = new Recurring[LARGE_VALUES];
         monitor.repeatIf(this::hasMissedChange);
       }
-      large[slotOf(value)] = new Recurring(value, work - before);
+      large[slotOf(value)] = new Recurring(value, work - before, rows);
       // What holds this value counts as large only by its other parts.
       work = before;
     }
@@ -259,8 +263,18 @@ public final class SharedArrays {
     }
   }
 
-  private static int slotOf(Object value) {
-    return System.identityHashCode(value) & (LARGE_VALUES - 1);
+  /** Returns the slot that has this value, or else a free one, or the one longest out of use. */
+  private int slotOf(Object value) {
+    int home = System.identityHashCode(value) & (LARGE_VALUES - 1);
+    int idlest = home;
+    for (int way = 0; way < WAYS; way++) {
+      int slot = (home + way) & (LARGE_VALUES - 1);
+      if (large[slot] == null || large[slot].refersTo(value)) {
+        return slot;
+      }
+      idlest = large[slot].lastRow < large[idlest].lastRow ? slot : idlest;
+    }
+    return idlest;
   }
 
   /** Returns the elements of a collection, or each key of a map followed by its value. */

@@ -144,15 +144,16 @@ final class Ownership {
   }
 
   /**
-   * The roots of all volumes have the same inode. So a store is also a copy if both its link and
-   * its logs seem new. Either alone may follow from a new link, or from {@code chmod -R}.
+   * The roots of all volumes have the same inode. So a store is also a copy if its link seems new,
+   * and its logs cannot show that they are not. Either alone may follow from a new link, or from
+   * {@code chmod -R}.
    */
   private boolean isCopyOf(Owner owner, Owner self) throws IOException {
     // Logs behind a link are shared with a copy, and so tell nothing.
     Path logs = root.resolve(Folders.LOGS);
     return !owner.inode.equals(self.inode)
         || (!self.linked.equals(owner.linked)
-            && (Files.isSymbolicLink(logs) || new OriginalMark(logs, this).isCopied()));
+            && (Files.isSymbolicLink(logs) || !new OriginalMark(logs, this).isOriginal()));
   }
 
   private void refuseIfAnothers(String top, Owner self, boolean takesOver) throws IOException {
