@@ -3,6 +3,8 @@ package dev.deltaforge.engine.watch;
 import dev.deltaforge.engine.watch.FileHashes.Stamp;
 import dev.deltaforge.engine.watch.JobRead.Kind;
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -197,13 +199,21 @@ public final class JobReads {
     walkers.add(caller.getName());
   }
 
+  boolean isFromWalk(Class<?> caller, String name) {
+    return walkers.contains(caller.getName()) && isOfAllSettings(name);
+  }
+
+  /** Spares a step that computes a name for each record the search for it. */
+  boolean isNew(String setting) {
+    return !known.containsKey(new JobRead(Kind.SETTING, setting, false));
+  }
+
   /** Such a name is the very object that the map has, and no computed one is. */
   @SuppressWarnings("ReferenceEquality")
-  boolean isFromWalk(Class<?> caller, String name) {
-    return walkers.contains(caller.getName())
-        && Stream.concat(
-                System.getenv().keySet().stream(), System.getProperties().keySet().stream())
-            .anyMatch(key -> key == name);
+  static boolean isOfAllSettings(String name) {
+    return Stream.concat(
+            System.getenv().keySet().stream(), System.getProperties().keySet().stream())
+        .anyMatch(key -> key == name);
   }
 
   /** The bytecode shows which literal names the job's own steps read, and which they only log. */
@@ -232,7 +242,15 @@ public final class JobReads {
   /** A walk may skip most of a tree, so a folder in it counts only once a file below is read. */
   void noteWalk(String folder) {
     if (walked.size() < MOST) {
-      walked.add(new File(folder));
+      File file = new File(folder);
+      walked.add(file);
+      walked.add(file.getAbsoluteFile());
+      try {
+        walked.add(file.toPath().toAbsolutePath().normalize().toFile());
+        walked.add(file.getCanonicalFile());
+      } catch (IOException | InvalidPathException e) {
+        // Then the job cannot read a file by such a path either.
+      }
     }
     noteFile(Kind.LISTING, folder, false);
   }

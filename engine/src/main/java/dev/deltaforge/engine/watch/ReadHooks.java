@@ -45,7 +45,10 @@ public final class ReadHooks {
           if (counts
               && first instanceof String name
               && !(USES[use] == ReadNotes.Use.SETTING && reads.isFromWalk(caller, name))) {
-            reads.noteSetting(name, USES[use] == ReadNotes.Use.LITERAL_SETTING, job.isOwn(caller));
+            boolean isLiteral = USES[use] == ReadNotes.Use.LITERAL_SETTING;
+            // From a copy of all settings, it may be only passed on, as a library's may.
+            boolean isCopied = !isLiteral && reads.isNew(name) && JobReads.isOfAllSettings(name);
+            reads.noteSetting(name, isLiteral || isCopied, !isCopied && job.isOwn(caller));
           }
         }
         case READS -> read.ifPresent(it -> reads.noteFile(Kind.FILE, it, false));
