@@ -7,6 +7,9 @@ Whoever shows one moves it to [the bugs](bugs/README.md), or to [the known issue
 
 Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
+- A batch that is repeated across an upgrade is still refused if it has a page of over 2 MiB that is now decoded otherwise, or a Parquet map or struct that was misread.
+- A copy that `distcp -update` writes over its original, or that was made before the first run of 0.2, uses version numbers again.
+- The console's button Release does not quote the optional key "null".
 - A write to HDFS counts a lost DataNode's replicas for a minute.
 - Read: a very slow writer that dies just after it asks for time holds up other writers for up to 305 s.
 - Seen: with a deployment pending, a leader that had no executors from the start kept the lead for three minutes.
@@ -33,6 +36,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## The cluster
 
+- Read: on HDFS, an older backup that is renamed onto a deleted store's name, and then renamed again, is refused because of the dead store's claim.
 - Read: an inbox name that is used again may be read by an executor from a deposed NameNode. It held in four tries.
 
 ## Unexplained
@@ -46,7 +50,7 @@ These three have a likely cause, but none can be replayed, as its seed or its ma
 
 ## Never tried
 
-YARN and a real Spark installation under faults; TLS; the console in a browser; the upgrade of a cluster.
+YARN and a real Spark installation under faults; TLS on a cluster; the console in a browser; an upgrade of Java, or on YARN; loss of power and wrong clocks on a cluster since the fixes.
 
 ## Tried, and held
 

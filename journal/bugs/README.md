@@ -7,42 +7,67 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A Parquet MAP for a record became nulls](parquet-map-into-a-record-becomes-nulls.md)
 - [A Parquet export lost an optional record without fields](parquet-export-loses-an-optional-marker.md)
 - [A Parquet export merged keys that differ below a microsecond](parquet-export-merges-instant-keys.md)
+- [A Parquet export of large rows exhausted the heap](parquet-export-of-large-rows-exhausts-the-heap.md)
 - [A Parquet file of 248 bytes ended every server](small-parquet-file-ends-every-server.md)
 - [A Parquet row with a billion elements filled any heap](small-parquet-file-freezes-a-server.md)
+- [A Parquet struct of binaries was decoded as Base64 into a map](parquet-struct-of-binaries-is-read-as-base64.md)
 - [A Parquet upload's temporary copy had no checksum](a-parquet-uploads-temporary-copy-has-no-checksum.md)
-- [A WARC that is repeated after the upgrade is refused](a-warc-repeated-after-the-upgrade-is-refused.md)
+- [A WARC that was cut in a header, and then appended to, was accepted](a-warc-that-is-cut-in-a-header-is-accepted.md)
 - [A ZooKeeper secret that was set later closed nothing](zookeeper-secret-that-is-set-later-closes-nothing.md)
 - [A `serve` that failed changed what is kept](a-serve-that-fails-changes-what-is-kept.md)
 - [A backlog, or many tiny runs, stopped all runs with "Too many open files"](a-backlog-of-batches-is-never-published.md)
 - [A backup at the same path on another machine joined its original's election](a-copy-at-the-same-path-joins-its-originals-election.md)
+- [A backup beside a repair showed its original's later rows](a-backup-beside-a-repair-shows-its-originals-later-rows.md)
 - [A backup by root stopped the store's clean-up](a-backup-by-root-stops-the-stores-clean-up.md)
 - [A backup called a job live without its cutover](backup-calls-an-unbuilt-job-live.md)
 - [A backup dropped a file after one read error](a-backup-drops-a-file-after-one-read-error.md)
+- [A backup to a slow disk never ended under frequent rollbacks](a-backup-to-a-slow-disk-chases-rollbacks.md)
 - [A backup took a failed `stat` for an empty file](a-backup-takes-a-failed-stat-for-an-empty-file.md)
 - [A backup without its newest log entries passed `verify`](a-backup-without-its-newest-log-entries-passes-verify.md)
+- [A bad escape in a path got 500](a-bad-escape-in-a-path-gets-500.md)
 - [A batch of 0.1 with trailing zeros is refused when it is repeated (open)](a-decimal-batch-of-0-1-is-refused-when-repeated.md)
+- [A batch that was repeated after an upgrade was refused as other content](a-warc-repeated-after-the-upgrade-is-refused.md)
 - [A batch without --input went to a job that never went live](batch-without-input-goes-to-a-job-that-never-goes-live.md)
 - [A cancellation spoils a costly map](cancel-spoils-a-costly-map-and-wrong-answers-are-saved.md)
 - [A cancelled job went live, and batches lacked its new field](a-cancelled-job-goes-live-and-batches-lack-its-field.md)
+- [A chain of a thousand maps overflowed the stack](a-chain-of-a-thousand-maps-overflows-the-stack.md)
 - [A chain of splits exhausted the heap](chain-of-splits-exhausts-the-heap.md)
 - [A change of the log level kept stale rows](deploy-keeps-stale-rows-after-a-change-of-log-level.md)
 - [A changed ZooKeeper secret left no leader](changed-zookeeper-secret-leaves-no-leader.md)
 - [A changed static field or setting mixed rows](changed-static-field-or-setting-mixes-rows.md)
 - [A class file that was read as a resource kept stale rows](deploy-keeps-stale-rows-of-a-class-read-as-resource.md)
 - [A class in a LinkedHashMap kept stale rows](class-in-linked-hash-map-keeps-stale-rows.md)
+- [A class that goes through the variables hides those that it reads](a-class-that-walks-the-variables-hides-those-it-reads.md)
 - [A class that the data names kept stale rows](deploy-keeps-stale-rows-of-a-class-named-by-data.md)
 - [A client waited for ever after a reboot of its server](client-waits-for-ever-after-a-reboot.md)
+- [A client waited for ever on a dropped connection](client-waits-for-ever-on-a-dropped-connection.md)
 - [A command gave up on a restarting server](command-gives-up-on-a-restarting-server.md)
+- [A copy at the root of another volume deleted its original's input](a-copy-on-another-volume-deletes-its-originals-input.md)
+- [A copy from between an upgrade and its first run deleted its original's input](a-copy-just-after-an-upgrade-deletes-its-originals-input.md)
+- [A copy of all settings mixed rows](a-copy-of-all-settings-mixes-rows.md)
+- [A copy that shared `logs/` broke its original](a-copy-that-shares-its-logs-breaks-its-original.md)
+- [A costly map hid a file that a step shared](a-costly-map-hides-a-file-that-a-step-shares.md)
 - [A costly map that was edited under its label mixed answers](costly-map-edited-under-its-label-mixes-answers.md)
+- [A costly map's files counted on the common pool](a-costly-maps-files-count-on-the-common-pool.md)
+- [A costly map's last failure could spoil later answers](a-costly-maps-last-failure-spoils-later-answers.md)
+- [A costly map's token file made runs full](a-costly-maps-token-file-makes-runs-full.md)
 - [A cut WARC record swallowed the next](cut-warc-record-swallows-the-next.md)
 - [A cut WARC record with only a payload digest swallowed the next](cut-warc-record-with-a-payload-digest-swallows-the-next.md)
 - [A deployment kept stale line numbers](deploy-keeps-stale-line-numbers.md)
 - [A deposed NameNode made a batch of stale files](deposed-namenode-makes-a-batch-of-stale-files.md)
+- [A discarded job stayed in memory](a-discarded-job-stays-in-memory.md)
 - [A double was rounded to a float until the cutover](a-double-is-rounded-to-a-float-until-the-cutover.md)
+- [A double was still rounded if the upgrade came during its deployment](a-double-is-rounded-after-an-upgrade-during-its-deployment.md)
+- [A dozen slow clients shut out large uploads](a-dozen-slow-clients-shut-out-large-uploads.md)
 - [A dropped input uses up the quarantine limit](dropped-input-uses-up-the-quarantine-limit.md)
 - [A failed deployment's answers went to a corrected function](abandoned-answers-return-unannounced.md)
+- [A file that a step read by a channel could change during a run](a-file-read-by-a-channel-may-change-during-a-run.md)
+- [A file that a step read by random access mixed rows](a-file-read-by-random-access-mixes-rows.md)
 - [A file that plain literals named mixed rows](a-file-named-by-plain-literals-mixes-rows.md)
+- [A file that the JDK opens by itself mixes rows](a-file-that-the-jdk-opens-mixes-rows.md)
+- [A file that was added below a walked folder mixed rows](a-file-added-below-a-walked-folder-mixes-rows.md)
 - [A file that was read on first use mixed rows](file-read-on-first-use-mixes-rows-without-warning.md)
+- [A file whose name a step computed mixed rows](a-file-whose-name-is-computed-mixes-rows.md)
 - [A finished export stopped clean-up for an hour](finished-export-stops-clean-up-for-an-hour.md)
 - [A flipped bit in the shuffle was published](flipped-partition-in-the-shuffle-is-published.md)
 - [A folder with two builds deployed the old one](folder-with-two-builds-deploys-the-old-one.md)
@@ -50,26 +75,39 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A frozen server deleted the export that had replaced its own](frozen-server-deletes-the-export-that-replaced-its-own.md)
 - [A full ext4 disk kept the files of dead runs](a-full-ext4-disk-keeps-the-files-of-dead-runs.md)
 - [A full temporary folder called sound Parquet bad](full-temporary-folder-calls-sound-parquet-bad.md)
+- [A gateway's 404 or 408 called a batch refused that may have been accepted](a-gateway-refuses-an-accepted-batch.md)
 - [A half-closed connection called a sound batch wrong](half-closed-connection-calls-a-sound-batch-wrong.md)
+- [A header could override the method](a-header-overrides-the-method.md)
+- [A job on an H2 file never runs incrementally](a-job-on-an-h2-file-never-runs-incrementally.md)
+- [A job that had grown by small batches never turned to a full run](a-grown-job-never-turns-to-a-full-run.md)
 - [A job that is loaded afresh cannot load its native library](a-reloaded-job-cannot-load-its-native-library.md)
 - [A job that is loaded afresh loses its JDBC driver](a-reloaded-job-loses-its-jdbc-driver.md)
 - [A job that logged its process's number could not run on Spark](a-job-that-logs-its-process-id-cannot-run-on-spark.md)
 - [A job that logged to a file and read a model never published](a-job-that-logs-to-a-file-and-reads-a-model-never-publishes.md)
 - [A job that was being built hid the live job's input](a-building-job-hides-the-live-jobs-input.md)
+- [A job that was loaded afresh could not get its port or its lock](a-reloaded-job-cannot-get-its-port-or-lock.md)
+- [A job that went through all settings could not run on Spark](a-job-that-walks-the-settings-cannot-run-on-spark.md)
 - [A job whose tables were all empty kept the state of every old version](empty-tables-keep-old-state.md)
+- [A join changed a large array for other partners](a-join-changes-a-large-array-for-other-partners.md)
+- [A join copied its large side to every bucket](a-join-copies-its-large-side-to-every-bucket.md)
 - [A join to an aggregate by a decimal key doubled rows](decimal-key-join-doubles-rows.md)
 - [A key or a date format from define mixed rows](a-key-or-a-date-format-from-define-mixes-rows.md)
 - [A killed build stopped clean-up for ten minutes, even after `cancel`](a-killed-build-stops-clean-up-for-ten-minutes.md)
 - [A killed cancel with a fast clock cancelled every run](a-killed-cancel-with-a-fast-clock-cancels-every-run.md)
 - [A killed clean-up left its trash](a-killed-clean-up-leaves-its-trash.md)
+- [A killed server's compaction kept its files](a-killed-servers-compaction-keeps-its-files.md)
 - [A large page exhausted a small server's heap](a-large-page-exhausts-a-small-servers-heap.md)
+- [A late batch for a dropped input failed a deployment](a-late-batch-for-a-dropped-input-fails-a-deployment.md)
 - [A leader that could not reach HDFS kept the lead](leader-without-hdfs-keeps-the-lead.md)
+- [A leader that no executor reached kept the lead for minutes](a-leader-that-no-executor-reaches-keeps-the-lead.md)
 - [A leap second merged two input keys](a-leap-second-merges-two-input-keys.md)
 - [A link in the inbox showed a file that its maker could not read](a-link-in-the-inbox-shows-a-file-that-its-maker-cannot-read.md)
 - [A linked inbox took a file that was being written](linked-inbox-takes-a-file-that-is-being-written.md)
 - [A list in one header field exhausted the heap](a-list-in-one-header-exhausts-the-heap.md)
+- [A log entry from a backup was not the original's](a-log-entry-from-a-backup-is-not-the-originals.md)
 - [A long chain of maps overflowed the stack](a-long-chain-of-maps-overflows-the-stack.md)
 - [A long name in the inbox was never taken, or never returned](long-inbox-name-is-never-taken-or-returned.md)
+- [A long set in one line froze a server](a-long-set-in-one-line-freezes-a-server.md)
 - [A lost scratch folder stopped all versions](lost-scratch-folder-stops-all-versions.md)
 - [A machine whose name was gone stopped the cluster](machine-whose-name-is-gone-stops-the-cluster.md)
 - [A map changed the bytes that a pushed-down top saw](a-map-changes-the-bytes-of-a-pushed-down-top.md)
@@ -79,20 +117,31 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A map's set-up gets a sound record quarantined](a-maps-set-up-gets-a-sound-record-quarantined.md)
 - [A merge in place miscounted equal values](merge-in-place-miscounts-equal-values.md)
 - [A missing inbox path was a duplicate of another input's batch](missing-inbox-path-is-a-duplicate-of-another-input.md)
+- [A model of a library that counts processors mixed rows](a-model-of-a-library-that-counts-processors-mixes-rows.md)
+- [A model that only the workers had mixed rows](a-model-that-only-workers-have-mixes-rows.md)
 - [A model with its loading time mixed rows](a-model-with-its-loading-time-mixes-rows.md)
+- [A moved store could not take its metadata from a backup](a-moved-store-cannot-take-its-charter-from-a-backup.md)
 - [A name that starts with -h submitted nothing, with exit 0](a-name-that-starts-with-dash-h-submits-nothing-with-exit-0.md)
 - [A new ZooKeeper path never published](a-new-zookeeper-path-never-publishes.md)
+- [A new record rested on a base that only a cache had](a-new-record-rests-on-a-base-that-only-a-cache-has.md)
 - [A number that was too large became infinity](number-too-large-becomes-infinity.md)
 - [A parallel stream finds no plug-ins](parallel-stream-finds-no-plug-ins.md)
 - [A paused clean-up ended a newer pin](a-paused-clean-up-ends-a-newer-pin.md)
 - [A pin under a fast clock stopped clean-up for days](a-pin-under-a-fast-clock-stops-clean-up.md)
+- [A pin under a slow clock lapsed at once](a-pin-under-a-slow-clock-lapses-at-once.md)
 - [A plain `clean` or `run` expired what a server was told to keep](clean-through-a-server-ignores-its-keep.md)
 - [A plain copy deleted its original's kept input](a-plain-copy-deletes-its-originals-input.md)
+- [A plain copy deleted the input of a renamed original](a-plain-copy-deletes-the-input-of-a-renamed-original.md)
+- [A plain copy from HDFS to a local disk used version numbers again](a-plain-copy-from-hdfs-uses-version-numbers-again.md)
 - [A poison record with a long key is not named](a-poison-record-with-a-long-key-is-not-named.md)
 - [A property that the JDK reads is silently ignored](a-property-that-the-jdk-reads-is-silently-ignored.md)
+- [A property that was set by reflection reached the JVM](a-property-set-by-reflection-reaches-the-jvm.md)
+- [A range of a page, an interval and a folder's field passed unnoticed](parts-and-binaries-pass-for-text.md)
+- [A range that was compressed afterwards replaced its page](a-range-that-is-compressed-afterwards-replaces-a-page.md)
 - [A read error leaves a record in quarantine](a-read-error-leaves-a-record-in-quarantine.md)
 - [A read error returned a published file as unaccepted](read-error-returns-a-published-file-as-unaccepted.md)
 - [A record stays blamed after the machine is repaired](a-record-stays-blamed-after-the-machine-is-repaired.md)
+- [A record that filled the heap inside the JDK froze the server](a-record-that-fills-the-heap-in-the-jdk-freezes-the-server.md)
 - [A record that fills the heap leaves a server half dead](a-record-that-fills-the-heap-leaves-a-server-half-dead.md)
 - [A record that kills the process is never named](a-record-that-kills-the-process-is-never-named.md)
 - [A record that waits stops runs for ever](a-record-that-waits-stops-runs-for-ever.md)
@@ -106,53 +155,86 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [A restore by the runbook dropped a newer field for good](a-restore-by-the-runbook-drops-a-field-for-good.md)
 - [A restore under an earlier name was fenced for good](a-restore-under-an-earlier-name-is-fenced-for-good.md)
 - [A restore used version numbers again](a-restore-uses-version-numbers-again.md)
+- [A restored plain copy used version numbers again](a-restored-plain-copy-uses-version-numbers-again.md)
 - [A restored store accepted a half-copied upload](restored-store-accepts-half-copied-upload.md)
+- [A restored store could not free its full disk](a-restored-store-cannot-clean-a-full-disk.md)
+- [A restored store forgot a failed run's answers](a-restored-store-forgets-a-failed-runs-answers.md)
 - [A retired job refused batches](retired-job-refuses-batches.md)
+- [A revisit of an earlier fetch left a stale page](warc-revisit-of-an-older-capture-leaves-a-stale-page.md)
 - [A revisit of another URL left a stale page](warc-revisit-of-another-url-leaves-a-stale-page.md)
 - [A rollback could replace every record without `--confirm`](a-rollback-replaces-every-record-unconfirmed.md)
 - [A rollback that was replayed after a restore returned to another input](a-replayed-rollback-returns-to-another-input.md)
+- [A rollback, a snapshot and a release in one run lost a record](a-release-after-a-rollback-and-a-snapshot-loses-the-record.md)
 - [A root that may not change owners could not write](root-that-may-not-chown-cannot-write.md)
 - [A second outage ended a long request at once](second-outage-ends-a-long-request-at-once.md)
 - [A served copy joined its original's election](a-served-copy-joins-its-originals-election.md)
 - [A server of 0.1 accepted batches after the upgrade](old-server-accepts-batches-after-upgrade.md)
+- [A server on a replaced store answered reads](a-server-on-a-replaced-store-answers-reads.md)
+- [A server that was elected again while it started Spark never published again](a-server-elected-again-while-it-starts-spark-hangs.md)
+- [A server went on reading a damaged file that had been replaced](a-server-ignores-a-file-restored-from-a-backup.md)
+- [A shallow walk above the store failed every run](a-shallow-walk-above-the-store-fails-every-run.md)
 - [A slow sender of a long line held up other uploads](a-slow-sender-of-a-long-line-holds-up-other-uploads.md)
 - [A slower writer starved on the batch log](a-slower-writer-starves-on-the-batch-log.md)
 - [A snapshot deleted a batch that was accepted while its guard looked](snapshot-guard-misses-a-batch-accepted-meanwhile.md)
 - [A snapshot of many files slipped past its guard](snapshot-of-many-files-slips-past-its-guard.md)
 - [A staged file passed by the new job's check](staged-file-passes-by-the-new-check.md)
 - [A static ObjectMapper could not run on Spark](a-static-object-mapper-cannot-run-on-spark.md)
+- [A store in a read-only image could not be read](a-store-on-a-read-only-image-cannot-be-read.md)
+- [A store that was renamed in HDFS got no server](a-renamed-store-gets-no-server.md)
+- [A stranger could forge and read the leader's status in ZooKeeper](a-stranger-can-forge-and-read-the-status-in-zookeeper.md)
 - [A stream with poison records is never published](a-stream-with-poison-records-is-never-published.md)
+- [A stream with poison records through another server was never published](a-poison-stream-through-another-server-is-never-published.md)
 - [A team's own Spark rebuilt every step that uses Jackson](own-spark-rebuilds-every-step-that-uses-jackson.md)
 - [A test of upload counts failed now and then](a-test-of-upload-counts-fails-now-and-then.md)
+- [A transient static field mixed rows](a-transient-static-field-mixes-rows.md)
+- [A user without a name got a folder called `?`](a-user-without-a-name-gets-a-folder-called-question-mark.md)
 - [A verified backup could not be restored onto HDFS](verified-backup-cannot-be-restored-onto-hdfs.md)
 - [A verified backup was refused by the restore](a-verified-backup-is-refused-by-the-restore.md)
 - [A version lacks records that its input version has](a-version-lacks-records-that-its-input-version-has.md)
+- [A walk of a sorted copy of the variables could not run on Spark](a-walk-of-a-sorted-copy-of-the-variables-cannot-run-on-spark.md)
+- [A walk whose files were read by another path mixed rows](a-walk-whose-files-are-read-by-another-path-mixes-rows.md)
 - [A woken server replaced a newer export](a-woken-server-replaces-a-newer-export.md)
 - [A zone, or a plug-in's setting, mixed rows](a-zone-or-a-plug-ins-setting-mixes-rows.md)
+- [After a job had started a program, edits were not seen](after-a-job-starts-a-program-edits-are-not-seen.md)
+- [After a restore that skipped a deployment, a repeat hid that a field was dropped](a-restore-that-skips-a-deployment-drops-a-field.md)
 - [After a restore, a server on the old store accepted batches](server-left-on-the-old-store-loses-batches.md)
 - [After a restore, published inbox files came back as unaccepted](a-restore-returns-published-inbox-files-as-unaccepted.md)
+- [After an upgrade, a new job that failed stopped every run](a-failing-job-after-an-upgrade-stops-every-run.md)
+- [After an upgrade, batches passed by the live job while another was built](after-an-upgrade-batches-pass-by-the-live-job.md)
 - [An `Optional` in an `Optional` was shown as one value](nested-optionals-read-as-one-value.md)
 - [An accepted inbox batch was reported as refused](accepted-inbox-batch-is-reported-refused.md)
+- [An array's new interface kept stale rows](an-arrays-new-interface-keeps-stale-rows.md)
+- [An earlier release's backup was refused by the restore](an-earlier-releases-backup-is-refused-by-the-restore.md)
 - [An edited request kept a costly map's answers](an-edited-request-keeps-a-costly-maps-answers.md)
 - [An emptied shuffle file failed a sound deployment](an-emptied-shuffle-file-fails-a-sound-deployment.md)
 - [An empty argument submitted the current folder](an-empty-argument-submits-the-current-folder.md)
 - [An erasure-coded inbox file was lost with two disks](erasure-coded-inbox-file-is-lost-with-two-disks.md)
 - [An exception leaves a buffer in another record's row](exception-leaves-a-buffer-in-another-row.md)
+- [An export deleted a user's converted copy of its file](export-deletes-a-converted-file.md)
 - [An export from servers was empty after a loss of power](export-from-servers-is-empty-after-power-loss.md)
 - [An export left tables of two versions in its folder](export-mixes-two-versions.md)
+- [An export replaced a link that led nowhere](an-export-replaces-a-dangling-link.md)
 - [An exported input with a long decimal was refused](exported-input-with-a-long-decimal-is-refused.md)
 - [An inbox batch's file names broke clean-up for good](inbox-file-names-break-clean-up.md)
 - [An inbox file that root submitted stopped all runs](an-inbox-file-taken-by-root-stops-all-runs.md)
 - [An inbox on its own volume was never accepted](inbox-on-its-own-volume-is-never-accepted.md)
+- [An input's check had no time limit](an-inputs-check-has-no-time-limit.md)
+- [An interrupted `verify` stopped clean-up for ten minutes](an-interrupted-verify-stops-clean-up.md)
 - [An object that two steps shared kept stale rows](deploy-keeps-stale-rows-of-a-shared-object.md)
 - [An old function's first answers reached its successor](an-old-functions-first-answers-reach-its-successor.md)
 - [An open ZooKeeper passed by the tokens](an-open-zookeeper-passes-by-tokens-and-export-root.md)
 - [An open file on HDFS was accepted without most of its lines](open-hdfs-file-is-accepted-without-its-lines.md)
+- [An open inbox file was accepted cut short through a server](open-inbox-file-is-accepted-through-a-server.md)
 - [An overtaken run quarantines a good record](an-overtaken-run-quarantines-a-good-published-record.md)
+- [An undeclared Russian page was read in the Macintosh's encoding](undeclared-russian-is-read-as-the-macintoshs.md)
 - [An undone edit of a file stayed in the server](an-undone-edit-of-a-file-stays-in-the-server.md)
 - [An unlawful invertible reducer published what no rerun gives](unlawful-reducer-publishes-what-no-rerun-gives.md)
+- [An unlawful merge depended on when its key turned hot](an-unlawful-merge-depends-on-when-its-key-turned-hot.md)
 - [An upgraded server never built its deployment](an-upgraded-server-never-builds-its-deployment.md)
+- [An upgraded store kept a reserve that is too small for HDFS](an-upgraded-store-keeps-a-small-reserve.md)
+- [An upload without a length was accepted as an empty batch](an-upload-without-a-length-is-an-empty-batch.md)
 - [Automatic quarantine fails a run beside a new input](automatic-quarantine-fails-a-run-beside-a-new-input.md)
+- [Blocks of two attempts were blamed on the job](blocks-of-two-attempts-are-blamed-on-the-job.md)
 - [Both checks passed a sum of doubles over a `float` field](test-kit-passes-a-sum-of-doubles.md)
 - [Clean-up deleted a file that had replaced an accepted one](a-same-size-rewrite-of-an-inbox-file-is-deleted.md)
 - [Clean-up filled the disk with its own archive of ids](clean-up-fills-the-disk-and-then-cannot-free-it.md)
@@ -172,42 +254,58 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Input checks keep retired jobs in the heap](input-checks-keep-retired-jobs-in-the-heap.md)
 - [Links into the inbox reversed a batch](links-into-the-inbox-reverse-a-batch.md)
 - [Long receipts exhausted a server's heap](receipts-exhaust-the-servers-heap.md)
+- [Many Parquet splits at once exhausted the heap](parquet-splits-at-once-exhaust-the-heap.md)
 - [Many pending lines blinded the guard of a snapshot](many-pending-lines-blind-the-snapshot-guard.md)
+- [Many query parameters exhausted the heap](many-query-parameters-exhaust-the-heap.md)
 - [Merged decimals differed from a rerun](merged-decimals-differ-from-a-rerun.md)
 - [Of two exports that overlapped, one published part of a table](export-is-confirmed-without-its-files.md)
+- [One damaged file could take many full runs to mend](one-damaged-file-takes-many-full-runs-to-mend.md)
+- [One damaged file left many kept versions unreadable for good](a-damaged-derived-file-leaves-kept-versions-unreadable.md)
 - [One job's library changes another job's time zone](library-changes-the-live-jobs-time-zone.md)
 - [One long number in a key kept a core busy](long-number-in-a-key-hangs-a-server.md)
 - [One lost executor failed a sound deployment for good](lost-executor-fails-a-sound-deployment.md)
 - [One unreadable derived file stopped every backup](an-unreadable-derived-file-stops-every-backup.md)
 - [One version from a fast clock stopped `--keep-for`](a-version-from-a-fast-clock-stops-keep-for.md)
 - [Ordinary Parquet files exhausted a server's heap](parquet-uploads-exhaust-the-servers-heap.md)
+- [Other users could read an executor's cache](other-users-can-read-an-executors-cache.md)
+- [Over TLS, a client did not wait for a server behind a forwarder](tls-client-gives-up-behind-a-port-forwarder.md)
 - [Overlapping runs starved a deployment](overlapping-runs-starve-a-deployment.md)
+- [Parquet files that were joined, or whose footer had a flipped name, lost rows](joined-parquet-files-lose-rows.md)
 - [Parquet in Spark's legacy calendar shifted dates](parquet-of-the-legacy-calendar-shifts-dates.md)
 - [Parquet of an early Spark 2 still shifted dates](parquet-of-spark-before-2-4-6-shifts-dates.md)
 - [Parquet was refused for an undeclared nested field](parquet-refused-for-an-undeclared-nested-field.md)
 - [Parquet with a damaged row count lost rows](parquet-with-a-damaged-row-count-loses-rows.md)
 - [Part of an export, sent as a snapshot, deleted 87% of the input unconfirmed](snapshot-of-part-of-an-export-deletes-unconfirmed.md)
+- [Partition folders that start with `_` gave an empty batch](underscore-partition-folders-give-an-empty-batch.md)
 - [Passing read errors ended a deployment](passing-read-errors-end-a-deployment.md)
 - [Regular keys in a map made a table unreadable](map-keys-make-a-table-unreadable.md)
 - [Replacing workers by the runbook lost the store](replacing-workers-by-the-runbook-loses-the-store.md)
 - [Requests and file names were taken for something else](requests-and-names-are-taken-for-something-else.md)
 - [Reused executor ids made runs fail on a healthy cluster](reused-executor-ids-make-runs-fail.md)
 - [Rows that a log's handler fed stayed stale](deploy-keeps-stale-rows-fed-by-a-log-handler.md)
+- [Rows that shared many arrays had a sound record quarantined](rows-that-share-many-arrays-quarantine-a-sound-record.md)
 - [Runs on the store starved a deployment](runs-on-the-store-starve-a-deployment.md)
 - [Semicolons in a path exhausted the heap](semicolons-in-a-path-exhaust-the-heap.md)
+- [Slices of a reused buffer had a sound record quarantined](slices-of-a-reused-buffer-quarantine-a-sound-record.md)
 - [Slices of one array had a sound record quarantined](slices-of-one-array-quarantine-a-sound-record.md)
 - [Snappy stayed broken after a full temporary folder](snappy-stays-broken-after-a-full-temporary-folder.md)
 - [Some pages were decoded unlike a browser does](warc-page-is-decoded-unlike-a-browser.md)
 - [Spark's interrupt spoils an executor's classes](killed-attempt-spoils-executor-and-wrong-rows-are-published.md)
 - [Swapped values mixed rows without a warning](swapped-values-mix-rows-without-warning.md)
+- [The Java client could ask for another key, or deliver damaged changes](the-client-alters-keys-and-changes.md)
+- [The answer to a `HEAD`, an `OPTIONS` or a `POST` emptied or deleted a page](answer-to-a-head-request-empties-a-page.md)
 - [The client took any JSON for an acknowledgement](submit-believes-any-json-answer.md)
 - [The column names of Parquet uploads stayed in the heap](parquet-column-names-stay-in-the-heap.md)
+- [The console's link for the optional key "null" led to the absent key](the-consoles-link-misses-the-key-null.md)
 - [The inbox missed a writer in a container](inbox-misses-a-writer-in-a-container.md)
 - [The inbox took a file that another user was writing](inbox-takes-a-file-that-another-user-is-writing.md)
 - [The inbox was not known under a short URL](hdfs-inbox-under-a-short-url-takes-an-open-file.md)
 - [The millisecond clock kept stale rows](deploy-keeps-stale-rows-of-the-millisecond-clock.md)
 - [The old code's tables were served while the new job was called live](deploy-during-first-run-is-never-built.md)
 - [The printed `quarantine` command removes the fixed page](quarantine-removes-the-fixed-page.md)
+- [The quarantines of a failed run took effect](a-build-applies-a-void-quarantine.md)
+- [The repeat of a folder with `_day=1` got the wrong advice](a-folder-with-an-underscore-partition-is-refused-when-repeated.md)
+- [The runbook's restore let a running producer get ahead](a-restore-lets-a-producer-get-ahead.md)
 - [Three unrelated kills quarantine a sound record](three-unrelated-kills-quarantine-a-sound-record.md)
 - [Tiny header fields without a token exhausted the heap](tiny-headers-without-a-token-exhaust-the-heap.md)
 - [Too long a job was accepted, and never ran](too-long-a-job-is-accepted-and-never-runs.md)
@@ -215,15 +313,24 @@ and [Reliability](../../docs/internals/reliability.md#bugs-found) the earlier on
 - [Two builds that differed in a plug-in deployed the old one](two-builds-that-differ-in-a-plug-in-deploy-the-old-one.md)
 - [Two fields of one name lost a column](two-fields-of-one-name-lose-a-column.md)
 - [URLs that are not UTF-8 shared one key](warc-urls-that-are-not-utf8-share-a-key.md)
+- [Unpacking a release over the last one mixed their classes](an-upgrade-in-place-mixes-two-releases.md)
 - [Unpaired surrogates merged two input keys](unpaired-surrogates-merge-two-input-keys.md)
+- [Upgraded servers beside old workers never published](upgraded-servers-beside-old-workers-never-publish.md)
+- [Uploads within the documented limits exhausted the heap](uploads-within-the-documented-limits-exhaust-the-heap.md)
+- [Without Perl, the inbox missed a writer on the host](inbox-in-a-container-without-perl-loses-the-hosts-writer.md)
 - [`JobCheck` trusted a row's own `equals`](job-check-trusts-a-rows-own-equals.md)
 - [`ReducerCheck` passed a lawless reducer](reducer-check-passes-a-lawless-reducer.md)
 - [`backup` succeeded on damaged data](backup-succeeds-on-damaged-data.md)
+- [`bytes_written` let a writer read kept input](bytes-written-lets-a-writer-read-kept-input.md)
 - [`cancel` cannot stop a blocked read](cancel-cannot-stop-a-blocked-read.md)
+- [`changes --from 0` expired](changes-from-version-0-expire.md)
 - [`changes` added before it removed under a decimal key](changes-add-before-remove-under-a-decimal-key.md)
 - [`clean` could fail on a disk without inodes](clean-can-fail-on-a-disk-without-inodes.md)
 - [`clean` could not free a full HDFS](clean-cannot-free-a-full-hdfs.md)
 - [`clean` failed on a full disk in another language](clean-fails-on-a-full-disk-in-another-language.md)
 - [`get` could not find the key "null"](get-cannot-find-the-key-null.md)
+- [`tryFlatMap` lost rows of a parallel stream](try-flat-map-loses-rows-of-a-parallel-stream.md)
+- [`tryMap` left a buffer in the next record's row](trymap-leaves-a-buffer-in-the-next-record.md)
 - [`tryMap` publishes a fault of the installation](trymap-publishes-a-missing-library.md)
+- [`verify --spark` ended the leader's run](verify-with-spark-ends-the-leaders-run.md)
 - [`verify` on a store was overtaken by clean-up](verify-on-a-store-is-overtaken-by-clean-up.md)

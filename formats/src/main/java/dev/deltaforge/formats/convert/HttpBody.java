@@ -50,8 +50,8 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
   }
 
   /** Returns why what {@link #read} gives is probably not the page, if it is not. */
-  Optional<String> doubt() throws IOException {
-    if (isPart()) {
+  Optional<String> doubt(int decodedBytes) throws IOException {
+    if (isPart(decodedBytes)) {
       return Optional.of("it is only a range of the page");
     } else if (!isChunked()) {
       // So does the answer to a HEAD end, and one whose connection broke after the header.
@@ -65,7 +65,7 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
   }
 
   /** Some servers give a range the status 200, and some then send the whole page all the same. */
-  private boolean isPart() throws IOException {
+  private boolean isPart(int decodedBytes) throws IOException {
     Matcher range = RANGE.matcher(headers.first("Content-Range").orElse(""));
     if (!range.matches()) {
       return false;
@@ -73,7 +73,10 @@ record HttpBody(byte[] block, int start, MessageHeaders headers, boolean mayBeCu
     long part = Long.parseLong(range.group(2)) - Long.parseLong(range.group(1)) + 1;
     long total = range.group(3).equals("*") ? part + 1 : Long.parseLong(range.group(3));
     long size = new HttpBody(block, start, headers, true).read().length;
-    return part < total && (valuesOf("Content-Encoding").isEmpty() ? size < total : size == part);
+    return part < total
+        && (valuesOf("Content-Encoding").isEmpty()
+            ? size < total
+            : size == part || decodedBytes == part);
   }
 
   private boolean isChunked() {

@@ -137,7 +137,7 @@ record WarcCapture(Kind kind, String reason, byte[] html) {
       }
       WarcCapture page = new WarcCapture(Kind.PAGE, "", html);
       return new HttpBody(block, head.end(), head.headers(), false)
-          .doubt()
+          .doubt(body.length)
           .map(page::doubted)
           .orElse(page);
     } catch (DeltaForgeException ours) {
