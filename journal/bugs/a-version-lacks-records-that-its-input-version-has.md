@@ -11,3 +11,5 @@
 **Test.** `QuarantineTest.aVersionHasItsQuarantinesThoughEachAttemptIsFollowedByAnotherPoisonRecord`.
 
 **Cost.** See the other page.
+
+**Open again.** [The fix for a stream through another server](a-poison-stream-through-another-server-is-never-published.md) lets one batch stand for several records, and the log names only the first. The script counts one record for each batch, and so fails at times. It is unchanged, and expected to fail.
