@@ -9,7 +9,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 - A batch that is repeated across an upgrade is still refused if it has a page of over 2 MiB that is now decoded otherwise, or a Parquet map or struct that was misread.
 - A copy that `distcp -update` writes over its original, or that was made before the first run of 0.2, uses version numbers again.
-- The console's button Release does not quote the optional key "null".
 - A write to HDFS counts a lost DataNode's replicas for a minute.
 - Read: a very slow writer that dies just after it asks for time holds up other writers for up to 305 s.
 - Seen: with a deployment pending, a leader that had no executors from the start kept the lead for three minutes.
@@ -26,7 +25,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Seen: a gateway's bare 403 or 302 after a lost answer, and its 499 or a 200 with HTML, end `submit` as a refusal although the batch may be accepted. A repeat under the same id tells.
 - Read: a process that saves a jump of version numbers, and loses that version to a server from before it, names its folders far ahead. Clean-up does not look at them, and after a second jump may delete derived files of a branch that older versions need.
 - Read: a backup of a store in an earlier format only warns of damage to an older version's input, since it may be a restore.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.

@@ -6,8 +6,8 @@
 
 **Cause.** The console could not tell which fields are optional, and only those take the word in quotes.
 
-**Fix.** A version's tables list their `optional_keys`. The button that releases a quarantined record still lacks that for inputs; it sends the record's fingerprint, so it releases no other.
+**Fix.** A version's tables list their `optional_keys`. So does each quarantined record, since the button Release had the same fault: it named the absent key, and released nothing.
 
-**Test.** `ConsoleIT.theLinkOfAnOptionalKeyThatIsTheWordNullLeadsToItsRow`.
+**Test.** `ConsoleIT.theLinkOfAnOptionalKeyThatIsTheWordNullLeadsToItsRow` and `aRecordWhoseOptionalKeyIsTheWordNullIsReleased`.
 
-**Cost.** One more field in the answer, if a table has such keys.
+**Cost.** One more field in the answer, if a table or an input has such keys.

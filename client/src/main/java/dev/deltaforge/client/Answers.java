@@ -29,21 +29,32 @@ final class Answers {
       isOurs = answer != null;
     }
     if (!isOurs) {
-      throw foreign(null);
+      throw foreign(request, null);
     }
     return answer;
   }
 
   /** Returns an answer that every server gives with this field. */
-  static JsonNode having(String field, JsonNode answer) {
+  static JsonNode having(Request request, String field, JsonNode answer) {
     if (!answer.hasNonNull(field)) {
-      throw foreign(null);
+      throw foreign(request, null);
     }
     return answer;
   }
 
-  static DeltaForgeException foreign(Exception cause) {
+  static DeltaForgeException foreign(Request request, Exception cause) {
+    String problem = "The answer is not a DeltaForge server's. Check the URL.";
+    return request.isRead()
+        ? new DeltaForgeException(ErrorCode.BAD_USAGE, problem, cause)
+        : unknown(request, problem, cause);
+  }
+
+  /** Ends a write that no server is known to have refused. */
+  static DeltaForgeException unknown(Request request, String problem, Exception cause) {
     return new DeltaForgeException(
-        ErrorCode.BAD_USAGE, "The answer is not a DeltaForge server's. Check the URL.", cause);
+        ErrorCode.UNAVAILABLE,
+        "No server said what became of %s. It may have taken effect, and is safe to repeat.\n  %s"
+            .formatted(request, problem),
+        cause);
   }
 }

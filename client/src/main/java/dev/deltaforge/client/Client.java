@@ -167,8 +167,8 @@ public final class Client implements Service {
    * @param mode {@code auto}, {@code incremental} or {@code full}
    */
   public JsonNode run(String mode) {
-    return Answers.having(
-        "version", servers.ask(new Request("POST", "/v1/runs").with("mode", mode), JsonNode.class));
+    Request request = new Request("POST", "/v1/runs").with("mode", mode);
+    return Answers.having(request, "version", servers.ask(request, JsonNode.class));
   }
 
   @Override

@@ -10,44 +10,51 @@ import java.io.IOException;
 import java.net.http.HttpResponse.ResponseInfo;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Optional;
 
 /** A server's error response: its problem document, or whatever a proxy sent in place of one. */
 final class ErrorResponseException extends DeltaForgeException {
   private static final long serialVersionUID = 1;
 
   private final Duration retryAfter;
-
-  private final boolean isUnknownToAProxy;
+  private final int status;
+  private final boolean isOurs;
 
   private ErrorResponseException(
-      ErrorCode code, String message, Duration retryAfter, boolean isUnknownToAProxy) {
+      ErrorCode code, String message, Duration retryAfter, int status, boolean isOurs) {
     super(code, message);
-    this.isUnknownToAProxy = isUnknownToAProxy;
     this.retryAfter = retryAfter;
+    this.status = status;
+    this.isOurs = isOurs;
   }
 
   static ErrorResponseException of(ResponseInfo response, byte[] body) {
     int status = response.statusCode();
     JsonNode problem = parse(body);
-    ErrorCode code =
+    // A gateway may have a code of the same name, such as NOT_FOUND.
+    Optional<ErrorCode> ours =
         Arrays.stream(ErrorCode.values())
             .filter(known -> known.name().equalsIgnoreCase(problem.path("code").asText()))
-            .findAny()
-            .orElse(
-                status == 408 || status == 429 || status >= 500
-                    ? ErrorCode.UNAVAILABLE
-                    : ErrorCode.BAD_USAGE);
+            .filter(known -> problem.has("detail"))
+            .findAny();
+    boolean isPassing = status == 408 || status == 429 || status >= 499;
     String seconds = response.headers().firstValue("Retry-After").orElse("");
     return new ErrorResponseException(
-        code,
+        ours.orElse(isPassing ? ErrorCode.UNAVAILABLE : ErrorCode.BAD_USAGE),
         problem.path("detail").asText("The server answered with status " + status + "."),
         Duration.ofSeconds(seconds.matches("\\d{1,4}") ? Long.parseLong(seconds) : 0),
-        status == 404 && !code.name().equalsIgnoreCase(problem.path("code").asText()));
+        status,
+        ours.isPresent());
   }
 
-  /** Returns whether this is a 404 that no server made, as a gateway's that has lost its route. */
-  boolean isUnknownToAProxy() {
-    return isUnknownToAProxy;
+  /** Returns whether a server made it. A gateway's says nothing of what became of the request. */
+  boolean isOurs() {
+    return isOurs;
+  }
+
+  /** Returns whether it judges only the caller, and so says nothing of an earlier try. */
+  boolean isOfTheToken() {
+    return status == 401 || status == 403;
   }
 
   Duration retryAfter() {

@@ -62,7 +62,7 @@ final class Failover {
     try {
       return Answers.checked(request, response, WIRE.mapper().readValue(response, type));
     } catch (IOException e) {
-      throw Answers.foreign(e);
+      throw Answers.foreign(request, e);
     }
   }
 
@@ -134,8 +134,12 @@ final class Failover {
         } catch (ErrorResponseException error) {
           isWorthWaitingFor = true;
           if (error.code().blame() != ErrorCode.Blame.CIRCUMSTANCE
-              && !(mayHaveArrived && error.isUnknownToAProxy())) {
-            throw error;
+              && (error.isOurs() || !mayHaveArrived)) {
+            // A gateway may have passed the request on before it gave an answer of its own.
+            boolean isVerdict = error.isOurs() && !(mayHaveArrived && error.isOfTheToken());
+            throw isVerdict || request.isRead()
+                ? error
+                : Answers.unknown(request, error.getMessage(), error);
           }
           mayHaveArrived = true;
           pauseMillis = Math.max(pauseMillis, error.retryAfter().toMillis());

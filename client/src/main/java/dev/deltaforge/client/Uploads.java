@@ -55,7 +55,7 @@ final class Uploads {
         withFile(
             new Request("POST", "/v1/inputs/%s/files", input).withHeader("DeltaForge-Batch", batch),
             file);
-    return Answers.having("receipt", servers.ask(request, JsonNode.class, offset))
+    return Answers.having(request, "receipt", servers.ask(request, JsonNode.class, offset))
         .path("receipt")
         .asText();
   }

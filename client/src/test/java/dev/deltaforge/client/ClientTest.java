@@ -315,6 +315,54 @@ class ClientTest {
     assertThat(client.accept(batch, List.of()).duplicate()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "302|moved|true",
+        "403|<html>|true",
+        "404|{\"code\": \"NOT_FOUND\"}|true",
+        "499|closed|true",
+        "200|<html>|false"
+      })
+  void onlyAServersOwnAnswerIsARefusal(int status, String body, boolean isRetried)
+      throws IOException {
+    var statuses = List.of(status, 502, status, 200).iterator();
+    URI gateway = serve(call -> reply(call, statuses.next(), statuses.hasNext() ? body : ACCEPTED));
+    var batch = new NewBatch("pages", "a", Submission.Kind.CHANGES);
+
+    assertUnknown(() -> new Client(List.of(gateway), null, Duration.ZERO).accept(batch, List.of()));
+    if (isRetried) {
+      assertThat(client(gateway).accept(batch, List.of()).duplicate()).isTrue();
+    } else {
+      assertUnknown(() -> client(gateway).accept(batch, List.of()));
+    }
+  }
+
+  @Test
+  void aTokenThatIsWithdrawnAfterALostAnswerDoesNotRefuseTheBatch() throws IOException {
+    var statuses = List.of(401, 502, 401).iterator();
+    String problem = "{\"code\": \"bad_usage\", \"detail\": \"No token.\"}";
+    Client client =
+        client(
+            serve(
+                call -> {
+                  int status = statuses.next();
+                  reply(call, status, status == 401 ? problem : "<html>");
+                }));
+    var batch = new NewBatch("pages", "a", Submission.Kind.CHANGES);
+
+    assertThatThrownBy(() -> client.accept(batch, List.of())).hasMessage("No token.");
+    assertUnknown(() -> client.accept(batch, List.of()));
+  }
+
+  private static void assertUnknown(Runnable request) {
+    assertThatThrownBy(request::run)
+        .isInstanceOfSatisfying(
+            DeltaForgeException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE))
+        .hasMessageContainingAll("/batches/a", "may have taken effect");
+  }
+
   @Test
   void aKeyWithAnUnpairedSurrogateIsNotSentAsAnother() throws IOException {
     Client client = client(serve(call -> reply(call, 404, "{}")));

@@ -4,7 +4,9 @@ import static dev.deltaforge.server.Rig.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.deltaforge.api.input.Input;
 import dev.deltaforge.client.Client;
+import dev.deltaforge.client.NewBatch;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.Machines;
 import dev.deltaforge.protocol.Progress;
@@ -12,6 +14,7 @@ import dev.deltaforge.protocol.QuarantineRequest;
 import dev.deltaforge.server.http.AccessRole;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -436,6 +439,31 @@ class ConsoleIT extends ServerCase {
 
       awaitText(browser, "#rows-caption", "1 row");
       assertThat(browser.texts("#rows a")).containsExactly("all", "null", "null");
+    }
+  }
+
+  @Test
+  void aRecordWhoseOptionalKeyIsTheWordNullIsReleased() throws Exception {
+    record Note(Optional<String> optional, String required) {}
+    Input<Note> notes = Input.of("notes", Note.class, "optional", "required");
+    rig.moreSteps = pipeline -> pipeline.output("copies", pipeline.input(notes), "optional");
+    Server server = rig.start();
+    Client client = Rig.client(server);
+    String line = "{\"optional\": \"null\", \"required\": \"null\"}";
+    client.submit(NewBatch.of("notes"), line.getBytes(StandardCharsets.UTF_8));
+    client.quarantine(
+        new QuarantineRequest(
+            "q", Optional.of("notes"), List.of("\"null\"", "null"), Optional.empty(), "spam"));
+    client.run("auto");
+    try (var browser = new Browser()) {
+      browser.open(server.url());
+      awaitText(browser, "#quarantine-caption", "1 record in quarantine");
+
+      browser.click("#quarantined button");
+
+      awaitText(browser, "#notice", "The release is accepted");
+      client.run("auto");
+      assertThat(client.quarantined(Optional.empty(), 1).count()).isZero();
     }
   }
 

@@ -69,6 +69,7 @@ final class Rig implements AutoCloseable {
   PoisonPolicy poison = PoisonPolicy.FAIL;
   Machines machines = Machines.NONE;
   String step = "count words";
+  Consumer<Pipeline> moreSteps = pipeline -> {};
 
   private final Path folder;
   private final Deque<Runnable> closers = new ArrayDeque<>();
@@ -187,6 +188,7 @@ final class Rig implements AutoCloseable {
             .reduce(step, Reducers.count())
             .map(Word.class, Word::new);
     pipeline.output("words", counts, "word");
+    moreSteps.accept(pipeline);
   }
 
   /**

@@ -4,9 +4,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
-import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.store.model.Table;
 import dev.deltaforge.store.model.Version;
+import dev.deltaforge.store.text.FieldText;
 import java.util.List;
 
 /**
@@ -57,16 +57,7 @@ public record VersionReport(
           table.digest().hex(),
           table.shape().names(),
           table.keyFields(),
-          table.shape().first(table.keyFields()).fields().stream()
-              .filter(field -> isOptional(field.shape()))
-              .map(Shape.Field::name)
-              .toList());
-    }
-
-    private static boolean isOptional(Shape shape) {
-      return shape instanceof Shape.Reversed reversed
-          ? isOptional(reversed.value())
-          : shape instanceof Shape.Maybe;
+          FieldText.optionalsIn(table.shape().first(table.keyFields())));
     }
   }
 }

@@ -17,6 +17,7 @@ import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.State;
+import dev.deltaforge.store.text.FieldText;
 import dev.deltaforge.store.text.RowJson;
 import dev.deltaforge.zset.Cursor;
 import dev.deltaforge.zset.Partitions;
@@ -92,6 +93,7 @@ final class QuarantineReader implements AutoCloseable {
     return new QuarantineList.Entry(
         input.name(),
         Json.WIRE.read(render(input.keyShape(), row.row()), JsonNode.class),
+        FieldText.optionalsIn(input.keyShape()),
         KeyHistory.fingerprintAt(row.row(), keyEnd(row)),
         QuarantineStore.recordLength(row) - Partitions.PREFIX - PartLayout.FINGERPRINT,
         Instant.ofEpochMilli(note.sinceMillis()),

@@ -22,8 +22,8 @@ export async function drawQuarantine({ versions: [head], activity }) {
 const recordTable = (records, mayRelease) =>
   table(
     ["Input", "Key", "Since", "Reason", ...(mayRelease ? [">Action"] : [])],
-    records.map(({ input, key, fingerprint, since, reason }) => {
-      const fields = Object.values(key).map((value) => keyText(value));
+    records.map(({ input, key, optional_keys = [], fingerprint, since, reason }) => {
+      const fields = Object.entries(key).map(([name, value]) => keyText(value, optional_keys.includes(name)));
       return [
         input,
         h("code", h("bdi", fields.join(", "))),

@@ -11,6 +11,7 @@ import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.api.codec.Shape;
 import dev.deltaforge.errors.Names;
 import dev.deltaforge.protocol.json.Json;
+import java.util.List;
 
 /**
  * The way back from {@link RowJson}: encodes a value that a reader was shown. What does not fit its
@@ -79,6 +80,20 @@ public final class FieldText {
     } else if (!ScalarText.write((Shape.Scalar) shape, value.asText(), out)) {
       throw new IllegalArgumentException("Give " + ScalarText.expected((Shape.Scalar) shape) + ".");
     }
+  }
+
+  /** Returns the names of the fields in which the bare word null means none. */
+  public static List<String> optionalsIn(Shape.Struct key) {
+    return key.fields().stream()
+        .filter(field -> isOptional(field.shape()))
+        .map(Shape.Field::name)
+        .toList();
+  }
+
+  private static boolean isOptional(Shape shape) {
+    return shape instanceof Shape.Reversed reversed
+        ? isOptional(reversed.value())
+        : shape instanceof Shape.Maybe;
   }
 
   private static void encodeElements(Shape element, JsonNode list, RowWriter out) {
