@@ -11,3 +11,5 @@
 **Test.** `QuarantineTest.soHasOneWhoseAttemptsAreFollowedByThoseOfAnotherProcess`, which replaces a test that asserted the failure.
 
 **Cost.** Uploads no longer wait. The log's entry names only the batch's first record; the version's quarantine names the batch for each of them.
+
+**Replaced.** That was a bug of its own, and [its fix](a-version-lacks-records-that-its-input-version-has.md) is a hold in the store after all, which covers only the newest batches.

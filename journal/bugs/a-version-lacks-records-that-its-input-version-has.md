@@ -12,4 +12,13 @@
 
 **Cost.** See the other page.
 
-**Open again.** [The fix for a stream through another server](a-poison-stream-through-another-server-is-never-published.md) lets one batch stand for several records, and the log names only the first. The script counts one record for each batch, and so fails at times. It is unchanged, and expected to fail.
+**It came back** with [the fix for a stream through another server](a-poison-stream-through-another-server-is-never-published.md), which let one batch stand for several records while the log named only the first. `release --all` missed the others too.
+
+**Second fix.** Each record has a batch that names it. No run can achieve that while writers go on appending poison between its last look and its batch, so they must wait. A batch that names several records has the same gap.
+The run places an `UploadHold` in the store, which all processes obey. Under it, it runs only the batches that it has not seen, without the earlier ones, so a long run does not mean a long hold. If such steps are slow, up to two go without a hold first.
+The hold is no part of the argument for safety: the run still checks the places that its batches got.
+
+**Tests.** `QuarantineTest.theLogNamesEachPoisonRecordThatCameDuringTheRun` and `soHasOneWhoseAttemptsAreFollowedByThoseOfAnotherProcess`, whose producer may now be held back; `UploadHoldTest`.
+
+**Cost.** Each upload lists the store's top folder. If batches arrive during a run that quarantines, they are run once more, and uploads wait meanwhile, for 90 s at most. After a kill, the hold lasts until the next such run, or until one upload has waited it out.
+A run fails after ten rounds if the hold does not help: if uploads go through an earlier release, if the newest batches alone take over 90 s, or if they can only be run in full. Versions that were published with one batch for several records stay as they are, and a pending one does nothing, like any of a run that did not publish.

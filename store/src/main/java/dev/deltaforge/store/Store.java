@@ -41,6 +41,7 @@ public final class Store implements AutoCloseable {
   private final StoreLogs logs;
   private final KeptVersions kept;
   private final OpenDrafts drafts;
+  private final UploadHold hold;
 
   Store(Storage storage, StoreLogs logs, Clock clock) {
     this.storage = storage;
@@ -49,6 +50,7 @@ public final class Store implements AutoCloseable {
     this.kept =
         new KeptVersions(logs, new MendedTables(storage), new LeaseReleaser(storage), clock);
     this.drafts = new OpenDrafts(storage, logs);
+    this.hold = new UploadHold(storage);
   }
 
   /** Makes an empty store and opens it. Where there is one already, throws {@code BAD_USAGE}. */
@@ -177,7 +179,12 @@ public final class Store implements AutoCloseable {
 
   /** Starts a batch. */
   public Upload upload() {
-    return new Upload(storage, logs.batches(), uploadNumber());
+    return new Upload(storage, logs.batches(), hold, uploadNumber());
+  }
+
+  /** Returns what each batch with lines passes, just before it is accepted. */
+  public UploadHold holdOnUploads() {
+    return hold;
   }
 
   /**

@@ -21,15 +21,17 @@ import java.util.function.Predicate;
 public final class Upload implements AutoCloseable {
   private final Storage storage;
   private final BatchLog batches;
+  private final UploadHold hold;
   private final Workspace workspace;
   private final String folder;
   private String offeredId;
   private boolean hasTaken;
   private Precondition precondition = Precondition.NONE;
 
-  Upload(Storage storage, BatchLog batches, long number) {
+  Upload(Storage storage, BatchLog batches, UploadHold hold, long number) {
     this.storage = storage;
     this.batches = batches;
+    this.hold = hold;
     this.workspace = new Workspace(storage);
     this.folder = Folders.UPLOADS + "/" + Folders.uniqueName(number);
   }
@@ -120,6 +122,9 @@ public final class Upload implements AutoCloseable {
   public synchronized Accepted accept(Batch batch) {
     if (offeredId != null && !offeredId.equals(batch.id())) {
       throw new IllegalStateException("This upload belongs to another batch.");
+    }
+    if (batch.operation() == null) {
+      hold.pass();
     }
     offeredId = batch.id();
     workspace.mayBeNamed(true);

@@ -2,20 +2,24 @@ package dev.deltaforge.lifecycle.quarantine;
 
 import dev.deltaforge.engine.run.ModeChoice;
 import dev.deltaforge.engine.run.RunPhase.Start;
+import dev.deltaforge.engine.run.RunReads;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.SetNames;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import dev.deltaforge.errors.PoisonRecordException;
+import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.Upload;
 import dev.deltaforge.store.model.Batch;
 import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.store.model.State;
 import dev.deltaforge.store.model.Version;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,8 +42,10 @@ import org.slf4j.LoggerFactory;
  * or change of leader can get around them.
  *
  * <p>Such a batch counts only in the version that its own run publishes. In any other it does
- * nothing. If other batches got into the log before it, the run takes them in too, and its last
- * batch also stands for the poison records that it finds there. So no stream can outrun it.
+ * nothing. Each names one record, and a version leaves out no record that its batches do not name.
+ * So if other batches got into the log before them, the run takes those in too, and quarantines
+ * their poison records as well. Uploads wait for the last step of that, or a stream could outrun
+ * it.
  */
 public final class AutoQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(AutoQuarantine.class);
@@ -47,6 +53,18 @@ public final class AutoQuarantine {
 
   /** Starts the content of an automatic quarantine, and is followed by its version and its job. */
   private static final String FOR_VERSION = Batch.Kind.QUARANTINE + "-for-version-";
+
+  /** How often a run may have quarantines accepted. */
+  private static final int MOST_ROUNDS = 10;
+
+  /** After a step that took longer, uploads go on during the next, which may well be shorter. */
+  private static final Duration BRIEF = Duration.ofSeconds(5);
+
+  private static final int STEPS_WITHOUT_HOLD = 2;
+  private static final Duration LEAST_HOLD = Duration.ofSeconds(15);
+
+  /** A client gives up after two minutes. */
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(90);
 
   private final Store store;
   private final Version head;
@@ -56,7 +74,11 @@ public final class AutoQuarantine {
   /** The ids of the batches that this run has had accepted. */
   private final Set<String> own = new HashSet<>();
 
+  /** The records that those batches name. */
+  private final List<FailedRecord> named = new ArrayList<>();
+
   private final Function<Start, RunResult> rest;
+  private int rounds;
 
   public AutoQuarantine(Start start, PoisonPolicy policy, Function<Start, RunResult> rest) {
     this.store = start.store();
@@ -73,16 +95,88 @@ public final class AutoQuarantine {
    * before them.
    */
   public RunResult run() {
-    Attempts attempts = new Attempts(start.batches(), start.choice(), null);
-    RunResult outcome = attempts.withSecondChances();
-    if (attempts.quarantines.isEmpty()) {
-      return reflecting(start.batches(), outcome);
+    if (policy.quarantines()) {
+      store.holdOnUploads().lift();
     }
-    attempts.checkLimits(outcome.state());
+    List<Batch> batches = start.batches();
+    ModeChoice choice = start.choice();
+    while (true) {
+      Attempts attempts = new Attempts(batches, choice);
+      RunResult outcome = attempts.withSecondChances();
+      attempts.checkLimits(outcome.state());
+      if (attempts.quarantines.isEmpty()) {
+        return reflecting(batches, outcome);
+      }
+      long tried = head.inputVersion() + batches.size();
+      if (acceptRightAfter(tried, attempts)) {
+        return reflecting(
+            Stream.concat(batches.stream(), attempts.quarantines.stream()).toList(), outcome);
+      }
+      // Other batches were accepted in between, and may have changed the very same keys.
+      batches = store.batches(head.inputVersion(), catchUp(tried, attempts.took));
+      choice = attempts.choice;
+    }
+  }
+
+  /**
+   * Quarantines the poison records that follow an input version, until no other batch has come
+   * before the last quarantine. Returns an input version up to which all that it found are named.
+   */
+  private long catchUp(long tried, Duration took) {
+    try {
+      for (int step = 0; ; step++) {
+        if (took.compareTo(BRIEF) < 0 || step >= STEPS_WITHOUT_HOLD) {
+          Duration longest = LEAST_HOLD.plus(took.multipliedBy(2));
+          store.holdOnUploads().place(Collections.min(List.of(longest, LONGEST_HOLD)));
+        }
+        long end = store.accepted();
+        Attempts attempts = search(store.batches(tried, end));
+        if (attempts.quarantines.isEmpty()) {
+          return end;
+        } else if (acceptRightAfter(end, attempts)) {
+          return end + attempts.quarantines.size();
+        }
+        tried = end;
+        took = attempts.took;
+      }
+    } finally {
+      store.holdOnUploads().lift();
+    }
+  }
+
+  /**
+   * Finds the poison records in a few batches by running them alone, so that uploads need not wait
+   * for the whole run. The result is no version's.
+   */
+  private Attempts search(List<Batch> batches) {
+    Attempts attempts =
+        new Attempts(batches, ModeChoice.before(head, batches, start.job(), Mode.INCREMENTAL));
+    try {
+      attempts.withSecondChances();
+    } catch (PoisonRecordException e) {
+      throw e;
+    } catch (DeltaForgeException e) {
+      if (e.code() == ErrorCode.CANCELLED && !(e instanceof RunReads.Changed)) {
+        throw e;
+      }
+      LOG.debug("The run on all batches will show whether this failure matters.", e);
+      attempts.forgetDoubtful();
+    }
+    return attempts;
+  }
+
+  /** Has the quarantines accepted, and returns whether no other batch came before or among them. */
+  private boolean acceptRightAfter(long inputVersion, Attempts attempts) {
     if (store.head().number() != head.number()) {
       // Whoever overtook this run may have mapped the same records well, perhaps with newer code.
       throw new DeltaForgeException(
           ErrorCode.LOST_RACE, "Another run published first, so this one quarantined nothing.");
+    } else if (++rounds > MOST_ROUNDS) {
+      throw new DeltaForgeException(
+          ErrorCode.USER_CODE,
+          """
+          New poison records arrive faster than a run can quarantine them. Nothing was published, \
+          and the batches stay pending. Deploy a job that can handle them, or pause the producers.""");
     }
     long last = 0;
     for (Batch quarantine : attempts.quarantines) {
@@ -91,19 +185,8 @@ public final class AutoQuarantine {
         last = upload.accept(quarantine).inputVersion();
       }
     }
-    List<Batch> all =
-        Stream.concat(start.batches().stream(), attempts.quarantines.stream()).toList();
-    if (last != head.inputVersion() + all.size()) {
-      // Other batches were accepted in between, and may have changed the very same keys.
-      all = store.batches(head.inputVersion(), last);
-      Attempts later = new Attempts(all, attempts.choice, all.get(all.size() - 1).id());
-      outcome = later.withSecondChances();
-      attempts.checkLimits(outcome.state());
-      later.checkLimits(outcome.state());
-      later.failed.values().forEach(AutoQuarantine::log);
-    }
-    attempts.failed.values().forEach(AutoQuarantine::log);
-    return reflecting(all, outcome);
+    named.addAll(attempts.failed.values());
+    return last == inputVersion + attempts.quarantines.size();
   }
 
   /** Returns whether a run had this batch accepted, and not an operator. */
@@ -124,6 +207,7 @@ public final class AutoQuarantine {
   }
 
   private RunResult reflecting(List<Batch> all, RunResult outcome) {
+    named.forEach(AutoQuarantine::log);
     return outcome.withLaterBatches(all.subList(start.batches().size(), all.size()));
   }
 
@@ -139,10 +223,10 @@ public final class AutoQuarantine {
         : reason.substring(0, MAX_REASON_LENGTH) + "…";
   }
 
-  private Batch quarantineOf(FailedRecord record, String id) {
+  private Batch quarantineOf(FailedRecord record) {
     var revision = new Operation.Revision(record.keyHex(), record.fingerprint());
     return Batch.of(
-        id,
+        "quarantine-" + UUID.randomUUID(),
         record.input(),
         FOR_VERSION + (head.number() + 1) + " " + start.job().identity(),
         Instant.now(),
@@ -155,20 +239,16 @@ public final class AutoQuarantine {
     private final List<Batch> quarantines = new ArrayList<>();
     private final Map<List<String>, FailedRecord> failed = new LinkedHashMap<>();
     private ModeChoice choice;
+    private Duration took = Duration.ZERO;
 
-    /** The id of the batch that stands for the records that fail, or null if each gets its own. */
-    private final String carrier;
-
-    Attempts(List<Batch> logged, ModeChoice choice, String carrier) {
+    Attempts(List<Batch> logged, ModeChoice choice) {
       this.pending =
           logged.stream().map(it -> own.contains(it.id()) ? it : seenByOthers(it)).toList();
       this.choice = choice;
-      this.carrier = carrier;
     }
 
     private void addQuarantine(FailedRecord record) {
-      quarantines.add(
-          quarantineOf(record, carrier == null ? "quarantine-" + UUID.randomUUID() : carrier));
+      quarantines.add(quarantineOf(record));
     }
 
     List<Batch> batches() {
@@ -185,17 +265,9 @@ public final class AutoQuarantine {
       Map<List<String>, FailedRecord> before = new LinkedHashMap<>(failed);
       List<Batch> quarantinesBefore = List.copyOf(quarantines);
       ModeChoice choiceBefore = choice;
-      failed
-          .values()
-          .removeIf(
-              record ->
-                  record.cause() == FailedRecord.Cause.TIME
-                      || record.cause() == FailedRecord.Cause.EXECUTOR_DIED);
-      if (failed.size() == before.size()) {
+      if (!forgetDoubtful()) {
         return outcome;
       }
-      quarantines.clear();
-      failed.values().forEach(this::addQuarantine);
       while (true) {
         Optional<RunResult> better = attempt();
         if (better.isPresent()) {
@@ -206,6 +278,20 @@ public final class AutoQuarantine {
           return outcome;
         }
       }
+    }
+
+    /** Forgets the records that get a second chance, and returns whether there were any. */
+    boolean forgetDoubtful() {
+      boolean any =
+          failed
+              .values()
+              .removeIf(
+                  record ->
+                      record.cause() == FailedRecord.Cause.TIME
+                          || record.cause() == FailedRecord.Cause.EXECUTOR_DIED);
+      quarantines.clear();
+      failed.values().forEach(this::addQuarantine);
+      return any;
     }
 
     private RunResult untilSuccess() {
@@ -219,6 +305,7 @@ public final class AutoQuarantine {
 
     /** Returns nothing if the run has failed, and another attempt may get further. */
     private Optional<RunResult> attempt() {
+      long begin = System.nanoTime();
       try {
         return Optional.of(rest.apply(start.with(batches()).with(choice)));
       } catch (PoisonRecordException e) {
@@ -242,15 +329,18 @@ public final class AutoQuarantine {
             || !switchToFullRunFor("a record that no longer maps to the same rows")) {
           throw e;
         }
+      } finally {
+        took = took.plusNanos(System.nanoTime() - begin);
       }
       return Optional.empty();
     }
 
     void checkLimits(State next) {
-      if (SetNames.quarantinedIn(next, start.job().graph()) > policy.limit()) {
+      if (!allFailed().isEmpty()
+          && SetNames.quarantinedIn(next, start.job().graph()) > policy.limit()) {
         throw refusal(overLimit());
       }
-      for (FailedRecord record : failed.values()) {
+      for (FailedRecord record : allFailed()) {
         String input = record.input();
         if (next.digest(SetNames.quarantined(input)).rows()
             > next.digest(SetNames.records(input)).rows()) {
@@ -285,6 +375,10 @@ public final class AutoQuarantine {
       return pending.stream().anyMatch(batch -> batch.kind() == Batch.Kind.QUARANTINE);
     }
 
+    private List<FailedRecord> allFailed() {
+      return Stream.concat(named.stream(), failed.values().stream()).toList();
+    }
+
     private String overLimit() {
       return "more than %d records would then be in quarantine (--quarantine-limit)"
           .formatted(policy.limit());
@@ -292,7 +386,7 @@ public final class AutoQuarantine {
 
     private PoisonRecordException refusal(String why) {
       return new PoisonRecordException(
-          failed.values().stream().limit(PoisonRecordException.MOST_RECORDS).toList(),
+          allFailed().stream().limit(PoisonRecordException.MOST_RECORDS).toList(),
           null,
           "No record was quarantined, because " + why + ".");
     }

@@ -25,6 +25,7 @@ import dev.deltaforge.protocol.RunReport;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.model.Batch;
+import dev.deltaforge.store.model.Operation;
 import dev.deltaforge.testkit.Change;
 import dev.deltaforge.testkit.JobDriver;
 import java.io.IOException;
@@ -38,6 +39,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -359,26 +361,74 @@ class QuarantineTest {
   void soHasOneWhoseAttemptsAreFollowedByThoseOfAnotherProcess() {
     upsert(20, 21, BAD);
     Store other = Store.open(new LocalStorage(folder.resolve("store")));
+    ExecutorService thread = Executors.newSingleThreadExecutor();
     try (JobDriver producer =
         new JobDriver(this::define, other, new ThreadRunner(other.storage(), 1))) {
+      AtomicLong value = new AtomicLong(BAD);
+      Runnable send = () -> producer.submit("items", items(20, 21, value.decrementAndGet()));
       onMap =
           item -> {
-            if (item.value() < 0 && item.value() > -50) {
-              producer.submit("items", items(20, 21, item.value() - 1));
+            if (item.value() < 0) {
+              // The upload returns, unless it is held back.
+              CompletableFuture.runAsync(send, thread)
+                  .completeOnTimeout(null, 1, TimeUnit.SECONDS)
+                  .join();
             }
             return item;
           };
 
       for (long version = 2; version < 5; version++) {
         RunReport report = runWithLimit(1);
+        CompletableFuture.runAsync(send, thread).join();
 
         assertThat(report.version()).isEqualTo(version);
         assertThat(report.quarantinedRecords()).isEqualTo(1);
         assertThat(store.version(version).batchIds()).last().asString().startsWith("quarantine-");
         assertThat(driver.engine().verify(driver.job(), version).ok()).isTrue();
+        assertThatTheLogNamesWhatIsQuarantined();
       }
+    } finally {
+      thread.shutdown();
     }
     assertThat(sum()).isEqualTo(20);
+  }
+
+  @Test
+  void theLogNamesEachPoisonRecordThatCameDuringTheRun() {
+    upsert(20, 21, BAD);
+    AtomicBoolean sent = new AtomicBoolean();
+    onMap =
+        item -> {
+          if (!sent.getAndSet(true)) {
+            upsert(21, 24, BAD);
+          }
+          return item;
+        };
+
+    assertThat(runWithLimit(5).quarantinedRecords()).isEqualTo(4);
+
+    assertThatTheLogNamesWhatIsQuarantined();
+    assertThat(store.storage().list("")).noneMatch(name -> name.startsWith("hold-"));
+  }
+
+  @Test
+  void aRunLiftsTheHoldOfOneThatDied() {
+    upsert(20, 21, 1);
+    store.holdOnUploads().place(Duration.ofDays(1));
+
+    runWithLimit(1);
+
+    assertThat(store.storage().list("")).noneMatch(name -> name.startsWith("hold-"));
+  }
+
+  private void assertThatTheLogNamesWhatIsQuarantined() {
+    List<Batch> log = store.batches(0, store.head().inputVersion());
+    for (QuarantineList.Entry entry : listed()) {
+      Batch batch = log.stream().filter(it -> it.id().equals(entry.batch())).findAny().get();
+      assertThat(((Operation.Quarantine) batch.operation()).records())
+          .extracting(Operation.Revision::fingerprint)
+          .containsExactly(entry.fingerprint());
+    }
   }
 
   @ParameterizedTest
@@ -396,6 +446,8 @@ class QuarantineTest {
     assertThatThrownBy(() -> runWithLimit(2)).hasMessageContaining("No record was quarantined");
     assertThat(store.batches(3, 4).get(0).kind()).isEqualTo(Batch.Kind.QUARANTINE);
 
+    long accepted = store.accepted();
+
     onMap = item -> new Item(item.id(), Math.abs(item.value()));
     RunReport report =
         isDeployed
@@ -406,7 +458,7 @@ class QuarantineTest {
                     Progress.IGNORED)
             : runWithLimit(2);
 
-    assertThat(report.inputVersion()).isEqualTo(4);
+    assertThat(report.inputVersion()).isEqualTo(accepted);
     assertThat(report.quarantinedRecords()).isZero();
     assertThat(report.records()).isEqualTo(23);
   }

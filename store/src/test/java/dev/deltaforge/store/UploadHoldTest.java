@@ -1,0 +1,39 @@
+package dev.deltaforge.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.deltaforge.store.io.LocalStorage;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UploadHoldTest {
+  @TempDir Path folder;
+
+  @Test
+  void anotherProcessWaitsUntilItIsLifted() {
+    hold().place(Duration.ofDays(1));
+
+    var passed = CompletableFuture.runAsync(hold()::pass).thenApply(nothing -> true);
+
+    assertThat(passed.copy().completeOnTimeout(false, 300, TimeUnit.MILLISECONDS).join()).isFalse();
+    hold().lift();
+    assertThat(passed.join()).isTrue();
+  }
+
+  @Test
+  void whoeverHasWaitedItOutRemovesIt() {
+    hold().place(Duration.ofSeconds(1));
+
+    hold().pass();
+
+    assertThat(new LocalStorage(folder).list("")).noneMatch(name -> name.startsWith("hold-"));
+  }
+
+  private UploadHold hold() {
+    return new UploadHold(new LocalStorage(folder));
+  }
+}
