@@ -11,7 +11,6 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - A copy that `distcp -update` writes over its original, or that was made before the first run of 0.2, uses version numbers again.
 - A write to HDFS counts a lost DataNode's replicas for a minute.
 - Read: a very slow writer that dies just after it asks for time holds up other writers for up to 305 s.
-- Seen: with a deployment pending, a leader that had no executors from the start kept the lead for three minutes.
 - Read: an input's check that is blocked in a read still holds its request, if it runs in a task or belongs to a job that was deployed during the upload.
 
 ## Jobs

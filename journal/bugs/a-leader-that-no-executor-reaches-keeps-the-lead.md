@@ -11,3 +11,5 @@
 **Test.** `SchedulerTest.leaderThatNoExecutorReachesResignsAfterOneRun`.
 
 **Cost.** A version now took 69 s, most of which Spark needs to give up its executors. While no worker is up, the lead changes hands after each failed run. A server that is already cut off when it is elected keeps the lead for two minutes, so that whoever waits for a run gets an answer.
+
+[A later fix](a-leader-that-no-executor-reaches-gives-way-late.md) has brought both times under a minute.

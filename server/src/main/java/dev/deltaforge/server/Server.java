@@ -2,8 +2,10 @@ package dev.deltaforge.server;
 
 import dev.deltaforge.client.Service;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest;
 import dev.deltaforge.server.election.Election;
 import dev.deltaforge.server.http.Listener;
@@ -22,6 +24,7 @@ import dev.deltaforge.server.routes.StatusRoutes;
 import dev.deltaforge.server.routes.TableRoutes;
 import dev.deltaforge.server.routes.VersionRoutes;
 import dev.deltaforge.server.schedule.EngineWork;
+import dev.deltaforge.server.schedule.ExecutorWatchdog;
 import dev.deltaforge.server.schedule.FailedRuns;
 import dev.deltaforge.server.schedule.RepairRequester;
 import dev.deltaforge.server.schedule.Scheduler;
@@ -30,8 +33,11 @@ import dev.deltaforge.server.service.LocalService;
 import dev.deltaforge.store.RetentionOptions;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.zset.io.FileIO;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -49,7 +55,11 @@ public final class Server implements AutoCloseable {
    * @param runners is asked once for each term as leader
    */
   public record Backend(
-      Store store, FileIO files, Ingest ingest, Supplier<JobCode> job, Supplier<Runner> runners) {}
+      Store store,
+      FileIO files,
+      Ingest ingest,
+      Supplier<JobCode> job,
+      Function<ExecutorWait, Runner> runners) {}
 
   private final Election election;
   private final HeadReader head;
@@ -91,19 +101,28 @@ public final class Server implements AutoCloseable {
     listener = new Listener(settings.address(), routes, metrics);
     // Only now, since a server that fails to start must change nothing.
     remember(store, settings.retention());
+    var watchdog = new ExecutorWatchdog(() -> election.members().size() > 1, System::nanoTime);
     election.join(
         listener.url(),
-        () ->
-            new Scheduler(
-                new EngineWork(
-                    store,
-                    new LocalService(store, backend.job(), backend.runners(), settings.poison()),
-                    settings.retention(),
-                    metrics,
-                    wakeUp),
-                settings.schedule(),
-                election,
-                wakeUp));
+        () -> {
+          var end = new CompletableFuture<Void>();
+          Supplier<Runner> runners = () -> runner(backend, watchdog.during(end));
+          var leader = new LocalService(store, backend.job(), runners, settings.poison());
+          return new Scheduler(
+              new EngineWork(store, leader, settings.retention(), metrics, wakeUp),
+              settings.schedule(),
+              election,
+              wakeUp,
+              end);
+        });
+  }
+
+  /** A new runner would take the cluster from the next leader, so there is none after the term. */
+  private static Runner runner(Backend backend, ExecutorWait wait) {
+    if (!wait.goesOn(Duration.ZERO)) {
+      throw new DeltaForgeException(ErrorCode.UNAVAILABLE, "This server no longer leads.");
+    }
+    return backend.runners().apply(wait);
   }
 
   /** A store that cannot be written is still served, since clean-up and reads need a server. */

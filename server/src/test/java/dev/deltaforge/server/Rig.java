@@ -89,7 +89,7 @@ final class Rig implements AutoCloseable {
     var ingest = new Ingest(store, job, 2);
     var server =
         new Server(
-            new Server.Backend(store, store.storage(), ingest, () -> job, () -> runner(store)),
+            new Server.Backend(store, store.storage(), ingest, () -> job, wait -> runner(store)),
             election,
             new ServerSettings(
                 new ListenAddress("127.0.0.1", 0, new Tokens(environment), tls),

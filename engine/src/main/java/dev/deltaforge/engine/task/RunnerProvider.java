@@ -16,7 +16,12 @@ public interface RunnerProvider {
    *
    * @param recordBudget the CPU time for one input record, if not as Spark's settings say
    */
-  Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget);
+  Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget, ExecutorWait wait);
+
+  /** Connects for a process that has no other to give way to. */
+  default Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget) {
+    return connect(masterUrl, store, recordBudget, ExecutorWait.IN_FULL);
+  }
 
   /** Returns a runner that takes the cluster from nobody, and loses it to a new leader. */
   Runner connectAsGuest(String masterUrl, Store store, Optional<Duration> recordBudget);

@@ -75,16 +75,28 @@ public final class Scheduler implements Leader {
           DaemonThreads.named("failed-runs"),
           new ThreadPoolExecutor.DiscardPolicy());
   private final CompletableFuture<Void> resignation = new CompletableFuture<>();
+  private final CompletableFuture<Void> end;
   private final AtomicBoolean hasNewJob = new AtomicBoolean();
   private RunTrigger trigger;
 
-  /** Starts at once. {@code wakeUp} is raised when a batch may have been accepted. */
-  public Scheduler(LeaderWork work, Schedule schedule, Election election, Signal wakeUp) {
+  /**
+   * Starts at once.
+   *
+   * @param wakeUp is raised when a batch may have been accepted
+   * @param end is completed when the term ends, and by whoever wants it to
+   */
+  public Scheduler(
+      LeaderWork work,
+      Schedule schedule,
+      Election election,
+      Signal wakeUp,
+      CompletableFuture<Void> end) {
     this(
         work,
         schedule,
         election,
         wakeUp,
+        end,
         StorageWatchdog.PERIOD,
         () -> election.members().size() > 1);
   }
@@ -94,8 +106,11 @@ public final class Scheduler implements Leader {
       Schedule schedule,
       Election election,
       Signal wakeUp,
+      CompletableFuture<Void> end,
       Duration probePeriod,
       BooleanSupplier hasRivals) {
+    this.end = end;
+    var unused = end.thenAccept(resignation::complete);
     watchdog =
         new StorageWatchdog(
             probePeriod, hasRivals, work::seemsPending, () -> resignation.complete(null));
@@ -134,6 +149,7 @@ public final class Scheduler implements Leader {
 
   @Override
   public void close() {
+    end.complete(null);
     watchdog.close();
     reporter.close();
     threads.shutdown();

@@ -92,6 +92,7 @@ class SchedulerTest {
             Schedule.OFF,
             new SingleServerElection(),
             new Signal(),
+            new CompletableFuture<>(),
             Duration.ofMillis(1),
             () -> true)) {
       leader.resignation().get();
@@ -110,6 +111,7 @@ class SchedulerTest {
             Schedule.OFF,
             new SingleServerElection(),
             new Signal(),
+            new CompletableFuture<>(),
             Duration.ofHours(1),
             () -> true)) {
       assertFails(leader, new LeaderRequest.Run(Mode.AUTO), "no executor");
@@ -119,7 +121,8 @@ class SchedulerTest {
   }
 
   private Scheduler lead() {
-    return new Scheduler(cluster, Schedule.OFF, new SingleServerElection(), new Signal());
+    return new Scheduler(
+        cluster, Schedule.OFF, new SingleServerElection(), new Signal(), new CompletableFuture<>());
   }
 
   private static void assertFails(Scheduler leader, LeaderRequest request, String message) {

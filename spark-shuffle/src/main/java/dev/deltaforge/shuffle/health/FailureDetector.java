@@ -27,6 +27,12 @@ public final class FailureDetector {
    */
   private static final Duration TIMEOUT_BETWEEN_RUNS = Duration.ofSeconds(10);
 
+  /**
+   * How much longer than usual they may take if all are silent. The driver is then likely to be cut
+   * off, and it lets another server lead only once it has given them up.
+   */
+  private static final Duration GRACE_FOR_ALL = Duration.ofSeconds(15);
+
   /** The timeout grows by the age of the work in progress, divided by this. */
   private static final int WORK_PER_TIMEOUT = 4;
 
@@ -74,12 +80,14 @@ public final class FailureDetector {
     long silent =
         silentFor(LEAST_TIMEOUT.dividedBy(2)).stream().filter(not(backingOff::contains)).count();
     boolean hurried = 2 * silent <= byExecutor.size() - backingOff.size();
+    boolean cutOff = silent == byExecutor.size() - backingOff.size();
     return byExecutor.keySet().stream()
         .filter(
             executor -> {
               Duration silence = byExecutor.get(executor);
               Duration usual = work.isZero() ? TIMEOUT_BETWEEN_RUNS : timeout(work.minus(silence));
-              return silence.compareTo(hurried ? usual : MOST_TIMEOUT) > 0;
+              return silence.compareTo(hurried ? usual : MOST_TIMEOUT) > 0
+                  || (cutOff && silence.compareTo(usual.plus(GRACE_FOR_ALL)) > 0);
             })
         .toList();
   }

@@ -58,6 +58,16 @@ class FailureDetectorTest {
   }
 
   @Test
+  void aDriverThatHearsNobodyGivesUpInTimeForAnotherToPublishASmallRun() {
+    allBut(List.of("a", "b", "c"), ofSeconds(19));
+    assertThat(detector.overdue(ofSeconds(19))).isEmpty();
+
+    detector.listened(ofSeconds(2));
+    assertThat(detector.overdue(ofSeconds(21))).containsExactlyInAnyOrder("a", "b", "c");
+    assertThat(detector.overdue(ofMinutes(5))).isEmpty();
+  }
+
+  @Test
   void aRestIsNoSilenceButWhatFollowsItIs() {
     detector.backsOff("idle", ofSeconds(14));
     allBut(List.of(), ofSeconds(14));

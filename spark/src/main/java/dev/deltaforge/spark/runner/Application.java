@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.NoExecutorException;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
@@ -54,7 +55,7 @@ final class Application implements AutoCloseable {
     spark.addSparkListener(new FailureLog());
   }
 
-  static Application start(SparkConf settings, int preferredWorkers) {
+  static Application start(SparkConf settings, int preferredWorkers, ExecutorWait wait) {
     SparkConf conf = settings.clone();
     SharedCluster.of(conf)
         .map(shared -> Math.min(preferredWorkers, shared.mostExecutors()))
@@ -74,7 +75,7 @@ final class Application implements AutoCloseable {
       if (manager.isPresent()) {
         manager.get().watch(spark, offer);
       }
-      application.awaitExecutors(offer);
+      application.awaitExecutors(offer, wait);
       return application;
     } catch (Throwable failure) {
       if (application != null) {
@@ -172,13 +173,20 @@ final class Application implements AutoCloseable {
   }
 
   /** A run that starts without the preferred workers finds cold caches, so wait for them. */
-  private void awaitExecutors(ClusterOffer offer) {
+  private void awaitExecutors(ClusterOffer offer, ExecutorWait wait) {
     StartupWait ofPreferred = new StartupWait();
     StartupWait ofAll = new StartupWait();
     long start = System.nanoTime();
+    Duration offeredAfter = Duration.ZERO;
     while (!spark.isStopped() && !Thread.currentThread().isInterrupted()) {
       Duration waited = Duration.ofNanos(System.nanoTime() - start);
-      if (offer.namesWorkers()) {
+      // On a shared cluster an application may well have to queue.
+      if (pool.isPresent() || !offer.hasWorkers() || registry.cores() > 0) {
+        offeredAfter = waited;
+      }
+      if (!wait.goesOn(waited.minus(offeredAfter))) {
+        break;
+      } else if (offer.namesWorkers()) {
         if (!ofPreferred.areAwaited(waited, registry.coverage())) {
           break;
         }

@@ -19,6 +19,12 @@ final class ClusterOffer implements ClusterManager.Listener {
     return cores;
   }
 
+  /** Returns whether the manager has told of a live worker. */
+  boolean hasWorkers() {
+    int told = cores;
+    return told > 0 && told < Integer.MAX_VALUE;
+  }
+
   /**
    * Returns whether the registry knows which workers will come, and so which are the preferred
    * workers.

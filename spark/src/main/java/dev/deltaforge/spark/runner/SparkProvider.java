@@ -1,5 +1,6 @@
 package dev.deltaforge.spark.runner;
 
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
 import dev.deltaforge.spark.cache.CacheSettings;
@@ -13,8 +14,9 @@ import org.apache.spark.SparkConf;
 /** Offers Spark to the rest of DeltaForge. */
 public final class SparkProvider implements RunnerProvider {
   @Override
-  public Runner connect(String masterUrl, Store store, Optional<Duration> recordBudget) {
-    return new SparkRunner(masterUrl, store, settings(recordBudget));
+  public Runner connect(
+      String masterUrl, Store store, Optional<Duration> recordBudget, ExecutorWait wait) {
+    return new SparkRunner(masterUrl, store, settings(recordBudget), wait);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.deltaforge.spark.runner;
 
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.Workflow;
 import dev.deltaforge.errors.DeltaForgeException;
@@ -14,6 +15,7 @@ import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.FilePosition;
 import dev.deltaforge.store.io.Storage;
 import dev.deltaforge.store.model.State;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,6 +27,7 @@ import org.slf4j.LoggerFactory;
 final class SparkRunner implements Runner {
   private final SparkConf conf;
   private final Storage storage;
+  private final ExecutorWait wait;
   private final Set<String> announcedJars = ConcurrentHashMap.newKeySet();
   private final PreferredWorkerCount preferredCount;
   private volatile int preferredWorkers;
@@ -32,17 +35,24 @@ final class SparkRunner implements Runner {
   private boolean closed;
 
   SparkRunner(String masterUrl, Store store, SparkConf settings) {
-    this(Settings.forApplication(settings, masterUrl, store), store);
+    this(masterUrl, store, settings, ExecutorWait.IN_FULL);
+  }
+
+  SparkRunner(String masterUrl, Store store, SparkConf settings, ExecutorWait wait) {
+    this(Settings.forApplication(settings, masterUrl, store), store, wait);
   }
 
   /** Returns one whose application ends no other. */
   static SparkRunner asGuest(String masterUrl, Store store, SparkConf settings) {
     SparkConf conf = Settings.forApplication(settings, masterUrl, store);
     return new SparkRunner(
-        conf.setAppName(ClusterManager.guestOf(conf.get("spark.app.name"))), store);
+        conf.setAppName(ClusterManager.guestOf(conf.get("spark.app.name"))),
+        store,
+        ExecutorWait.IN_FULL);
   }
 
-  private SparkRunner(SparkConf conf, Store store) {
+  private SparkRunner(SparkConf conf, Store store, ExecutorWait wait) {
+    this.wait = wait;
     this.conf = conf;
     storage = store.storage();
     preferredCount = Settings.preferredCount(conf);
@@ -128,7 +138,8 @@ final class SparkRunner implements Runner {
   }
 
   private synchronized Application application() {
-    if (closed) {
+    // A new application would take the cluster from the next leader.
+    if (closed || (application.spark().isStopped() && !wait.goesOn(Duration.ZERO))) {
       throw new DeltaForgeException(
           ErrorCode.UNAVAILABLE, "This server no longer runs tasks on Spark. Ask the leader.");
     }
@@ -140,7 +151,7 @@ final class SparkRunner implements Runner {
   }
 
   private Application start() {
-    Application started = Application.start(conf, preferredWorkers);
+    Application started = Application.start(conf, preferredWorkers, wait);
     // The thread of Spark's events cannot stop its application, nor can one with its thread locals.
     var unused =
         started

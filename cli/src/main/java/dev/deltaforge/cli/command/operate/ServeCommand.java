@@ -5,6 +5,7 @@ import dev.deltaforge.cli.command.PoisonOptions;
 import dev.deltaforge.cli.command.RecordBudgetOption;
 import dev.deltaforge.cli.command.Subcommand;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.engine.task.ExecutorWait;
 import dev.deltaforge.engine.task.Runner;
 import dev.deltaforge.engine.task.RunnerProvider;
 import dev.deltaforge.engine.watch.TaskSupervisor;
@@ -138,7 +139,7 @@ public final class ServeCommand extends Subcommand {
             files(store),
             Jobs.ingest(store, threads),
             () -> Jobs.current(store),
-            () -> runner(store, budget, cache));
+            wait -> runner(store, budget, cache, wait));
     // Not a shutdown hook, which would race with those by which Spark and HDFS shut down.
     var stop = new CountDownLatch(1);
     List.of("TERM", "INT")
@@ -166,10 +167,11 @@ public final class ServeCommand extends Subcommand {
   }
 
   /** Is called as the server begins to lead, so no other server changes the leader's job. */
-  private Runner runner(Store store, Optional<Duration> budget, BlockCache cache) {
+  private Runner runner(
+      Store store, Optional<Duration> budget, BlockCache cache, ExecutorWait wait) {
     Jobs.followUpgrade(store);
     return spark.isPresent()
-        ? RunnerProvider.find().connect(spark.get(), store, budget)
+        ? RunnerProvider.find().connect(spark.get(), store, budget, wait)
         : new ThreadRunner(store.storage(), threads, cache)
             .withCrashLog(store.storage().location())
             .withRecordBudget(budget.orElse(TaskSupervisor.DEFAULT_RECORD_BUDGET));

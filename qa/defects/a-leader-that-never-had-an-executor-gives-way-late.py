@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""A server is elected, but no executor ever reaches it: packets to its Spark ports are dropped as soon as it listens. A deployment is pending too.
+The third server is healthy. Nothing is published for minutes, against the 60 s that are promised. Needs root and nft."""
+import os, sys
+if not os.environ.get("IN_OWN_NAMESPACES"):
+    os.environ["IN_OWN_NAMESPACES"] = "1"
+    if os.system("unshare --net --mount --pid --fork true"):
+        sys.exit(2)
+    os.execvp("unshare", ["unshare", "--net", "--mount", "--pid", "--mount-proc", "--fork", "--kill-child", "sh", "-c",
+                          'ip link set lo up; mount --mkdir -t tmpfs none /tmp/hsperfdata_root; "$@"; exit', "sh", sys.executable, *sys.argv])
+from common import *
+import http.client, signal, time, urllib.parse
+
+os.environ["DELTAFORGE_JAVA_OPTS"] = "-Xmx700m -XX:ActiveProcessorCount=2 -XX:TieredStopAtLevel=1"
+SMALL = ["--set", "spark.executor.memory=1g", "--jvm", "server=-Xmx700m -XX:ActiveProcessorCount=3 -XX:TieredStopAtLevel=1", "--jvm", "namenode=-Xmx512m"]
+atexit.register(attempt, "cluster", "down", "c")
+
+
+def daemons():
+    return {p["name"]: p for p in json.loads(df("cluster", "status", "c", "--json"))["processes"]}
+
+
+def up(*options):
+    df("cluster", "up", "c", "--wait", "240", *options, *SMALL)
+    for line in df("cluster", "env", "c").splitlines():
+        name, value = line.removeprefix("export ").split("=", 1)
+        os.environ[name] = value.strip("'")
+    return os.environ["DELTAFORGE_STORE"], [url[7:] for url in os.environ["DELTAFORGE_SERVERS"].split(",")]
+
+
+def call(address, method, path, body=None, timeout=60):
+    connection = http.client.HTTPConnection(address, timeout=timeout)
+    try:
+        connection.request(method, path, body)
+        answer = connection.getresponse()
+        return answer.status, answer.getheader("Location") or answer.read().decode()
+    except (OSError, http.client.HTTPException) as e:
+        return None, repr(e)
+    finally:
+        connection.close()
+
+
+def until(seconds, condition):
+    end = time.time() + seconds
+    while time.time() < end:
+        if result := condition():
+            return result
+        time.sleep(0.2)
+
+
+def nft(rules):
+    if subprocess.run(["nft", "-f", "-"], input=rules, text=True).returncode:
+        broken("nft")
+
+import re
+
+LIMIT, PATIENCE = 60, 240
+JOB = build("Pages", """record Page(String url, String html) {}
+  public void define(Pipeline p) { p.output("bodies", p.input(Input.of("crawl", Page.class, "url")), "url"); }""")
+STORE, SERVERS = up("--workers", "3", "--every", "now", "--partitions", "4")
+
+
+def publish(name, servers):
+    """Returns how long a batch took to be published, or None."""
+    began = time.time()
+    until(60, lambda: call(servers[0], "PUT", f"/v1/inputs/crawl/batches/{name}", json.dumps(dict(url=f"http://site.com/{name}", html="text")), 10)[0] == 200) or broken("no batch is accepted")
+    def done():
+        status, text = call(servers[0], "GET", "/v1/status", timeout=5)
+        return status == 200 and json.loads(text)["input_version"] == json.loads(text)["accepted"]
+    return round(time.time() - began) if until(PATIENCE, done) else None
+
+
+def leader():
+    """Returns its process id, the ports that it listens on besides the API's, and the other servers."""
+    pid = next(d["pid"] for d in daemons().values() if d["role"] == "server" and d["state"] == "leader")
+    ports = set(re.findall(rf":(\d+) .*pid={pid},", subprocess.run(["ss", "-Htlnp"], capture_output=True, text=True).stdout))
+    api = {server.split(":")[1] for server in SERVERS}
+    return pid, ports - api, [server for server in SERVERS if server.split(":")[1] not in ports]
+
+
+publish("first", SERVERS) is not None or broken("no first version")
+old, _, others = leader()
+servers = [d["pid"] for d in daemons().values() if d["role"] == "server" and d["pid"] != old]
+
+
+def listening():
+    lines = subprocess.run(["ss", "-Htlnp"], capture_output=True, text=True).stdout
+    return {pid: set(re.findall(rf":(\d+) .*pid={pid},", lines)) for pid in servers}
+
+
+before = listening()
+nft("table inet cut {\n set ports { type inet_service; }\n chain o { type filter hook output priority 0; tcp dport @ports drop; tcp sport @ports drop; }\n}\n")
+os.kill(old, signal.SIGSTOP)
+deployed = subprocess.Popen([SCRIPT, "deploy", STORE, "--pipeline", "Pages", "--jar", JOB], stdout=subprocess.DEVNULL)
+new = until(60, lambda: next((pid for pid, ports in listening().items() if ports - before[pid]), None)) or broken("no new leader")
+cut_at = time.time()
+while time.time() < cut_at + 4:
+    if ports := listening()[new] - before[new]:
+        nft("add element inet cut ports { %s }" % ", ".join(ports))
+if deployed.wait():
+    broken("deploy")
+took = publish("cut", others) and round(time.time() - cut_at)
+nft("delete table inet cut")
+os.kill(old, signal.SIGCONT)
+if took is not None and took < 20:
+    broken("the executors came before the cut")
+verdict(took is None or took > LIMIT, f"under a leader that never had an executor, a version took {took if took is not None else f'over {PATIENCE}'} s")
