@@ -18,10 +18,15 @@ import java.util.zip.CRC32C;
  * <p>If the part has an original, a body's other fields are replaced by three longs: where the line
  * starts in the unpacked original, its length, and its checksum. Then comes {@link #KEEPS_SCALES},
  * and then the schema version in which the line is to be parsed again, unless that is 0.
+ *
+ * <p>In the index, an upsert from a web archive may end in its {@link #CAPTURE}.
  */
 public final class PartLayout {
   /** How many bytes a fingerprint has. */
   public static final int FINGERPRINT = 16;
+
+  /** The bytes of a hash of the payload that a page was decoded from, and of its fetch's time. */
+  public static final int CAPTURE = 2 * Long.BYTES;
 
   /** How many bytes of a row come before its key. */
   public static final int HEADER = Partitions.PREFIX + Integer.BYTES;

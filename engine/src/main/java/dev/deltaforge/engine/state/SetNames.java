@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 public final class SetNames {
   private static final String INPUT = "input/";
   private static final String FINGERPRINTS = "fingerprints/";
+  private static final String CAPTURES = "captures/";
   private static final String QUARANTINED = "/quarantined";
 
   private SetNames() {}
@@ -38,17 +39,26 @@ public final class SetNames {
     return FINGERPRINTS + input;
   }
 
+  /**
+   * The payloads from which an input's records were ever decoded: partition, key, fingerprint, a
+   * hash of the payload, and the time of a fetch. A row stays true whatever becomes of its record,
+   * so neither a delete nor a rollback removes it.
+   */
+  public static String captures(String input) {
+    return CAPTURES + input;
+  }
+
   /** Returns whether the set holds an input's {@link #fingerprints}. */
   public static boolean isFingerprints(String set) {
     return set.startsWith(FINGERPRINTS);
   }
 
   /**
-   * Returns whether the set is a source of truth: kept input or saved answers, from which all other
-   * sets can be computed again.
+   * Returns whether the set is a source of truth: kept input, its {@link #captures} or saved
+   * answers, from which all other sets can be computed again.
    */
   public static boolean isSourceOfTruth(String set) {
-    return isInput(set) || AnswerSets.includes(set);
+    return isInput(set) || set.startsWith(CAPTURES) || AnswerSets.includes(set);
   }
 
   /** Returns whether the set holds an input's records, whether current or quarantined. */

@@ -2,7 +2,7 @@ package dev.deltaforge.formats.convert;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.Locale;
+import dev.deltaforge.formats.json.Payload;
 
 /**
  * Finds the revisit records of an archive that name another payload than their URL last had in it,
@@ -18,9 +18,6 @@ final class LastCaptures {
   /** The lowest bit of a payload says that a revisit has contradicted it. */
   private static final long STALE = 1;
 
-  /** These bits stand for how a digest is spelled. Those of two spellings cannot be compared. */
-  private static final long SPELLING = 0xFFFE;
-
   private long[] urls = new long[64];
   private long[] payloads = new long[64];
   private int size;
@@ -35,7 +32,7 @@ final class LastCaptures {
     int slot = slotOf(key);
     size += urls[slot] == 0 ? 1 : 0;
     urls[slot] = key;
-    put(slot, payloadOf(digest));
+    put(slot, Payload.hashOf(digest));
   }
 
   /** Takes a fetch that leaves the page as it is, but that a revisit may refer to. */
@@ -46,8 +43,8 @@ final class LastCaptures {
   void revisit(String url, String digest) {
     int slot = slotOf(keyOf(url));
     long last = payloads[slot] & ~STALE;
-    long named = payloadOf(digest);
-    if (named != 0 && (last & SPELLING) == (named & SPELLING)) {
+    long named = Payload.hashOf(digest);
+    if (named != 0 && Payload.areComparable(last, named)) {
       put(slot, last == named ? last : last | STALE);
     }
   }
@@ -90,11 +87,5 @@ final class LastCaptures {
 
   private static long keyOf(String url) {
     return HASH.hashCharsToLong(url) | 1;
-  }
-
-  private static long payloadOf(String digest) {
-    String text = digest.toLowerCase(Locale.ROOT);
-    long spelling = HASH.hashCharsToLong(text.split(":", 2)[0] + ":" + text.length()) | 2;
-    return text.isEmpty() ? 0 : HASH.hashCharsToLong(text) << 16 | (spelling & SPELLING);
   }
 }

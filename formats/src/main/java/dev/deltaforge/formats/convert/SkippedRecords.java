@@ -3,6 +3,7 @@ package dev.deltaforge.formats.convert;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * The skipped records of web archives whose pages may well exist. A snapshot deletes all that it
@@ -83,6 +84,18 @@ public record SkippedRecords(Count unchanged, Count failed, long otherUrlRevisit
         such. None of it was accepted.
         Let the crawler deduplicate only against a URL's previous fetch, or submit it again with \
         --skip-revisits to leave those pages as they are.""");
+  }
+
+  /** Refuses changes whose revisit records contradict the store's pages at these keys. */
+  public static void checkNoneStale(List<String> keys) {
+    refuseIfAny(
+        new Count(keys.size(), keys.isEmpty() ? "" : "%.200s".formatted(keys.get(0))),
+        """
+        This batch would leave pages missing or out of date, because a revisit record names another \
+        payload than the store has for its URL, as that of an earlier fetch than the last. It has \
+        at least %,d such, for example %s. None of it was accepted.
+        Send those pages first, and let the crawler deduplicate only against a URL's previous \
+        fetch. Or submit it again with --skip-revisits to leave those pages as they are.""");
   }
 
   private static void refuseIfAny(Count count, String message) {

@@ -3,12 +3,15 @@ package dev.deltaforge.formats.convert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.deltaforge.formats.json.NamedValue;
+import dev.deltaforge.formats.json.Payload;
 import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.formats.stream.HeapLimits;
 import dev.deltaforge.formats.stream.StreamCompression;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,6 +30,7 @@ import org.netpreserve.jwarc.WarcRecord;
 public final class WarcPages implements FieldChunker.Records {
   private static final int LONGEST_URL = 1 << 20;
   private static final String TARGET = "WARC-Target-URI";
+  private static final String DIGEST = "WARC-Payload-Digest";
   private static final int LONGEST_METHOD = 16;
   private static final Pattern METHOD = Pattern.compile("[A-Z]+(?= )");
 
@@ -215,8 +219,41 @@ public final class WarcPages implements FieldChunker.Records {
       capture = exists ? WarcCapture.failed("it answers a HEAD request") : WarcCapture.NO_PAGE;
     }
     note(record, urls, capture);
+    long payload = Payload.hashOf(record.headers().first(DIGEST).orElse(""));
+    if (payload != 0 && capture.kind() == WarcCapture.Kind.PAGE) {
+      key = key.of(new Payload(payload, secondOf(record, "WARC-Date", 0)));
+    } else if (payload != 0 && !hasEarlierReadings && namesOwnPayload(record, urls, capture)) {
+      // Without its HTTP header, it may as well be the revisit of a redirect or of an error.
+      long ifUndated = check.start().length == 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
+      fields.add(key.of(new Payload(payload, secondOf(record, "WARC-Refers-To-Date", ifUndated))));
+    }
     fields.addAll(fieldsOf(key, capture));
     return fields;
+  }
+
+  private static long secondOf(WarcRecord record, String header, long otherwise) {
+    try {
+      return record
+          .headers()
+          .first(header)
+          .map(Instant::parse)
+          .map(Instant::getEpochSecond)
+          .orElse(otherwise);
+    } catch (DateTimeParseException garbled) {
+      return otherwise;
+    }
+  }
+
+  /** Returns whether it is a revisit of its own URL. A 304's digest may be that of no bytes. */
+  private static boolean namesOwnPayload(
+      WarcRecord record, List<String> urls, WarcCapture capture) {
+    return capture.equals(WarcCapture.REVISIT)
+        && !isOfOtherUrl(record, urls)
+        && !record.headers().first("WARC-Profile").orElse("").endsWith("not-modified");
+  }
+
+  private static boolean isOfOtherUrl(WarcRecord record, List<String> urls) {
+    return !urls.containsAll(urlsIn(record, "WARC-Refers-To-Target-URI"));
   }
 
   private List<NamedValue> fieldsOf(NamedValue key, WarcCapture capture) {
@@ -229,17 +266,13 @@ public final class WarcPages implements FieldChunker.Records {
 
   private void note(WarcRecord record, List<String> urls, WarcCapture capture) {
     String url = urls.get(0);
-    String digest = record.headers().first("WARC-Payload-Digest").orElse("");
+    String digest = record.headers().first(DIGEST).orElse("");
     switch (capture.kind()) {
       case PAGE, GONE -> captures.capture(url, digest);
       case UNCHANGED -> {
-        boolean ofOtherUrl = !urls.containsAll(urlsIn(record, "WARC-Refers-To-Target-URI"));
-        onSkipped.accept(SkippedRecords.ofUnchanged(describe(url, capture), ofOtherUrl ? 1 : 0));
-        // The digest of a 304 may be that of its empty body.
-        String profile = record.headers().first("WARC-Profile").orElse("");
-        if (!ofOtherUrl
-            && capture.equals(WarcCapture.REVISIT)
-            && !profile.endsWith("not-modified")) {
+        int ofOtherUrl = isOfOtherUrl(record, urls) ? 1 : 0;
+        onSkipped.accept(SkippedRecords.ofUnchanged(describe(url, capture), ofOtherUrl));
+        if (namesOwnPayload(record, urls, capture)) {
           captures.revisit(url, digest);
         }
       }

@@ -149,9 +149,10 @@ record BatchIngestion(
       }
     }
     if (submission.kind() == Kind.CHANGES
-        && lines.gaps().otherUrlRevisits() > 0
+        && (lines.gaps().otherUrlRevisits() > 0 || !lines.revisits().isEmpty())
         && store.acceptedAs(submission.id()).isEmpty()) {
       lines.gaps().checkNoOtherUrlRevisits();
+      new RevisitGuard(store, input.name(), input.keyShape(), lines).check();
     }
     // Every other refusal comes before this, which may seal the schemas for good.
     int version = checkSchemas(files, check);

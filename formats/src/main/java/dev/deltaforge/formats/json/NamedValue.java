@@ -15,8 +15,10 @@ public final class NamedValue {
   private final String name;
   private final byte[] text;
   private final Reading reading;
+  private final Payload payload;
 
-  private NamedValue(String name, byte[] text, Reading reading) {
+  private NamedValue(String name, byte[] text, Reading reading, Payload payload) {
+    this.payload = payload;
     this.reading = reading;
     this.name = name;
     this.text = text;
@@ -24,16 +26,29 @@ public final class NamedValue {
 
   /** Takes over {@code utf8}, which must be valid: nothing checks it again. */
   public static NamedValue ofText(String name, byte[] utf8) {
-    return new NamedValue(name, utf8, Reading.PRESENT);
+    return new NamedValue(name, utf8, Reading.PRESENT, null);
   }
 
   public static NamedValue ofTrue(String name) {
-    return new NamedValue(name, null, Reading.PRESENT);
+    return new NamedValue(name, null, Reading.PRESENT, null);
   }
 
   /** Returns the same field, which a record has only in that reading. */
   public NamedValue in(Reading other) {
-    return new NamedValue(name, text, other);
+    return new NamedValue(name, text, other, null);
+  }
+
+  /**
+   * Returns the same field, to be the first of a record that was decoded from that payload. If it
+   * is the only one, its record is a revisit: no line, but a claim that its key has that payload.
+   */
+  public NamedValue of(Payload source) {
+    return new NamedValue(name, text, reading, source);
+  }
+
+  /** Returns null if it has none. */
+  Payload payload() {
+    return payload;
   }
 
   Reading reading() {

@@ -3,8 +3,10 @@ package dev.deltaforge.formats.parse;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.store.model.Part;
+import dev.deltaforge.zset.Segment;
 import java.io.Serializable;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.Objects;
  * @param gaps those of them whose pages may exist. Receipts store it under this name.
  * @param offered as {@code content}, but with the pages that the job's checks made it skip
  * @param earlier for a repeat, as {@code content} in the readings that may give other lines
+ * @param revisits a web archive's records that name a payload in place of a page, in order
  */
 public record ParsedFile(
     List<Part> parts,
@@ -24,13 +27,21 @@ public record ParsedFile(
     long skipped,
     SkippedRecords gaps,
     ContentHash offered,
-    Map<Reading, ContentHash> earlier)
+    Map<Reading, ContentHash> earlier,
+    List<Revisits> revisits)
     implements Serializable {
   public ParsedFile {
     // An earlier release's receipts do not have it.
     offered = Objects.requireNonNullElse(offered, content);
     earlier = Objects.requireNonNullElse(earlier, Map.of());
+    revisits = Objects.requireNonNullElse(revisits, List.of());
   }
+
+  /**
+   * Some revisit records. Each row has a part's header, four bytes for how many more lines than
+   * {@code linesBefore} precede it, a key, and a payload.
+   */
+  public record Revisits(Segment rows, long linesBefore) implements Serializable {}
 
   public ContentHash contentIn(Reading reading) {
     return earlier.getOrDefault(reading, content);
@@ -47,13 +58,22 @@ public record ParsedFile(
                 .reduce(ContentHash.EMPTY, ContentHash::then));
       }
     }
+    List<Revisits> revisits = new ArrayList<>();
+    long lines = 0;
+    for (ParsedFile piece : pieces) {
+      for (Revisits some : piece.revisits) {
+        revisits.add(new Revisits(some.rows, lines + some.linesBefore));
+      }
+      lines += piece.content.lines;
+    }
     return new ParsedFile(
         pieces.stream().flatMap(piece -> piece.parts().stream()).toList(),
         pieces.stream().map(ParsedFile::content).reduce(ContentHash.EMPTY, ContentHash::then),
         pieces.stream().mapToLong(ParsedFile::skipped).sum(),
         pieces.stream().map(ParsedFile::gaps).reduce(SkippedRecords.NONE, SkippedRecords::plus),
         pieces.stream().map(ParsedFile::offered).reduce(ContentHash.EMPTY, ContentHash::then),
-        earlier);
+        earlier,
+        revisits);
   }
 
   /**

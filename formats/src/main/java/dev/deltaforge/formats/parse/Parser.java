@@ -289,6 +289,10 @@ public final class Parser {
         lines.chargeTo(memory);
         PartWriter part = onlyPart.orElseGet(this::newPart);
         while (lines.next()) {
+          if (lines.isRevisit()) {
+            part.addRevisit(lines);
+            continue;
+          }
           Optional<String> problem = problemWith(lines, checks);
           // A web archive holds untrusted pages, so a page that the job refuses is only
           // skipped.
@@ -372,7 +376,8 @@ public final class Parser {
           skipped,
           skippedRecords,
           parsed.offered(),
-          parsed.earlier());
+          parsed.earlier(),
+          parsed.revisits());
     }
   }
 }

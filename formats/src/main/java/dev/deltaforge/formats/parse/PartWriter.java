@@ -10,6 +10,7 @@ import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.json.RecordReader;
 import dev.deltaforge.formats.parse.ParsedFile.ContentHash;
+import dev.deltaforge.formats.parse.ParsedFile.Revisits;
 import dev.deltaforge.formats.parse.Parser.ParseConfig;
 import dev.deltaforge.formats.stream.Chunker.Chunk;
 import dev.deltaforge.formats.stream.FieldChunker;
@@ -24,19 +25,27 @@ import java.util.function.Predicate;
 
 /** Writes one part, as {@link PartLayout} lays it out. For one thread. */
 final class PartWriter {
+  private final SegmentFile file;
   private final SegmentWriter index;
   private final SegmentWriter bodies;
   private final Fingerprints fingerprints;
   private final Part.Original original;
   private final int schemaVersion;
+  private final RowWriter captured = new RowWriter();
   private RowWriter row = new RowWriter();
   private ContentHash content = ContentHash.EMPTY;
   private ContentHash offered = ContentHash.EMPTY;
   private final Map<Reading, ContentHash> earlier = new EnumMap<>(Reading.class);
   private long rawBytes;
 
+  /** Null until there is one. */
+  private SegmentWriter revisits;
+
+  private int revisitCount;
+
   /** Copies no bodies if they have an {@code original}, which may be null. */
   PartWriter(SegmentFile file, ParseConfig config, Part.Original original) {
+    this.file = file;
     this.original = original;
     schemaVersion = config.schema().number();
     index = file.segment(Layout.PASSING);
@@ -59,6 +68,18 @@ final class PartWriter {
     }
   }
 
+  /** Keeps the revisit that {@code line} has just read among the {@link ParsedFile#revisits}. */
+  void addRevisit(RecordReader line) {
+    if (revisits == null) {
+      revisits = file.segment(Layout.PASSING);
+    }
+    PartLayout.start(row, revisitCount++);
+    row.writeFixed(content.lines(), Integer.BYTES);
+    line.writeKey(row);
+    line.payload().appendTo(row);
+    revisits.add(row.bytes(), row.length(), 1);
+  }
+
   /** Leaves that line out of the part, and counts it only as {@link ParsedFile#offered}. */
   void skip(RecordReader line) {
     offered = offered.then(fingerprintOf(line, writeKey(line)));
@@ -78,7 +99,9 @@ final class PartWriter {
         index.finish().stream()
             .map(keys -> new Part(keys, bodies.finish().orElseThrow(), rawBytes, original))
             .toList();
-    return new ParsedFile(parts, content, 0, SkippedRecords.NONE, offered, earlier);
+    List<Revisits> named =
+        revisits == null ? List.of() : List.of(new Revisits(revisits.finish().orElseThrow(), 0));
+    return new ParsedFile(parts, content, 0, SkippedRecords.NONE, offered, earlier, named);
   }
 
   private int writeKey(RecordReader line) {
@@ -108,7 +131,13 @@ final class PartWriter {
 
   private void addUpsert(RecordReader line, Chunk chunk, int keyEnd, byte[] fingerprint) {
     System.arraycopy(fingerprint, 0, row.bytes(), keyEnd, FINGERPRINT);
-    index.add(row.bytes(), keyEnd + FINGERPRINT, 1);
+    if (line.payload() == null) {
+      index.add(row.bytes(), keyEnd + FINGERPRINT, 1);
+    } else {
+      captured.truncate(0).writeBytes(row.bytes(), 0, keyEnd + FINGERPRINT);
+      line.payload().appendTo(captured);
+      index.add(captured.bytes(), captured.length(), 1);
+    }
     if (original != null) {
       row.truncate(keyEnd + FINGERPRINT);
       // Only JSON Lines are kept in their original files.

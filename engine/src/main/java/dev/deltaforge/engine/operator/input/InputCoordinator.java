@@ -229,6 +229,8 @@ public final class InputCoordinator
       return fetch.input().name();
     } else if (operator instanceof Mapper<?> mapper) {
       return mapper.input();
+    } else if (operator instanceof CaptureWriter captures) {
+      return captures.input();
     }
     return ((QuarantineWriter) operator).input().name();
   }

@@ -25,9 +25,9 @@ import java.util.Map;
 /**
  * Sends each pending line to its key's partition as: key, part, line, a partition of the shard that
  * has the part, and the fingerprint if it is an upsert. Shard 0 also sends, bare, each key that a
- * pending quarantine or release names.
+ * pending quarantine or release names. A line's capture goes to the {@link CaptureWriter}.
  */
-public record PendingScan(String input, Shape key, int detector) implements Operator {
+public record PendingScan(String input, Shape key, int detector, int captures) implements Operator {
   /** The bytes of a part's place in the input's order, and of a line's in its part. */
   static final int ORDINAL = 4;
 
@@ -105,10 +105,17 @@ public record PendingScan(String input, Shape key, int detector) implements Oper
       key.skip(in.reset(line.row(), keyStart));
       OperatorContext.begin(out).writeBytes(line.row(), keyStart, in.position());
       context.route(out, out.length());
+      int end = Math.min(line.length(), in.position() + PartLayout.FINGERPRINT);
+      if (end < line.length()) {
+        int keyEnd = out.length();
+        out.writeBytes(line.row(), in.position(), line.length());
+        context.send(captures, out, 1);
+        out.truncate(keyEnd);
+      }
       out.writeFixed(ordinal, ORDINAL);
       out.writeBytes(line.row(), Partitions.PREFIX, keyStart);
       out.writeFixed(here, Partitions.PREFIX);
-      out.writeBytes(line.row(), in.position(), line.length());
+      out.writeBytes(line.row(), in.position(), end);
       context.send(detector, out, 1);
     }
   }

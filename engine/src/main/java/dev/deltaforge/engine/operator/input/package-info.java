@@ -7,7 +7,8 @@
  *       changed.
  *   <li>{@link BodyFetch} reads the bodies of the lines that are left.
  *   <li>{@link Mapper} keeps the new records, and maps them and the old ones. Beside it, {@link
- *       QuarantineWriter} keeps those that are quarantined.
+ *       QuarantineWriter} keeps those that are quarantined, and {@link CaptureWriter} notes the
+ *       payloads of pages.
  * </ol>
  *
  * <p>So an unchanged line runs none of the job's code, and its body is never shuffled. {@link
