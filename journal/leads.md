@@ -10,9 +10,7 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 - A batch that is repeated across an upgrade is still refused if it has a page of over 2 MiB that is now decoded otherwise, or a Parquet map or struct that was misread.
 - A WARC revisit is not checked if the store knows no digest of its payload, and none of the page that it keeps, as when both fetches came before the upgrade.
 - A copy that `distcp -update` writes over its original, or that was made before the first run of 0.2, uses version numbers again.
-- A write to HDFS counts a lost DataNode's replicas for a minute.
-- Read: a very slow writer that dies just after it asks for time holds up other writers for up to 305 s.
-- Read: an input's check that is blocked in a read still holds its request, if it runs in a task or belongs to a job that was deployed during the upload.
+- A writer that loses twelve races, the last two in tries of 100 s, and is then killed holds up other writers for 305 s. They cannot tell it from one that is paused for that long, which would starve.
 
 ## Jobs
 
@@ -24,10 +22,8 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Read: a process that saves a jump of version numbers, and loses that version to a server from before it, names its folders far ahead. Clean-up does not look at them, and after a second jump may delete derived files of a branch that older versions need.
 - Read: a backup of a store in an earlier format only warns of damage to an older version's input, since it may be a restore.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.
-- Read: a cleaner whose clock is slow by more than clocks may differ shortens other servers' pins.
 - Seen: a pending inbox file with U+F03A in its name makes `backup` from HDFS to a local disk fail, and may come back as `unaccepted-…`. `Hdfs` writes a colon as that character and so reads both as a colon. An escape would have to leave existing names as they are.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 

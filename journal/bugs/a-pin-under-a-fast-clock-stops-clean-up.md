@@ -10,4 +10,4 @@
 
 **Test.** `VersionsTest.aPinThatWasTakenUnderAFastClockLastsOnlyItsLength`.
 
-**Cost.** A new field in leases of format 4. A cleaner whose clock is far behind now ends pins early, as one that is far ahead always did; their holders get `EXPIRED`.
+**Cost.** A new field in leases of format 4. A cleaner whose clock is far behind ended pins early, [until that was fixed](a-cleaner-with-a-slow-clock-shortens-pins.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing ordered the writers, and a winner paused only if it had a queue itself.
 
-**Fix.** After 12 lost races a writer leaves the file `slow-writer`. The others look for it before every 16th commit, and wait while it is there, for up to 5 s (`RightOfWay`). That still starved a writer whose one commit takes longer, as a reading of the code showed. So the marker now asks for three times as long as the last try took.
+**Fix.** After 12 lost races a writer leaves the file `slow-writer`. The others look for it before every 16th commit, and wait while it is there, for up to 5 s (`RightOfWay`). That still starved a writer whose one commit takes longer, as a reading of the code showed. So the marker now asks for three times as long as the shorter of the last two tries took, since one long try may have been a pause or a failover. A writer whose commit fails removes it.
 
 **Test.** `SlowWriterTest` and `RightOfWayTest`.
 

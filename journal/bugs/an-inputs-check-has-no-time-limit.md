@@ -8,6 +8,8 @@
 
 **Fix.** `CallTimer` stops a check after 200 s on one line, not counting class initializers. The batch gets 400, with the line's number, and the job is loaded afresh. A later trial showed that a check which reads a silent socket does not heed the stop (`a-check-that-waits-for-a-socket-is-never-stopped`). After three more seconds its thread is now left behind, and the batch is refused all the same.
 
-**Test.** `EndlessCheckTest`.
+That did not cover a check that runs in a task, or that of a job which was deployed during the upload (`a-check-that-waits-in-a-task-or-a-late-job-holds-its-request`). The first now has its runner give the task up, and the second runs on a thread that can be left behind.
 
-**Cost.** A web archive is refused for such a page, since to skip it would depend on time. The limit is fixed. A thread that is left behind stays until its read returns. None is left behind, so the request still waits, if the check runs in a task or is that of a job which was deployed during the upload. Speed was not measured.
+**Test.** `EndlessCheckTest`, `CheckThreadsTest` and `InputCheckThreadsTest`.
+
+**Cost.** A web archive is refused for such a page, since to skip it would depend on time. The limit is fixed. A thread that is left behind stays until its read returns. In a task, the refusal does not name the line. Speed was not measured.

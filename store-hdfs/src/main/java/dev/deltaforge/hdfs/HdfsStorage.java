@@ -48,6 +48,7 @@ final class HdfsStorage implements Storage {
   private final ParallelCalls calls = new ParallelCalls(threads);
   private final HedgedReads reads;
   private final HedgedWrites hedged;
+  private final DataNodeProbe dataNodes;
   private final Set<String> marked = ConcurrentHashMap.newKeySet();
 
   HdfsStorage(String location, Configuration settings) {
@@ -63,6 +64,7 @@ final class HdfsStorage implements Storage {
         sharesCluster ? new Hdfs(hdfs.client(), store.root(), hdfs.failoversAtBarrier()) : hdfs;
     mayBeReadOnly = store != null && !sharesCluster;
     reads = new HedgedReads(hdfs, threads);
+    dataNodes = new DataNodeProbe(hdfs);
     hedged = new HedgedWrites(hdfs, threads, reads);
   }
 
@@ -209,7 +211,7 @@ final class HdfsStorage implements Storage {
   @Override
   public boolean secure(String path) {
     return hdfs.client().getConf().getBoolean("dfs.datanode.synconclose", false)
-        && hdfs.call("look at", path, false, () -> SyncedFile.isSafe(hdfs, path));
+        && hdfs.call("look at", path, false, () -> SyncedFile.isSafe(hdfs, path, dataNodes));
   }
 
   @Override

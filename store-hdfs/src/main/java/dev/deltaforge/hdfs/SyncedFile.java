@@ -2,6 +2,7 @@ package dev.deltaforge.hdfs;
 
 import dev.deltaforge.store.io.Folders;
 import java.io.IOException;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem.HdfsDataOutputStreamBuilder;
@@ -92,10 +93,19 @@ final class SyncedFile {
    * Returns whether a file is closed, and has as many replicas as a source-of-truth file needs. The
    * locations of an erasure-coded block are its pieces, and no replicas.
    */
-  static boolean isSafe(Hdfs hdfs, String path) throws IOException {
+  static boolean isSafe(Hdfs hdfs, String path, DataNodeProbe probe) throws IOException {
+    int wanted = wantedReplicas(hdfs);
     return hdfs.client().isFileClosed(hdfs.resolve(path))
         && !hdfs.status(path).isErasureCoded()
-        && fewestReplicas(hdfs, path, wantedReplicas(hdfs)) == wantedReplicas(hdfs);
+        && hdfs.blocks(path, 0, Long.MAX_VALUE).stream()
+            .allMatch(
+                block ->
+                    !block.isCorrupt()
+                        && Stream.of(block.getLocations())
+                                .filter(probe::isThere)
+                                .limit(wanted)
+                                .count()
+                            == wanted);
   }
 
   private boolean isWhole() throws IOException {

@@ -33,6 +33,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.SafeModeAction;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DFSTestUtil;
@@ -70,6 +71,18 @@ class HdfsFaultsIT {
     DataNodeFaultInjector.set(new DataNodeFaultInjector());
     store.close();
     hdfs.close();
+  }
+
+  @Test
+  void aProducersFileIsNotTakenAsItIsWhileTheNameNodeStillCountsALostReplica() {
+    write("input/theirs");
+    var syncing = new Configuration(hdfs.client);
+    syncing.setBoolean("dfs.datanode.synconclose", true);
+    hdfs.cluster.stopDataNode(0);
+
+    try (Storage other = new HdfsStorage(storage.location(), syncing)) {
+      assertThat(other.secure("input/theirs")).isFalse();
+    }
   }
 
   @Test

@@ -71,10 +71,15 @@ final class Cleaner {
                   branchesBefore.addAll(retentionState.branches().keySet());
                   // A server may have asked for more since `wanted` was chosen.
                   boolean stands = options.over(retentionState.policyOrDefault()).equals(retention);
+                  Instant written =
+                      retentionState.pins().isEmpty()
+                          ? now
+                          : logs.retentionState().writtenAt().orElse(now);
                   // By an earlier time, a lease that was taken since would seem a fast clock's.
                   return retentionState
                       .lapsing(released)
-                      .expiringBefore(stands ? wanted : 0, clock.instant(), head.inputVersion())
+                      .expiringBefore(
+                          stands ? wanted : 0, clock.instant(), written, head.inputVersion())
                       .sparingFullVersions(head.number(), this::hasDelta, logs.versions()::after);
                 });
     releaser.forget(released);

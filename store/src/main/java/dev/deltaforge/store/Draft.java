@@ -141,6 +141,12 @@ public final class Draft implements AutoCloseable {
               .formatted(
                   version.number(), version.inputVersion(), base.number(), base.inputVersion()));
     }
+    if (Folders.numberIn(folders.name) > version.number()) {
+      // Clean-up takes a folder's number for the first version that may name its files.
+      throw new DeltaForgeException(
+          ErrorCode.EXPIRED,
+          "The version numbers changed while this one was built. Nothing is lost: it starts again.");
+    }
     State before = versions.state(base.number()).orElseThrow(this::lostRace);
     Set<String> inherited = (branch == null ? before : branch.baseState()).files();
     for (String file : state.files()) {

@@ -202,6 +202,30 @@ class PlainCopyTest {
     assertThat(wordsOf(open(root), 2)).hasSize(2);
   }
 
+  /** After a second jump, clean-up would judge its folders by versions that do not name them. */
+  @Test
+  void aBranchWhoseJumpWasLostStartsAgain() throws Exception {
+    Path root = folder.resolve("store");
+    Store server = Store.create(new LocalStorage(root), 1);
+    advance(server, "monday", 1);
+    spoilMark(root);
+    Store command = open(root);
+
+    try (Branch branch = command.branch()) {
+      advance(server, "tuesday", 1);
+      Draft draft = branch.draft(command.head());
+      Version third = Fixtures.after(command.head(), List.of());
+
+      assertFails(ErrorCode.EXPIRED, () -> draft.commit(third, command.state(1)));
+    }
+    try (Branch branch = command.branch()) {
+      branch
+          .draft(branch.base())
+          .commit(Fixtures.after(branch.base(), List.of()), command.state(2));
+    }
+    assertThat(server.head().number()).isEqualTo(3);
+  }
+
   @Test
   void whatRootWritesToAnotherUsersStoreIsThatUsers() throws IOException {
     assumeTrue("root".equals(System.getProperty("user.name")), "Only root can give files away.");

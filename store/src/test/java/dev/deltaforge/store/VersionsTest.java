@@ -330,6 +330,18 @@ class VersionsTest {
   }
 
   @Test
+  void aCleanerWithASlowClockShortensNoPin(@TempDir Path folder) {
+    Store local = Store.create(new LocalStorage(folder), 1);
+    advance(local, "a", 2);
+    local.kept().pin(1, Duration.ofHours(1));
+
+    Clock slow = Clock.offset(Clock.systemUTC(), Duration.ofDays(-2));
+    Store.open(new LocalStorage(folder), slow).clean(1);
+
+    assertThat(local.clean(1).oldestKept()).isEqualTo(1);
+  }
+
+  @Test
   void aCleanerThatSleptDoesNotShortenAPinFromMeanwhile() {
     advance(store, "a", 2);
     store.kept().pin(1, Duration.ofHours(1));

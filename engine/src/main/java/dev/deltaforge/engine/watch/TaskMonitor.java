@@ -372,13 +372,18 @@ public final class TaskMonitor implements AutoCloseable {
 
   /** Lets everybody go on without the task, whose thread does not heed a stop. */
   void giveUp(Duration time) {
+    giveUp(stuck(time));
+  }
+
+  /** Fails the task from another thread, and lets everybody go on without its own. */
+  public void giveUp(DeltaForgeException failure) {
     RuntimeException reason = reasonToStop();
     synchronized (this) {
       if (closed) {
         return;
       }
-      if (reason == null) {
-        markStuck(time);
+      if (reason == null && stall == null) {
+        stall = failure;
       }
       taint();
       // Should it ever wake, it ends at once.

@@ -2,7 +2,6 @@ package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.job.JobCode;
-import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.schema.Schemas;
 import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.errors.DamagedFileException;
@@ -10,6 +9,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.formats.ingest.Ingest.StagedBatch;
 import dev.deltaforge.formats.json.InputChecks;
+import dev.deltaforge.formats.parse.CheckThreads;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentReader;
@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * The checks of jobs that were deployed after a file was parsed. They run on its parts, so a sound
@@ -44,30 +45,46 @@ record LateChecks(Store store, List<JobCode> jobs) {
     for (JobCode job : missedBy(file)) {
       Input<?> input = job.input(Optional.of(file.input()));
       Schemas schemas = Schemas.peek(store);
-      InputSchema schema = schemas.of(input);
-      if (!schema.suits(input)) {
+      if (!schemas.of(input).suits(input)) {
         continue;
       }
-      try (SegmentReader reader = new SegmentReader(store.storage());
-          CallTimer timer = InputChecks.newTimer()) {
-        InputChecks<?> checks = new InputChecks<>(input, schema, job.graph().loader(), timer);
-        for (Part part : file.lines().parts()) {
-          Optional<String> problem = checks.problemWith(part, reader, schemas);
-          if (problem.isPresent()) {
-            throw new DeltaForgeException(
-                code,
-                """
-                A job was deployed after a file of the batch was read, and a line of it %s.
-                None of the batch was accepted. Send its files again, to have that line named."""
-                    .formatted(problem.get()));
-          }
-        }
-      } catch (DamagedFileException e) {
+      ClassLoader loader = job.graph().loader();
+      Optional<String> problem =
+          CheckThreads.call(
+              loader, null, giveUp -> problemWith(file, input, schemas, loader, giveUp));
+      if (problem.isPresent()) {
         throw new DeltaForgeException(
-            ErrorCode.UNAVAILABLE,
-            "A staged file is gone or not whole. None of the batch was accepted. Upload it again.",
-            e);
+            code,
+            """
+            A job was deployed after a file of the batch was read, and a line of it %s.
+            None of the batch was accepted. Send its files again, to have that line named."""
+                .formatted(problem.get()));
       }
+    }
+  }
+
+  private Optional<String> problemWith(
+      StagedBatch file,
+      Input<?> input,
+      Schemas schemas,
+      ClassLoader loader,
+      Consumer<Optional<String>> giveUp) {
+    try (SegmentReader reader = new SegmentReader(store.storage());
+        CallTimer timer = InputChecks.newTimer()) {
+      InputChecks<?> checks = new InputChecks<>(input, schemas.of(input), loader, timer);
+      timer.onGivingUp(() -> giveUp.accept(Optional.of(checks.noteStop())));
+      for (Part part : file.lines().parts()) {
+        Optional<String> problem = checks.problemWith(part, reader, schemas);
+        if (problem.isPresent()) {
+          return problem;
+        }
+      }
+      return Optional.empty();
+    } catch (DamagedFileException e) {
+      throw new DeltaForgeException(
+          ErrorCode.UNAVAILABLE,
+          "A staged file is gone or not whole. None of the batch was accepted. Upload it again.",
+          e);
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.deltaforge.formats.parse;
 
 import dev.deltaforge.api.graph.ContextLoader;
+import dev.deltaforge.engine.watch.TaskMonitor;
 import dev.deltaforge.engine.watch.TaskThread;
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +21,7 @@ import java.util.function.Supplier;
  * in a {@link ThreadLocal}, which would keep a retired job loaded for as long as a server's own
  * threads live. These are replaced when the jobs change.
  */
-final class CheckThreads {
+public final class CheckThreads {
   private static final long IDLE_SECONDS = 10;
 
   // All are guarded by the class.
@@ -32,10 +35,11 @@ final class CheckThreads {
    * Does work that runs the checks of a job and of an outgoing one, which may be null. The work is
    * given what lets the caller go on with a result, should the work's thread never return.
    */
-  static <T> T call(ClassLoader job, ClassLoader outgoing, Function<Consumer<T>, T> work) {
+  public static <T> T call(ClassLoader job, ClassLoader outgoing, Function<Consumer<T>, T> work) {
     if (Thread.currentThread() instanceof TaskThread) {
-      // Its runner looks after it.
-      return work.apply(result -> {});
+      // Only its runner can go on without it.
+      TaskMonitor task = TaskMonitor.current();
+      return work.apply(result -> task.giveUp(neverReturned()));
     }
     CompletableFuture<T> instead = new CompletableFuture<>();
     ClassLoader callers = Thread.currentThread().getContextClassLoader();
@@ -48,6 +52,14 @@ final class CheckThreads {
     return HelperThreads.join(
             List.of(start(job, outgoing, asCaller).applyToEither(instead, result -> result)))
         .get(0);
+  }
+
+  private static DeltaForgeException neverReturned() {
+    return new DeltaForgeException(
+        ErrorCode.BAD_INPUT,
+        """
+        The job's check of a line has not returned, and cannot be stopped. None of the batch was \
+        accepted. If the check waits for a service, send the batch again once that is back.""");
   }
 
   private static synchronized <T> CompletableFuture<T> start(

@@ -3,10 +3,14 @@ package dev.deltaforge.lifecycle.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.deltaforge.formats.ingest.Ingest;
+import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +56,35 @@ class InputCheckThreadsTest {
         }
       }
     }
+  }
+
+  /** Only such a thread can be left behind, if the check never returns. */
+  @Test
+  void theCheckOfAJobThatWasDeployedDuringTheUploadHasAThreadOfItsOwnToo() throws Exception {
+    List<Path> jars = List.of(JobJars.build(folder, folder.resolve("a.jar"), SOURCE));
+    Path note = folder.resolve("thread");
+    try (Store store = Store.create(new LocalStorage(folder.resolve("store")), 1)) {
+      Jobs.deploy(store, "Mine", jars, Map.of("table", "first"));
+      InputStream sent =
+          new ByteArrayInputStream(
+              ("{\"id\": \"" + note + "\"}").getBytes(StandardCharsets.UTF_8)) {
+            private boolean isDeployed;
+
+            @Override
+            public synchronized int read(byte[] into, int offset, int length) {
+              if (!isDeployed) {
+                isDeployed = true;
+                Jobs.deploy(store, "Mine", jars, Map.of("table", "second"));
+              }
+              return super.read(into, offset, length);
+            }
+          };
+      try (Ingest ingest = Jobs.ingest(store, 1)) {
+        ingest.submit(Submission.fresh(), "a.jsonl", StreamCompression.UNSTATED, sent);
+      }
+    }
+
+    assertThat(Long.parseLong(Files.readString(note))).isNotEqualTo(Thread.currentThread().getId());
   }
 
   private long threadOfACheck(Store store) throws IOException {

@@ -90,13 +90,20 @@ final class GroupCommitter {
   private Map<String, Receipt> commitInTurn(List<BatchProposal> proposals) {
     LockSupport.parkNanos(pauseNanos);
     rightOfWay.beforeCommit();
+    try {
+      return commitUntilWon(proposals);
+    } finally {
+      rightOfWay.afterCommit();
+    }
+  }
+
+  private Map<String, Receipt> commitUntilWon(List<BatchProposal> proposals) {
     while (true) {
       long start = System.nanoTime();
       Optional<Map<String, Receipt>> receipts = tryCommit(proposals);
       if (receipts.isPresent()) {
         long took = Math.min(System.nanoTime() - start, LONGEST_PAUSE_NANOS);
         pauseNanos = commits.hasQueue() ? ThreadLocalRandom.current().nextLong(took + 1) : 0;
-        rightOfWay.won();
         return receipts.get();
       }
       rightOfWay.lost(Duration.ofNanos(System.nanoTime() - start));

@@ -34,6 +34,7 @@ final class RightOfWay {
   private final LongConsumer pause;
   private long commits;
   private long losses;
+  private Duration lastTry = Duration.ZERO;
 
   RightOfWay(Storage storage) {
     this(storage, LockSupport::parkNanos);
@@ -59,15 +60,18 @@ final class RightOfWay {
     }
   }
 
-  /** Notes a race that was lost, in a try that took so long. */
+  /** Notes a race that was lost, in a try that took so long. One long try may have been a pause. */
   void lost(Duration took) {
+    Duration usual = took.compareTo(lastTry) < 0 ? took : lastTry;
+    lastTry = took;
     if (++losses >= LOSSES_TO_ASK && storage.stamp(MARKER).isEmpty()) {
-      long extra = took.multipliedBy(TRIES_TO_WAIT_FOR).toSeconds() - USUAL_SECONDS;
+      long extra = usual.multipliedBy(TRIES_TO_WAIT_FOR).toSeconds() - USUAL_SECONDS;
       storage.putIfAbsent(MARKER, new byte[(int) Math.max(0, Math.min(MOST_EXTRA_SECONDS, extra))]);
     }
   }
 
-  void won() {
+  /** Must follow a commit, whether it was won or failed. */
+  void afterCommit() {
     if (losses >= LOSSES_TO_ASK) {
       remove();
     }

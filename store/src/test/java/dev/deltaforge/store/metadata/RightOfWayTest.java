@@ -6,11 +6,24 @@ import dev.deltaforge.store.io.LocalStorage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RightOfWayTest {
+  @Test
+  void oneLongTryAsksForNoMoreTime(@TempDir Path folder) {
+    var storage = new LocalStorage(folder);
+    var paused = new RightOfWay(storage);
+
+    for (int i = 0; i < 12; i++) {
+      paused.lost(Duration.ofSeconds(i == 11 ? 100 : 1));
+    }
+
+    assertThat(storage.size(RightOfWay.MARKER)).hasValue(0);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 5", "8, 24", "3600, 305"})
   void othersWaitForAsLongAsTheSlowWriterNeeds(int took, int waited, @TempDir Path folder) {
