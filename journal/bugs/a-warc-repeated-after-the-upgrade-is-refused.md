@@ -10,4 +10,8 @@
 
 **Test.** `WarcTest.aBatchThatAnEarlierReleaseReadOtherwiseIsADuplicate`, `DecimalInputTest.onlyABatchOfTheFirstReleaseIsRepeatedWithoutItsScales` and `ParquetTest.aRepeatNeedNotPassTheChecksOfFoldersAndCalendars`.
 
-**Cost.** A repeated WARC is decoded four times; not measured. A receipt ends in `!`, so an earlier build refuses the repeat of a new batch. An old receipt does not name its release, so 5.50 also repeats a 5.5 that a later build than 0.1 accepted. Still refused, with the advice not to use a new id: a page of over 2 MiB that is now decoded otherwise, and a Parquet `MAP` that was read as nulls.
+**Cost.** A repeated WARC is decoded four times; not measured. A receipt ends in `!`, so an earlier build refuses the repeat of a new batch. An old receipt does not name its release, so 5.50 also repeats a 5.5 that a later build than 0.1 accepted.
+
+**Later,** the fix was extended to pages of over 2 MiB, which are decoded again in the turn of a large page, and to Parquet, where a repeated row with nested fields gives a line for each reading (`ParquetTest.aBatchThatAnEarlierReleaseMisreadIsADuplicate`).
+`WarcDigestTest` had lost the random records that are now read otherwise. It has them again, as repeats, against checksums from `c24ba823`.
+Still refused, with the advice not to use a new id: such a page of over a 64th of the heap, until the heap is larger, and a `MAP` that was read as nulls and whose values do not fit the record's fields.

@@ -10,4 +10,4 @@
 
 **Test.** `WarcTest.onlyTheAnswerToAGetSaysWhatAPageIs`, `onlyAResponseThatSaysSoEmptiesAPage` and `aBodyWhoseFirstChunkIsGarbledIsSkipped`. `WarcDigestTest` now gives its empty bodies a length; its checksums are the same.
 
-**Cost.** A page that is really empty, and sent without a length, stays as it was. A request that is not next to its response is not seen.
+**Cost.** A page that is really empty, and sent without a length, stays as it was. A request that is not next to its response took [another fix](a-post-that-is-apart-from-its-response-replaces-a-page.md).

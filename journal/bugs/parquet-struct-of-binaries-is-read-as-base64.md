@@ -10,4 +10,4 @@
 
 **Test.** `ParquetTest.theBinariesOfAStructFillAMapAsTheyAre`.
 
-**Cost.** None. Such records must be sent again under a new id; a repeat under the old one is refused.
+**Cost.** None. Such records must be sent again under a new id; a repeat under the old one is a duplicate.

@@ -5,6 +5,7 @@ import static dev.deltaforge.protocol.json.Json.WIRE;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
 import java.io.FileNotFoundException;
@@ -89,8 +90,8 @@ final class Uploads {
    */
   private static String nameOf(Path file) {
     StringBuilder name = new StringBuilder();
-    for (Path folder : file.toAbsolutePath().normalize().getParent()) {
-      name.append(folder.toString().contains("=") ? folder + "/" : "");
+    for (String folder : BatchFiles.foldersAbove(file)) {
+      name.append(folder.contains("=") ? folder + "/" : "");
     }
     return name.append(file.getFileName()).toString();
   }

@@ -9,6 +9,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -50,7 +51,19 @@ public final class BatchFiles {
 
   /** Returns the name by which a local file is ordered. */
   public static String fullName(Path file) {
-    return file.toAbsolutePath().normalize().toString();
+    return LocalPaths.absolute(file).toString();
+  }
+
+  /** Returns the names of the folders above a local file, as it is named and behind its links. */
+  public static List<String> foldersAbove(Path file) {
+    Set<String> names = new LinkedHashSet<>();
+    Path named = LocalPaths.absolute(file);
+    for (Path path : List.of(named, LocalPaths.real(named))) {
+      for (int i = 0; i < path.getNameCount() - 1; i++) {
+        names.add(path.getName(i).toString());
+      }
+    }
+    return List.copyOf(names);
   }
 
   /**

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.deltaforge.formats.convert.WarcCapture.Head;
 import dev.deltaforge.formats.convert.WarcCapture.Kind;
 import dev.deltaforge.formats.json.Reading;
-import dev.deltaforge.formats.stream.FieldChunker;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,20 +37,28 @@ final class EarlierPages {
 
   private EarlierPages() {}
 
-  /** Takes a record's header and block, and what it gives now. */
-  static WarcCapture of(Reading reading, MessageHeaders warc, byte[] block, WarcCapture now) {
-    // No memory is set aside for more copies of a large page.
-    if (block.length >= FieldChunker.LARGE_RECORD
-        || (now.html() != null && now.html().length > FieldChunker.LARGE_RECORD)) {
+  /** Returns how large a record is, as it was sent or as it is decoded now. */
+  static int sizeOf(byte[] block, WarcCapture now) {
+    return Math.max(block.length, now.html() == null ? 0 : now.html().length);
+  }
+
+  /**
+   * Takes a record's header and block, and what it gives now.
+   *
+   * @param room the {@linkplain #sizeOf size} from which there is no memory for more copies
+   */
+  static WarcCapture of(
+      Reading reading, MessageHeaders warc, byte[] block, WarcCapture now, int room) {
+    if (sizeOf(block, now) >= room) {
       return now.html() == null ? now : page(now.html());
     } else if (!warc.contains("WARC-Type", "response")) {
       return reading == Reading.FIRST_RELEASE ? WarcCapture.NO_PAGE : now;
     }
     try {
       return switch (reading) {
-        case PRESENT -> now;
-        case FIRST_RELEASE -> ofFirstRelease(warc, block);
-        case WITHOUT_GUESSES -> withoutGuesses(warc, block, now);
+        case PRESENT, WITH_NEAREST_REQUESTS -> now;
+        case FIRST_RELEASE -> ofFirstRelease(warc, block, room);
+        case WITHOUT_GUESSES -> withoutGuesses(warc, block, now, room);
         case WITH_EMPTY_PAGES -> now.html() == null ? now : withEmptyPages(warc, block);
       };
     } catch (IOException | RuntimeException | StackOverflowError garbled) {
@@ -69,8 +76,8 @@ final class EarlierPages {
             Reading.WITH_EMPTY_PAGES));
   }
 
-  private static WarcCapture withoutGuesses(MessageHeaders warc, byte[] block, WarcCapture now)
-      throws IOException {
+  private static WarcCapture withoutGuesses(
+      MessageHeaders warc, byte[] block, WarcCapture now, int room) throws IOException {
     Head head = Head.of(block);
     String type = WarcCapture.mediaType(head.headers());
     if (head.status() != 200 || !WarcCapture.HTML.contains(type) || WarcCapture.isPartial(warc)) {
@@ -83,7 +90,7 @@ final class EarlierPages {
     if (isCapped || !stated.matches("[0-9]{1,18}") || Long.parseLong(stated) + 4 < size) {
       response = LengthedBody.create(response, ByteBuffer.allocate(0), block.length - head.start());
     }
-    ContentEncoding reader = new ContentEncoding(FieldChunker.LARGE_RECORD, isCapped, any -> {});
+    ContentEncoding reader = new ContentEncoding(room, isCapped, any -> {});
     List<String> codings = new ArrayList<>(head.headers().all("Transfer-Encoding"));
     byte[] body =
         size > 0 && codings.isEmpty() && (stated.isEmpty() || stated.equals("" + size))
@@ -95,7 +102,8 @@ final class EarlierPages {
         Charsets.toUtf8(reader.decode(body, codings), types, type, Reading.WITHOUT_GUESSES));
   }
 
-  private static WarcCapture ofFirstRelease(MessageHeaders warc, byte[] block) throws IOException {
+  private static WarcCapture ofFirstRelease(MessageHeaders warc, byte[] block, int room)
+      throws IOException {
     HttpResponse http = HttpResponse.parse(channelOf(block, 0));
     String type = http.headers().first("Content-Type").orElse("");
     String base = type.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
@@ -106,7 +114,7 @@ final class EarlierPages {
     } else if (http.status() != 200 || !WarcCapture.HTML.contains(base)) {
       return WarcCapture.NO_PAGE;
     }
-    ContentEncoding reader = new ContentEncoding(FieldChunker.LARGE_RECORD, false, any -> {});
+    ContentEncoding reader = new ContentEncoding(room, false, any -> {});
     byte[] body =
         reader.decode(reader.read(http.body().stream()), http.headers().all("Content-Encoding"));
     return page(decode(body, type).getBytes(UTF_8));

@@ -64,7 +64,10 @@ final class ParquetPages implements PageReader {
 
   @Override
   public DataPage readPage() {
-    advance();
+    // The library would read a value even from a page that has none.
+    do {
+      advance();
+    } while (isEmpty(header));
     try {
       return header.isSetData_page_header() ? firstVersion() : secondVersion();
     } catch (IOException e) {
@@ -95,7 +98,7 @@ final class ParquetPages implements PageReader {
       long memory = ParquetDecoding.memoryFor(next, levels);
       if (next.isSetDictionary_page_header()) {
         dictionary += memory;
-      } else {
+      } else if (!isEmpty(next)) {
         // The library holds on to a page until it has the next.
         largestPair = Math.max(largestPair, last + memory);
         last = memory;
@@ -103,6 +106,12 @@ final class ParquetPages implements PageReader {
       seen += ParquetDecoding.valuesIn(next);
     }
     return dictionary + largestStored + largestPair;
+  }
+
+  private static boolean isEmpty(PageHeader page) {
+    return page.isSetData_page_header()
+        ? page.getData_page_header().getNum_values() == 0
+        : page.isSetData_page_header_v2() && page.getData_page_header_v2().getNum_values() == 0;
   }
 
   /** Some writers give the offset 0 for a dictionary that is not there. */

@@ -2,6 +2,7 @@ package dev.deltaforge.formats.convert;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.deltaforge.api.codec.Shape;
+import dev.deltaforge.formats.json.Reading;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -55,20 +56,23 @@ final class ParquetValues {
   private static final Pattern NO_TEXT =
       Pattern.compile("INTERVAL|GEOMETRY|GEOGRAPHY|FLOAT16|BSON");
 
-  private final boolean refusesOtherBinary;
+  private final boolean isStrict;
   private final boolean hasJulianDates;
   private final boolean hasJulianInt96;
+  private final Reading reading;
 
   /** Refuses nothing that an earlier release accepted. */
-  ParquetValues() {
-    refusesOtherBinary = false;
+  ParquetValues(Reading reading) {
+    this.reading = reading;
+    isStrict = false;
     hasJulianDates = false;
     hasJulianInt96 = false;
   }
 
   /** Takes the keys and values of the file's footer, where Spark notes its calendar. */
   ParquetValues(Map<String, String> footer) {
-    refusesOtherBinary = true;
+    reading = Reading.PRESENT;
+    isStrict = true;
     // Most releases of Spark 2 do not say which they are.
     boolean isSpark2 =
         footer.containsKey("org.apache.spark.sql.parquet.row.metadata")
@@ -96,7 +100,8 @@ final class ParquetValues {
       String name = group.getType().getFieldName(field);
       if (isWritten.test(name)) {
         out.writeFieldName(name);
-        writeField(group, field, fieldOf(wanted, name), out);
+        boolean isUntyped = wanted instanceof Shape.MapOf && isUpTo(Reading.WITH_EMPTY_PAGES);
+        writeField(group, field, isUntyped ? UNDECLARED : fieldOf(wanted, name), out);
       }
     }
     out.writeEndObject();
@@ -110,6 +115,9 @@ final class ParquetValues {
       Type key = entry.getType().getType(0);
       if (!key.isPrimitive()
           || key.asPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BINARY) {
+        if (!isStrict) {
+          break;
+        }
         throw new IOException(
             "its MAP '%s' is for a record, but its keys are not text"
                 .formatted(map.getType().getName()));
@@ -150,10 +158,12 @@ final class ParquetValues {
         writeEntries(group.getGroup(field, i), map, out);
       } else if (wanted instanceof Shape.Struct record
           && isMap(meaning)
-          && !sharesAField(type, record)) {
+          && !sharesAField(type, record)
+          && !isUpTo(Reading.WITHOUT_GUESSES)) {
         writeAsRecord(group.getGroup(field, i), record, out);
       } else if (wanted instanceof Shape.Struct record) {
-        if (meaning instanceof VariantLogicalTypeAnnotation
+        if (isStrict
+            && meaning instanceof VariantLogicalTypeAnnotation
             && !record.names().contains("metadata")) {
           throw new IOException(
               "its column '%s' is a VARIANT, which is not read".formatted(type.getName()));
@@ -201,6 +211,10 @@ final class ParquetValues {
     out.writeEndArray();
   }
 
+  private boolean isUpTo(Reading last) {
+    return reading != Reading.PRESENT && reading.compareTo(last) <= 0;
+  }
+
   private static boolean sharesAField(Type group, Shape.Struct record) {
     return record.names().stream().anyMatch(group.asGroupType()::containsField);
   }
@@ -239,7 +253,7 @@ final class ParquetValues {
     return collection instanceof Shape.MapOf map ? map.entry() : UNDECLARED;
   }
 
-  private static Shape plain(Shape shape) {
+  static Shape plain(Shape shape) {
     if (shape instanceof Shape.Maybe maybe) {
       return plain(maybe.value());
     }
@@ -300,7 +314,7 @@ final class ParquetValues {
     } else if (meaning instanceof UUIDLogicalTypeAnnotation) {
       ByteBuffer halves = ByteBuffer.wrap(bytes);
       out.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
-    } else if (refusesOtherBinary
+    } else if (isStrict
         && meaning != null
         && !(meaning instanceof StringLogicalTypeAnnotation)
         && NO_TEXT.matcher(meaning.toString()).lookingAt()) {

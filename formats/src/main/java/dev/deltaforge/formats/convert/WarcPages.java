@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -37,6 +38,11 @@ public final class WarcPages implements FieldChunker.Records {
   /** The readers of an archive and of its compression look less far past a record than this. */
   private static final int READ_AHEAD = 1 << 20;
 
+  /** So many records of metadata are passed in search of a request, within that look ahead. */
+  private static final int MOST_NOTES = 8;
+
+  private static final int LONGEST_NOTE = 64 << 10;
+
   private final LongConsumer gather;
   private final String deleteMarker;
   private final Consumer<SkippedRecords> onSkipped;
@@ -44,6 +50,7 @@ public final class WarcPages implements FieldChunker.Records {
   private InputStream in;
   private WarcReader archive;
   private final LastCaptures captures = new LastCaptures();
+  private final DistantRequests requests = new DistantRequests();
   private boolean hasEarlierReadings;
 
   /** The record before the current one, unless that is a request whose response has been seen. */
@@ -53,6 +60,9 @@ public final class WarcPages implements FieldChunker.Records {
   private Entry ahead;
 
   private IOException failureAhead;
+
+  /** How many of the crawler's notes, which give no line, came before that one. */
+  private int notesPassed;
 
   /** A record that has been begun, and its method if it is a request. */
   private record Entry(WarcRecord record, BlockCheck check, String method) {
@@ -64,6 +74,20 @@ public final class WarcPages implements FieldChunker.Records {
           && urlsIn(record, TARGET).equals(urlsIn(response, TARGET))
           && mayName(record, response)
           && mayName(response, record);
+    }
+
+    boolean isLinkedTo(WarcRecord response) {
+      return record != null && DistantRequests.areLinked(record, response);
+    }
+
+    boolean isShortNote() {
+      return record != null
+          && record.headers().contains("WARC-Type", "metadata")
+          && record
+              .headers()
+              .first("Content-Length")
+              .filter(it -> it.matches("[0-9]{1,9}") && Integer.parseInt(it) <= LONGEST_NOTE)
+              .isPresent();
     }
 
     private static boolean mayName(WarcRecord one, WarcRecord other) {
@@ -100,7 +124,10 @@ public final class WarcPages implements FieldChunker.Records {
   @Override
   public List<NamedValue> next(Runnable outgrow) throws IOException {
     try {
-      if (failureAhead != null) {
+      if (notesPassed > 0) {
+        notesPassed--;
+        return List.of();
+      } else if (failureAhead != null) {
         throw failureAhead;
       }
       Entry entry = ahead != null ? ahead : begin();
@@ -114,6 +141,9 @@ public final class WarcPages implements FieldChunker.Records {
       List<String> urls = urlsIn(entry.record(), TARGET);
       boolean isOnWeb = !urls.isEmpty() && urls.get(0).regionMatches(true, 0, "http", 0, 4);
       List<NamedValue> fields = List.of();
+      if (isOnWeb && !entry.method().isEmpty()) {
+        requests.add(entry.record(), urls.get(0), entry.method(), hasEarlierReadings);
+      }
       if (isOnWeb) {
         fields = fieldsOf(entry.record(), urls, outgrow, entry.check());
       } else {
@@ -146,23 +176,67 @@ public final class WarcPages implements FieldChunker.Records {
     return new Entry(record, check, method.lookingAt() ? method.group() : "");
   }
 
-  /** Some crawlers write a request before its response, others after it, and some write none. */
-  private String methodOf(WarcRecord response) {
+  /**
+   * Some crawlers write a request before its response, others after it, and some write none.
+   * Returns the empty string if it is not next to it.
+   */
+  private String nearestMethodOf(WarcRecord response) {
     if (before.asksFor(response)) {
       return before.method();
     }
+    lookAhead();
+    return methodAhead(response);
+  }
+
+  /** Returns the method of a request that is further away, and names the response or is named. */
+  private String distantMethodOf(WarcRecord response, String url, WarcCapture capture) {
+    String method = requests.methodOf(response, url);
+    while (method.isEmpty() && notesPassed < MOST_NOTES && ahead != null && ahead.isShortNote()) {
+      lookAhead();
+      method = ahead != null && ahead.isLinkedTo(response) ? methodAhead(response) : "";
+    }
+    if (method.isEmpty()
+        && (capture.kind() == WarcCapture.Kind.PAGE || capture.kind() == WarcCapture.Kind.GONE)) {
+      requests.takeForGet(response, url);
+    }
+    return method.isEmpty() ? "GET" : method;
+  }
+
+  /** Begins the next record, after finishing the note that is {@link #ahead}, if there is one. */
+  private void lookAhead() {
+    Entry note = ahead;
+    ahead = null;
     try {
+      if (note != null) {
+        note.check().finish();
+        notesPassed++;
+      }
       ahead = begin();
     } catch (IOException | RuntimeException e) {
       failureAhead = e instanceof IOException io ? io : Corruption.of((RuntimeException) e);
-      return "GET";
     }
-    if (!ahead.asksFor(response)) {
-      return "GET";
+  }
+
+  private String methodAhead(WarcRecord response) {
+    if (ahead == null || !ahead.asksFor(response)) {
+      return "";
     }
     String method = ahead.method();
     ahead = new Entry(ahead.record(), ahead.check(), "");
     return method;
+  }
+
+  /** Takes the turn of a large page if the heap has room for its earlier readings. */
+  private int roomFor(byte[] block, WarcCapture capture, LongConsumer outgrow) {
+    int size = EarlierPages.sizeOf(block, capture);
+    if (size < FieldChunker.LARGE_RECORD
+        || capture.html() == null
+        || !limits.fitsReadingsOf(size)) {
+      return FieldChunker.LARGE_RECORD;
+    }
+    outgrow.accept(size);
+    // A body in UTF-16 may have twice the bytes of its page.
+    return (int) Math.min(Integer.MAX_VALUE / 2, 2L * size + 4);
   }
 
   private WarcRecord first() throws IOException {
@@ -197,10 +271,13 @@ public final class WarcPages implements FieldChunker.Records {
     boolean hasUrl = urls.size() == 1 && key.size() <= LONGEST_URL;
     // The library has replaced the bytes, so several URLs would have this one key.
     boolean isGarbled = url.indexOf('\uFFFD') >= 0;
-    for (Reading reading : hasEarlierReadings && hasUrl ? Reading.values() : new Reading[0]) {
-      if (reading != Reading.PRESENT && !(isGarbled && reading == Reading.WITH_EMPTY_PAGES)) {
-        fieldsOf(key, EarlierPages.of(reading, record.headers(), check.start(), capture))
-            .forEach(field -> fields.add(field.in(reading)));
+    if (hasEarlierReadings && hasUrl) {
+      int room = roomFor(check.start(), capture, outgrowOnceArrived);
+      for (Reading reading : EnumSet.range(Reading.FIRST_RELEASE, Reading.WITH_EMPTY_PAGES)) {
+        if (!(isGarbled && reading == Reading.WITH_EMPTY_PAGES)) {
+          fieldsOf(key, EarlierPages.of(reading, record.headers(), check.start(), capture, room))
+              .forEach(field -> fields.add(field.in(reading)));
+        }
       }
     }
     if (capture.kind() != WarcCapture.Kind.NO_PAGE && !hasUrl) {
@@ -209,7 +286,12 @@ public final class WarcPages implements FieldChunker.Records {
       capture = WarcCapture.failed("its URL is not UTF-8");
     }
     String type = record.headers().first("WARC-Type").orElse("");
-    String method = type.equals("response") || type.equals("revisit") ? methodOf(record) : "GET";
+    boolean isResponse = type.equals("response") || type.equals("revisit");
+    String nearest = isResponse ? nearestMethodOf(record) : "GET";
+    if (hasEarlierReadings && (nearest.isEmpty() || nearest.equals("GET"))) {
+      fieldsOf(key, capture).forEach(field -> fields.add(field.in(Reading.WITH_NEAREST_REQUESTS)));
+    }
+    String method = nearest.isEmpty() ? distantMethodOf(record, url, capture) : nearest;
     if (!method.equals("GET")) {
       // Such a page may exist, so a snapshot must not delete it unasked.
       boolean exists =

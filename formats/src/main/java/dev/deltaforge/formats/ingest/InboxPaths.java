@@ -1,5 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
+import static dev.deltaforge.protocol.LocalPaths.real;
+
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.protocol.BatchFiles;
@@ -131,14 +133,5 @@ final class InboxPaths {
           "Name a file or folder inside the inbox, not '%s'.".formatted(entry));
     }
     return Folders.INBOX + "/" + entry;
-  }
-
-  /** Follows the links of as much of a path as exists: an earlier try may have taken its end. */
-  private static Path real(Path path) {
-    try {
-      return path.toRealPath();
-    } catch (IOException missing) {
-      return path.getParent() == null ? path : real(path.getParent()).resolve(path.getFileName());
-    }
   }
 }

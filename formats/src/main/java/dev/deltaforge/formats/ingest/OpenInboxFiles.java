@@ -1,6 +1,7 @@
 package dev.deltaforge.formats.ingest;
 
 import dev.deltaforge.protocol.BatchFiles;
+import dev.deltaforge.protocol.LocalPaths;
 import dev.deltaforge.store.io.Folders;
 import dev.deltaforge.store.io.LocalStorage;
 import dev.deltaforge.store.io.Storage;
@@ -23,7 +24,7 @@ public final class OpenInboxFiles {
     }
     Map<Path, List<String>> byStore = new HashMap<>();
     for (Path file : BatchFiles.of(locations.stream().map(Path::of).toList())) {
-      if (Files.isRegularFile(file) && !add(file.toAbsolutePath().normalize(), byStore)) {
+      if (Files.isRegularFile(file) && !add(LocalPaths.absolute(file), byStore)) {
         try {
           add(file.toRealPath(), byStore);
         } catch (IOException e) {

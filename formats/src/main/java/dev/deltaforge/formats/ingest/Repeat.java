@@ -4,6 +4,7 @@ import dev.deltaforge.engine.schema.BatchSchema.BatchContent;
 import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.store.metadata.BatchEntry.Receipt;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -16,8 +17,10 @@ record Repeat(Receipt first) {
   private static final String SNAPSHOT = "snapshot-";
   private static final String OFFERED = "+";
 
-  /** Says that the lines are those of the present {@link Reading}. Earlier releases did not say. */
+  /** Says that the lines are those of a {@link #MARKED} reading. Earlier releases did not say. */
   private static final String READ_NOW = "!";
+
+  private static final Set<Reading> MARKED = Set.of(Reading.PRESENT, Reading.WITH_NEAREST_REQUESTS);
 
   /**
    * Returns what the log is to remember of these lines. If a job's checks skipped pages of a web
@@ -53,7 +56,7 @@ record Repeat(Receipt first) {
     int mark = text.indexOf(OFFERED);
     String content = mark < 0 ? text : text.substring(0, mark);
     return Stream.of(Reading.values())
-            .filter(reading -> reading == Reading.PRESENT || text.equals(marked))
+            .filter(reading -> MARKED.contains(reading) || text.equals(marked))
             .anyMatch(reading -> (kind + lines.contentIn(reading).text()).equals(content))
         || (kind + lines.offered().text()).equals(text.substring(mark + 1));
   }

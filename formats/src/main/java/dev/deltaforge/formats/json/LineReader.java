@@ -12,7 +12,9 @@ public final class LineReader extends RecordReader {
 
   private final JsonScanner in;
   private final int end;
+  private final byte[] bytes;
   private int start;
+  private boolean hasDigits;
 
   /** Reads the first {@code length} bytes, the last of which is a line feed. */
   public LineReader(Input<?> input, InputSchema schema, byte[] bytes, int length) {
@@ -28,12 +30,18 @@ public final class LineReader extends RecordReader {
   private LineReader(String markerName, BodyEncoder bodies, byte[] bytes, int length) {
     super(markerName, bodies);
     in = new JsonScanner(bytes);
+    this.bytes = bytes;
     end = length;
   }
 
   @Override
   public void readAsAccepted() {
     in.strictness = Strictness.ACCEPTED;
+  }
+
+  @Override
+  public void expectDigits() {
+    hasDigits = true;
   }
 
   @Override
@@ -52,6 +60,10 @@ public final class LineReader extends RecordReader {
   @Override
   public boolean next() {
     while (in.position < end) {
+      if (hasDigits && !in.take(reading.digit())) {
+        skipLine();
+        continue;
+      }
       line++;
       start = in.position;
       if (in.take('\n')) {
@@ -70,6 +82,13 @@ public final class LineReader extends RecordReader {
       return true;
     }
     return false;
+  }
+
+  private void skipLine() {
+    while (bytes[in.position] != '\n') {
+      in.position++;
+    }
+    in.position++;
   }
 
   /** Returns where the line starts in the array. */

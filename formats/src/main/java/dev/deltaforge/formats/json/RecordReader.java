@@ -66,6 +66,9 @@ public abstract sealed class RecordReader permits LineReader, FieldReader {
     reading = earlier;
   }
 
+  /** Tells it that each line starts with the {@link Reading#digit} of the reading that has it. */
+  public void expectDigits() {}
+
   /** Returns how many lines it has begun to read, blank ones included. */
   public int line() {
     return line;

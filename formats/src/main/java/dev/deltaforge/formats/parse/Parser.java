@@ -8,6 +8,7 @@ import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.engine.watch.CallTimer;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
+import dev.deltaforge.formats.convert.ParquetLines;
 import dev.deltaforge.formats.convert.SkippedRecords;
 import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.InputChecks;
@@ -263,7 +264,7 @@ public final class Parser {
 
     private ChunkResult parse(Chunker<?> chunker, Chunk chunk, Consumer<ChunkResult> giveUp) {
       boolean good = false;
-      RecordReader lines = chunk.reader(input, config.schema());
+      RecordReader lines = readerOf(chunk);
       if (config.isRepeat()) {
         lines.readAsAccepted();
       }
@@ -309,7 +310,7 @@ public final class Parser {
         }
         for (Reading earlier : earlierReadings()) {
           lines.forget();
-          RecordReader again = chunk.reader(input, config.schema());
+          RecordReader again = readerOf(chunk);
           again.chargeTo(memory);
           part.addEarlier(earlier, again, line -> problemWith(line, checks).isEmpty());
         }
@@ -324,8 +325,22 @@ public final class Parser {
       }
     }
 
+    private RecordReader readerOf(Chunk chunk) {
+      RecordReader lines = chunk.reader(input, config.schema());
+      if (hasLinesOfAllReadings()) {
+        lines.expectDigits();
+      }
+      return lines;
+    }
+
+    private boolean hasLinesOfAllReadings() {
+      return config.isRepeat()
+          && format == SourceFormat.PARQUET
+          && ParquetLines.hasReadings(config.schema().current());
+    }
+
     private Set<Reading> earlierReadings() {
-      if (config.isRepeat() && format == SourceFormat.WARC) {
+      if ((config.isRepeat() && format == SourceFormat.WARC) || hasLinesOfAllReadings()) {
         return EnumSet.complementOf(EnumSet.of(Reading.PRESENT));
       }
       return config.isRepeat() && Scales.occurIn(config.schema().current())

@@ -6,6 +6,7 @@ import static dev.deltaforge.engine.batch.PartLayout.HEADER;
 import dev.deltaforge.api.codec.RowWriter;
 import dev.deltaforge.engine.batch.PartLayout;
 import dev.deltaforge.formats.convert.SkippedRecords;
+import dev.deltaforge.formats.json.BadLineException;
 import dev.deltaforge.formats.json.LineReader;
 import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.json.RecordReader;
@@ -88,8 +89,13 @@ final class PartWriter {
   /** Counts the lines that pass the test only in {@link ParsedFile#earlier}. */
   void addEarlier(Reading reading, RecordReader lines, Predicate<RecordReader> passes) {
     ContentHash hash = earlier.getOrDefault(reading, ContentHash.EMPTY);
-    for (lines.readAs(reading); lines.next(); ) {
-      hash = passes.test(lines) ? hash.then(fingerprintOf(lines, writeKey(lines))) : hash;
+    try {
+      for (lines.readAs(reading); lines.next(); ) {
+        hash = passes.test(lines) ? hash.then(fingerprintOf(lines, writeKey(lines))) : hash;
+      }
+    } catch (BadLineException refusedThen) {
+      // No batch was accepted in that reading, so its hash must be that of none.
+      hash = hash.then(new byte[FINGERPRINT]);
     }
     earlier.put(reading, hash);
   }

@@ -11,6 +11,7 @@ import dev.deltaforge.formats.stream.Chunker;
 import dev.deltaforge.formats.stream.FieldChunker;
 import dev.deltaforge.formats.stream.LineChunker;
 import dev.deltaforge.formats.stream.StreamCompression;
+import dev.deltaforge.protocol.BatchFiles;
 import dev.deltaforge.store.model.Part;
 import dev.deltaforge.zset.SegmentFile;
 import java.io.IOException;
@@ -126,7 +127,7 @@ public interface Source {
                             bytes ->
                                 buffers.reserveForReader(bytes, source instanceof UploadSource),
                             buffers.limits())
-                        .withAnyValues(isRepeat),
+                        .asRepeat(isRepeat),
                 buffers,
                 Borrower.READER);
       };
@@ -135,8 +136,8 @@ public interface Source {
     private static PartitionFolders foldersOf(
         Source source, InputSchema schema, String marker, boolean isRepeat) {
       String name =
-          source instanceof LocalFile
-              ? Path.of(source.name()).toAbsolutePath().normalize().toString()
+          source instanceof FileSource && !BatchFiles.isUrl(source.name())
+              ? String.join("/", BatchFiles.foldersAbove(Path.of(source.name()))) + "/"
               : source.name();
       return new PartitionFolders(isRepeat ? "" : name, schema.current(), marker);
     }

@@ -17,6 +17,8 @@ import dev.deltaforge.formats.stream.StreamCompression;
 import dev.deltaforge.protocol.Submission;
 import dev.deltaforge.protocol.Submission.Kind;
 import dev.deltaforge.protocol.Submitted;
+import dev.deltaforge.store.io.LocalStorage;
+import dev.deltaforge.store.io.Storage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,6 +36,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesTest extends SiteTest {
   private static final String KILOBYTE = "<p>é</p>".repeat(100);
+
+  @Test
+  void twoDotsAfterALinkLeadWhereTheSystemSays() throws IOException {
+    site.file("part", Site.page("here", ""));
+    Path there = site.file("days/part", Site.page("there", ""));
+    Path link =
+        Files.createSymbolicLink(
+            site.folder.resolve("current"), Files.createDirectory(there.resolveSibling("monday")));
+
+    site.submit("part", "current/../part");
+
+    assertThat(site.publish()).containsOnlyKeys("here", "there");
+    try (Storage storage = new LocalStorage(link.resolve("../new/../store"))) {
+      assertThat(storage.location()).endsWith("/days/store");
+    }
+  }
 
   @Test
   void lastLineWinsAcrossFilesInTheByteOrderOfTheirNames() throws IOException {

@@ -11,6 +11,7 @@ import dev.deltaforge.api.codec.Descending;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.engine.schema.InputSchema;
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.formats.json.Reading;
 import dev.deltaforge.formats.parse.HelperThreads;
 import dev.deltaforge.formats.parse.ParsedFile;
 import dev.deltaforge.formats.parse.Parser;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -83,6 +85,9 @@ class WarcDigestTest {
   private final HelperThreads threads = new HelperThreads(3);
   @TempDir Path folder;
 
+  /** If so, records also have the faults that this release treats otherwise than c24ba823. */
+  private boolean isRepeat;
+
   @AfterEach
   void close() {
     threads.close();
@@ -123,6 +128,26 @@ class WarcDigestTest {
     }
 
     assertThat(Long.toHexString(outcomes.getValue())).isEqualTo(checksum);
+  }
+
+  /** The checksums are of the contents that c24ba823 gave, which it put in its receipts. */
+  @ParameterizedTest
+  @CsvSource({"0, 99a29d53", "1, 7203c61a", "2, c67c48a0"})
+  void aRepeatGivesWhatItGaveEvenOfRecordsThatAreNowReadOtherwise(int input, String checksum) {
+    Input<?> declared = (Input<?>) inputs().toList().get(input).get()[0];
+    Random random = new Random(1);
+    CRC32 contents = new CRC32();
+    isRepeat = true;
+    for (int i = 0; i < 5; i++) {
+      StringBuilder archive = new StringBuilder();
+      for (int records = 0; records < 3000; records++) {
+        archive.append(anyRecord(random));
+      }
+      ParsedFile parsed = parse(declared, "a.warc", archive.toString());
+      contents.update(parsed.contentIn(Reading.WITHOUT_GUESSES).text().getBytes(UTF_8));
+    }
+
+    assertThat(Long.toHexString(contents.getValue())).isEqualTo(checksum);
   }
 
   @Test
@@ -184,13 +209,14 @@ class WarcDigestTest {
     LocalStorage files = new LocalStorage(folder);
     files.makeFolder("parts");
     ParseConfig config =
-        new ParseConfig(null, InputSchema.of(input), new byte[32], "parts", Layout.PASSING, 0);
+        new ParseConfig(
+            null, InputSchema.of(input), new byte[32], "parts", Layout.PASSING, 0, isRepeat);
     return new Parser(input, getClass().getClassLoader(), config, files, buffers, threads)
         .parse(List.of(source))
         .get(0);
   }
 
-  private static String anyRecord(Random random) {
+  private String anyRecord(Random random) {
     String label = pick(random, LABELS);
     String body =
         random.nextInt(5) == 0
@@ -208,22 +234,30 @@ class WarcDigestTest {
                 length,
                 length + length,
                 length.replace(": ", ": 0"),
-                "Content-Length: %d\r\n".formatted(body.length() + pick(random, WRONG_BY)),
+                "Content-Length: %d\r\n"
+                    .formatted(
+                        body.length()
+                            + (isRepeat ? random.nextInt(12) - 8 : pick(random, WRONG_BY))),
                 "Content-Encoding: identity\r\n",
                 "transfer-encoding: chunked\r\n"));
     if (framing.contains("chunked") && random.nextInt(4) > 0) {
       body = "%x\r\n%s\r\n0\r\n\r\n".formatted(body.length(), body);
-    } else if (framing.contains("chunked") && body.matches("(?s)a+\r?\n.*")) {
+    } else if (!isRepeat && framing.contains("chunked") && body.matches("(?s)a+\r?\n.*")) {
       // Earlier releases took a chunk's header for text if it ended in a bare line feed.
       body = "<" + body;
-    } else if (body.matches("[\r\n]{0,4}") && !framing.matches("(?s).*(chunked|: \\d).*")) {
+    } else if (!isRepeat
+        && body.matches("[\r\n]{0,4}")
+        && !framing.matches("(?s).*(chunked|: \\d).*")) {
       // Earlier releases took a response that ends with its header for an empty page.
       framing += length;
     }
     return record(
         random.nextInt(10) == 0 ? pick(random, List.of("request", "revisit")) : "response",
         "http://a.test/"
-            + pick(random, PIECES.subList(0, VALID_PIECES)).replaceAll("[\r\n]|\357\277\275", "")
+            + (isRepeat
+                ? pick(random, PIECES).replaceAll("[\r\n]", "")
+                : pick(random, PIECES.subList(0, VALID_PIECES))
+                    .replaceAll("[\r\n]|\357\277\275", ""))
             + random.nextInt(1000)
             + (random.nextInt(10) == 0 ? "\r\nWARC-Truncated: length" : ""),
         "%sHTTP/1.1 %s X\r\nContent-Type: text/html%s\r\n%s\r\n%s"

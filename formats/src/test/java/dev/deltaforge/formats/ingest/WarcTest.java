@@ -433,6 +433,28 @@ class WarcTest extends SiteTest {
     assertThat(site.publish()).isEqualTo(Map.of(url("p"), "GET"));
   }
 
+  @Test
+  void aRequestNeedNotBeNextToTheResponseThatItNames() throws IOException {
+    String post = record("request", url("p") + "\r\nWARC-Concurrent-To: <urn:1>", "POST /p");
+    String answer = response(url("p") + "\r\nWARC-Record-ID: <urn:1>", "", "thanks");
+    String notes = record("metadata", url("p"), "fetchTimeMs: 5");
+    String other = response(url("q"), "", "other");
+    site.file("early.warc", post + other + answer);
+    site.file("later.warc", answer + notes + notes + post + other + notes);
+    site.file("last.warc", answer + other + post);
+
+    assertThat(site.submit("early.warc", "later.warc").skipped()).isEqualTo(7);
+    assertRefused(() -> site.submit("last.warc"), BAD_INPUT, "record 3 of", "POST");
+    assertThat(site.publish()).containsOnlyKeys(url("q"));
+
+    // The last build took these answers for pages.
+    site.file("then", page(url("p"), "thanks") + page(url("q"), "other"));
+    Submission then = Submission.fresh();
+    site.submit(then, "then");
+    assertThat(site.submit(then, "later.warc").duplicate()).isTrue();
+    assertThat(site.submit(then, "last.warc").duplicate()).isTrue();
+  }
+
   @ParameterizedTest
   @CsvSource({"0-3/9, 1", "5-8/9, 1", "5-8/*, 1", "0-3/4, 0", "0-1/4, 0"})
   void aPartOfAPageIsSkippedWhateverItsStatus(String range, int skipped) throws IOException {
@@ -461,12 +483,19 @@ class WarcTest extends SiteTest {
 
   /** The lines are what an earlier release made of the archive, so its receipt is theirs. */
   @ParameterizedTest
-  @CsvSource({"UTF-8, false", "windows-1252, true", "x-MacCyrillic, true"})
-  void aBatchThatAnEarlierReleaseReadOtherwiseIsADuplicate(String takenFor, boolean readsEmpty)
-      throws IOException {
+  @CsvSource({
+    "UTF-8, false, 5",
+    "windows-1252, true, 5",
+    "x-MacCyrillic, true, 5",
+    "UTF-8, false, 30000",
+    "windows-1252, true, 15000",
+    "windows-1252, true, 30000"
+  })
+  void aBatchThatAnEarlierReleaseReadOtherwiseIsADuplicate(
+      String takenFor, boolean readsEmpty, int sentences) throws IOException {
     byte[] text =
         "Съешь же ещё этих мягких французских булок, да выпей чаю. Это обычная страница на русском языке. "
-            .repeat(5)
+            .repeat(sentences)
             .getBytes("windows-1251");
     String head = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n";
     String archive =

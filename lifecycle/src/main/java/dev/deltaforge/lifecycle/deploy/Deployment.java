@@ -14,6 +14,7 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Failure;
 import dev.deltaforge.lifecycle.deploy.DeploymentReport.Phase;
+import dev.deltaforge.protocol.LocalPaths;
 import dev.deltaforge.protocol.json.Json;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.model.Version;
@@ -280,7 +281,7 @@ record Deployment(
     static JobOrigin of(String pipeline, List<Path> jars, Map<String, String> parameters) {
       return new JobOrigin(
           pipeline,
-          jars.stream().map(jar -> jar.toAbsolutePath().normalize().toString()).toList(),
+          jars.stream().map(jar -> LocalPaths.absolute(jar).toString()).toList(),
           parameters);
     }
 

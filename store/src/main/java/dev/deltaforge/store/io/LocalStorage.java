@@ -5,6 +5,7 @@ import static dev.deltaforge.store.io.LocalFiles.syncFolder;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.protocol.LocalPaths;
 import dev.deltaforge.store.io.FileStatus.Kind;
 import dev.deltaforge.zset.io.NewFile;
 import dev.deltaforge.zset.io.OpenFile;
@@ -38,7 +39,7 @@ public final class LocalStorage implements Storage {
   private final Ownership ownership;
 
   public LocalStorage(Path root) {
-    this.root = root.toAbsolutePath().normalize();
+    this.root = LocalPaths.absolute(root);
     this.trash = new Trash(this.root.resolve(".trash"));
     this.ownership = new Ownership(this.root);
   }
