@@ -271,7 +271,7 @@
           <version>3.5.6</version>
           <configuration>
             <forkCount>${test.forks}</forkCount>
-            <argLine>${test.jvm}</argLine>
+            <argLine>--add-opens=java.base/java.net=ALL-UNNAMED ${test.jvm}</argLine>
           </configuration>
         </plugin>
         <plugin>

@@ -6,7 +6,7 @@
 
 **Cause.** What such a function read was not noted.
 
-**Fix.** It is noted if it is read in a static initializer. A cache that the function fills in another way is still not seen.
+**Fix.** It is noted if it is read in a static initializer. A cache that the function fills in another way is [another bug](a-file-that-a-costly-map-loads-lazily-mixes-rows.md).
 
 **Test.** `RedeployTest.norDoesAFileThatACostlyMapLoadsFirst`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `RedeployTest.aJobMayWalkTheTopOfAFolderThatHoldsItsStore`, and both scripts.
 
-**Cost.** A new file in a subfolder of which none was read goes unseen.
+**Cost.** A new file in a subfolder of which none was read went unseen, until [each folder that a walk enters counted](a-walk-that-reads-only-names-mixes-rows.md).

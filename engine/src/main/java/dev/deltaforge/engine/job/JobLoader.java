@@ -14,6 +14,7 @@ import dev.deltaforge.engine.watch.JvmDefaults;
 import dev.deltaforge.engine.watch.JvmHooks;
 import dev.deltaforge.engine.watch.ReadHooks;
 import dev.deltaforge.engine.watch.TaskMonitor;
+import dev.deltaforge.engine.watch.VariablePatterns;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.zset.io.FileIO;
@@ -30,6 +31,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 
 /**
@@ -60,6 +63,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private final JobSettings settings = new JobSettings();
   private volatile Definition definition;
+  private volatile List<String> ownStrings;
   private volatile boolean tainted;
   private volatile boolean yields;
   private volatile long deployedAtMillis;
@@ -181,8 +185,33 @@ public final class JobLoader extends ClassLoader implements JobClasses {
 
   @Override
   public boolean isOwn(Class<?> type) {
-    return ValueHasher.organizationOf(type.getName())
+    return isOwn(type.getName());
+  }
+
+  private boolean isOwn(String className) {
+    return ValueHasher.organizationOf(className)
         .equals(ValueHasher.organizationOf(definition.className()));
+  }
+
+  @Override
+  public List<String> ownStrings() {
+    if (ownStrings == null) {
+      Stream<String> literals =
+          jars.stream()
+              .flatMap(JarFile::versionedStream)
+              .map(JarEntry::getName)
+              .filter(name -> name.endsWith(".class"))
+              .map(name -> name.substring(0, name.lastIndexOf('.')).replace('/', '.'))
+              .filter(this::isOwn)
+              // A library that the build has moved into the organization lies deeper as a rule.
+              .sorted(Comparator.comparingLong(name -> name.chars().filter(c -> c == '.').count()))
+              .flatMap(name -> VariablePatterns.stringsOf(this, name).stream());
+      ownStrings =
+          Stream.concat(definition.parameters().values().stream().sorted(), literals)
+              .filter(VariablePatterns::mayBePartOfName)
+              .toList();
+    }
+    return ownStrings;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import dev.deltaforge.engine.watch.SharedCode;
 import java.io.Serializable;
 import java.util.Optional;
 
@@ -16,6 +17,11 @@ public interface WorkerCheck extends Serializable {
    */
   default boolean needsReadsOfDefine() {
     return false;
+  }
+
+  /** Returns the code by which a costly map's function may leave what it reads for a step. */
+  default SharedCode sharedCode() {
+    return SharedCode.UNKNOWN;
   }
 
   /** The check of work that no row of a table comes from. */

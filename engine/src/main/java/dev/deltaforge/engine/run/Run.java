@@ -150,7 +150,7 @@ public record Run(
             destination,
             base,
             full);
-    RunReads reads = new RunReads(base, job.onWorkers().needsReadsOfDefine());
+    RunReads reads = new RunReads(base, job.onWorkers());
     return new StageScheduler(
         tasks, source, runner.slots(), runner.open(job, shards.count()), tracker, reads);
   }

@@ -3,11 +3,13 @@ package dev.deltaforge.engine.run;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.graph.Graph;
 import dev.deltaforge.engine.job.JobCode;
+import dev.deltaforge.engine.job.WorkerCheck;
 import dev.deltaforge.engine.state.Note;
 import dev.deltaforge.engine.task.TaskContext;
 import dev.deltaforge.engine.watch.JobClasses;
 import dev.deltaforge.engine.watch.JobRead;
 import dev.deltaforge.engine.watch.JobReads;
+import dev.deltaforge.engine.watch.SharedCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.store.model.State;
@@ -71,8 +73,9 @@ public final class RunReads {
    * @param saved the hashes with which the state was built
    * @param withDefine whether what {@code define} has read counts too
    */
-  record Check(Map<JobRead, Long> saved, boolean withDefine) implements Serializable {
-    static final Check NONE = new Check(Map.of(), false);
+  record Check(Map<JobRead, Long> saved, boolean withDefine, SharedCode shared)
+      implements Serializable {
+    static final Check NONE = new Check(Map.of(), false, SharedCode.UNKNOWN);
 
     /** Returns the task's job, loaded afresh if it may have kept an old value. */
     Graph graphFor(TaskContext context) {
@@ -81,6 +84,7 @@ public final class RunReads {
         graph = context.graph();
       }
       if (graph.loader() instanceof JobClasses job) {
+        job.settings().reads().learn(shared);
         saved.forEach(
             (read, hash) -> {
               if (hash != VARIES && !job.settings().reads().has(read, hash)) {
@@ -128,11 +132,11 @@ public final class RunReads {
 
   private final Map<JobRead, Long> saved = new HashMap<>();
   private final Map<JobRead, Long> seen = new HashMap<>();
-  private final boolean withDefine;
+  private final WorkerCheck onWorkers;
 
-  RunReads(State base, boolean withDefine) {
+  RunReads(State base, WorkerCheck onWorkers) {
     NOTE.readFrom(base).orElse(List.of()).forEach(it -> saved.put(it.read, it.hash));
-    this.withDefine = withDefine;
+    this.onWorkers = onWorkers;
   }
 
   /**
@@ -159,7 +163,8 @@ public final class RunReads {
 
   /** Returns the check for a task. One that starts {@code afresh} builds on no saved rows. */
   Check check(boolean afresh) {
-    return new Check(afresh ? Map.of() : saved, withDefine);
+    return new Check(
+        afresh ? Map.of() : saved, onWorkers.needsReadsOfDefine(), onWorkers.sharedCode());
   }
 
   void enter(Map<JobRead, Long> ofTask) {

@@ -1,5 +1,7 @@
 package dev.deltaforge.engine.watch;
 
+import java.util.List;
+
 /**
  * A class loader whose job can be loaded again. Code that was stopped or interrupted, or that
  * failed its task, may have left a static cache half updated. Its classes are then tainted: nothing
@@ -17,6 +19,9 @@ public interface JobClasses {
 
   /** Returns whether one of its classes is of the job's organization, and so no library's. */
   boolean isOwn(Class<?> type);
+
+  /** Returns the values of the job's parameters, and the literals of its own classes. */
+  List<String> ownStrings();
 
   static boolean areTainted(ClassLoader loader) {
     return loader instanceof JobClasses classes && classes.isTainted();

@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 /**
  * Something outside its jars that a job's code was seen to read. Part of the store's format.
  *
- * @param name a path as the job gave it, or the name of a setting
+ * @param name a path as the job gave it, the name of a setting, or one of the {@link
+ *     VariablePatterns}
  * @param byDefine whether {@code define} read it. A loaded job goes on with that value
  */
 public record JobRead(Kind kind, String name, boolean byDefine) implements Serializable {
@@ -77,7 +78,9 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
       case SETTING, POSSIBLE_SETTING ->
           name.equals(ALL_OPTIONS)
               ? hashOfOptions()
-              : 31 * hash(System.getProperty(name)) + hash(System.getenv(name));
+              : VariablePatterns.isPattern(name)
+                  ? hash(VariablePatterns.valuesOf(name).toString())
+                  : 31 * hash(System.getProperty(name)) + hash(System.getenv(name));
       case ABSENCE, TOO_MANY -> FileHashes.MISSING;
     };
   }
@@ -102,7 +105,9 @@ public record JobRead(Kind kind, String name, boolean byDefine) implements Seria
       case SETTING, POSSIBLE_SETTING ->
           name.equals(ALL_OPTIONS)
               ? "one of the JVM's -D options"
-              : "the system property or environment variable " + name;
+              : VariablePatterns.isPattern(name)
+                  ? "one of the environment variables " + name
+                  : "the system property or environment variable " + name;
       case TOO_MANY -> "one of over %d files and settings".formatted(JobReads.MOST);
     };
   }

@@ -2,15 +2,13 @@ package dev.deltaforge.engine.watch;
 
 import dev.deltaforge.engine.watch.FileHashes.Stamp;
 import dev.deltaforge.engine.watch.JobRead.Kind;
+import dev.deltaforge.engine.watch.SharedCode.Sharing;
 import java.io.File;
-import java.io.IOException;
-import java.nio.file.InvalidPathException;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +59,13 @@ public final class JobReads {
   private final Map<JobRead, Seen> known = new ConcurrentHashMap<>();
   private final Set<String> walkers = ConcurrentHashMap.newKeySet();
   private final AtomicInteger callingTasks = new AtomicInteger();
-  private final Set<File> walked = ConcurrentHashMap.newKeySet();
+
+  /**
+   * The classes whose call for all variables has been noted, since {@code define} if it is over.
+   */
+  private final Set<String> takersOfVariables = ConcurrentHashMap.newKeySet();
+
+  private volatile SharedCode shared = SharedCode.UNKNOWN;
   private volatile int ofDefine;
   private volatile boolean isDefined;
 
@@ -114,9 +118,13 @@ public final class JobReads {
     }
   }
 
+  JobReads() {
+    FileUrls.watch();
+  }
+
   /**
    * Says that this thread, and those that it starts, call a costly map's function. What they read
-   * matters only if they leave it for a step, and so counts only in a static initializer.
+   * matters only if they leave it for a step, which {@link SharedCode} tells.
    */
   public static void noteCostlyThread() {
     COSTLY.set(true);
@@ -181,7 +189,16 @@ public final class JobReads {
     return read.kind() != Kind.TOO_MANY && !has(read, hash) && read.hash() == hash;
   }
 
+  /** Takes what a run knows of the code, before its tasks call a costly map. */
+  public void learn(SharedCode code) {
+    if (!code.isEmpty()) {
+      shared = code;
+    }
+  }
+
   void noteDefined() {
+    FileUrls.watch();
+    takersOfVariables.clear();
     ofDefine = known.size();
     isDefined = true;
   }
@@ -201,6 +218,15 @@ public final class JobReads {
 
   boolean isFromWalk(Class<?> caller, String name) {
     return walkers.contains(caller.getName()) && isOfAllSettings(name);
+  }
+
+  void noteAllVariables(Class<?> caller, JobClasses job) {
+    if (!takersOfVariables.contains(caller.getName()) && sharingWithSteps() != Sharing.NONE) {
+      List<String> strings = VariablePatterns.stringsOf(caller.getClassLoader(), caller.getName());
+      VariablePatterns.of(strings, job.ownStrings())
+          .forEach(it -> keep(new JobRead(Kind.POSSIBLE_SETTING, it, !isDefined)));
+      takersOfVariables.add(caller.getName());
+    }
   }
 
   /** Spares a step that computes a name for each record the search for it. */
@@ -233,36 +259,6 @@ public final class JobReads {
       noteWritten(name);
     } else if (!OF_THIS_MACHINE.matcher(name).matches()) {
       note(new JobRead(kind, name, !isDefined && !mayStayOpen));
-      if (kind == Kind.FILE && !walked.isEmpty()) {
-        noteFoldersAbove(new File(name));
-      }
-    }
-  }
-
-  /** A walk may skip most of a tree, so a folder in it counts only once a file below is read. */
-  void noteWalk(String folder) {
-    if (walked.size() < MOST) {
-      File file = new File(folder);
-      walked.add(file);
-      walked.add(file.getAbsoluteFile());
-      try {
-        walked.add(file.toPath().toAbsolutePath().normalize().toFile());
-        walked.add(file.getCanonicalFile());
-      } catch (IOException | InvalidPathException e) {
-        // Then the job cannot read a file by such a path either.
-      }
-    }
-    noteFile(Kind.LISTING, folder, false);
-  }
-
-  private void noteFoldersAbove(File file) {
-    List<File> above =
-        Stream.iterate(file.getParentFile(), Objects::nonNull, File::getParentFile).toList();
-    for (int top = above.size() - 1; top > 0; top--) {
-      if (walked.contains(above.get(top))) {
-        above.subList(0, top).forEach(it -> noteFile(Kind.LISTING, it.getPath(), false));
-        return;
-      }
     }
   }
 
@@ -281,11 +277,20 @@ public final class JobReads {
   }
 
   private void note(JobRead read) {
+    note(read, sharingWithSteps());
+  }
+
+  private Sharing sharingWithSteps() {
     // The threads of a fork-join pool work for anybody, whoever started them.
     boolean isOfPool = Thread.currentThread() instanceof ForkJoinWorkerThread;
-    if (isOfPool ? callingTasks.get() == 0 : COSTLY.get() == null) {
+    boolean isOfStep = isOfPool ? callingTasks.get() == 0 : COSTLY.get() == null;
+    return isOfStep ? Sharing.SHOWN : shared.ofThisCall();
+  }
+
+  private void note(JobRead read, Sharing sharing) {
+    if (sharing == Sharing.SHOWN) {
       keep(read);
-    } else if (!ClassInitializers.areIn(Thread.currentThread().getStackTrace())) {
+    } else if (sharing == Sharing.NONE) {
       return;
     } else if (read.isOfContent()) {
       keep(new JobRead(Kind.WRITABLE_FILE, read.name(), false));

@@ -15,9 +15,14 @@ import org.objectweb.asm.Type;
  * a class of the JDK's making.
  */
 public final class ReadBridges {
+  private static final String MARK = "$$Read";
   private static final AtomicInteger MADE = new AtomicInteger();
 
   private ReadBridges() {}
+
+  static boolean isBridge(Class<?> type) {
+    return type.getName().contains(MARK);
+  }
 
   /** Returns a method beside the caller that makes the same call, if that needs a note. */
   public static Optional<MethodHandle> to(MethodHandle method, Lookup caller) {
@@ -30,7 +35,7 @@ public final class ReadBridges {
       return Optional.empty();
     }
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-    String name = Type.getInternalName(caller.lookupClass()) + "$$Read" + MADE.incrementAndGet();
+    String name = Type.getInternalName(caller.lookupClass()) + MARK + MADE.incrementAndGet();
     writer.visit(Opcodes.V17, Opcodes.ACC_SYNTHETIC, name, null, "java/lang/Object", null);
     String type = method.type().toMethodDescriptorString();
     MethodVisitor code = writer.visitMethod(Opcodes.ACC_STATIC, "call", type, null, null);

@@ -2,20 +2,28 @@ package dev.deltaforge.engine.watch;
 
 import dev.deltaforge.engine.watch.JobRead.Kind;
 import java.io.File;
+import java.io.IOException;
 import java.lang.StackWalker.Option;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystems;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitor;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Tells a job's {@link JobReads} of the calls that {@link ReadNotes} has marked. */
 public final class ReadHooks {
@@ -26,6 +34,11 @@ public final class ReadHooks {
   /** No row depends on how a log is set up. The groups keep a shaded jar from renaming these. */
   private static final Pattern LOGGING =
       Pattern.compile("(org)\\.(slf4j|apache\\.(logging|log4j))\\.|(ch)\\.qos\\.logback\\.");
+
+  /** A folder on a class path may hold anything, such as a log, beside these. */
+  private static final Pattern CODE_OR_TEXTS = Pattern.compile(".*\\.(class|properties)");
+
+  private static final int MOST_PACKAGES_DEEP = 16;
 
   /** When this thread last began to start a program. */
   private static final ThreadLocal<Long> STARTED = ThreadLocal.withInitial(() -> 0L);
@@ -64,11 +77,23 @@ public final class ReadHooks {
         }
         case OPENS -> file.ifPresent(it -> opens(reads, it, counts ? second : "w"));
         // Libraries look for what sets a machine apart, and for their own files of other processes.
-        case FINDS, LISTS -> {
+        case FINDS, LISTS, WALKS -> {
           Kind kind = USES[use] == ReadNotes.Use.FINDS ? Kind.ABSENCE : Kind.LISTING;
           file.filter(it -> job.isOwn(caller)).ifPresent(it -> reads.noteFile(kind, it, false));
         }
-        case WALKS -> file.filter(it -> job.isOwn(caller)).ifPresent(reads::noteWalk);
+        case LOADS_CLASSES -> {
+          // A loader's name, if it has one, comes first.
+          Stream.of(first, second)
+              .flatMap(it -> it instanceof URL[] urls ? Arrays.stream(urls) : Stream.of(it))
+              .filter(it -> counts && it instanceof URL)
+              .flatMap(url -> fileOf(url).stream())
+              .forEach(it -> noteClassPath(reads, new File(it), MOST_PACKAGES_DEEP));
+        }
+        case ALL_VARIABLES -> {
+          if (counts) {
+            reads.noteAllVariables(caller, job);
+          }
+        }
         case STARTS_PROGRAM -> STARTED.set(System.currentTimeMillis());
         case ALL_PROPERTIES -> {
           if (counts) {
@@ -96,6 +121,80 @@ public final class ReadHooks {
         } else if (!reads.isFromWalk(caller, name)) {
           // It may be only logged, as a library's may.
           reads.noteSetting(name, true, false);
+        }
+      }
+    }
+  }
+
+  // These five replace their namesakes in Files.
+
+  public static Stream<Path> walk(Path top, FileVisitOption... options) throws IOException {
+    return find(STACK.getCallerClass(), top, Integer.MAX_VALUE, (path, it) -> true, options);
+  }
+
+  public static Stream<Path> walk(Path top, int depth, FileVisitOption... options)
+      throws IOException {
+    return find(STACK.getCallerClass(), top, depth, (path, it) -> true, options);
+  }
+
+  public static Stream<Path> find(
+      Path top,
+      int depth,
+      BiPredicate<Path, BasicFileAttributes> matcher,
+      FileVisitOption... options)
+      throws IOException {
+    return find(STACK.getCallerClass(), top, depth, matcher, options);
+  }
+
+  @SuppressWarnings("StreamResourceLeak")
+  private static Stream<Path> find(
+      Class<?> caller,
+      Path top,
+      int depth,
+      BiPredicate<Path, BasicFileAttributes> matcher,
+      FileVisitOption[] options)
+      throws IOException {
+    Optional<FolderWalk> walk = walkOf(caller, top);
+    return Files.find(
+        top, depth, walk.isEmpty() ? matcher : walk.get().around(matcher, depth), options);
+  }
+
+  public static Path walkFileTree(Path top, FileVisitor<? super Path> visitor) throws IOException {
+    Optional<FolderWalk> walk = walkOf(STACK.getCallerClass(), top);
+    return Files.walkFileTree(top, walk.isEmpty() ? visitor : walk.get().around(visitor));
+  }
+
+  public static Path walkFileTree(
+      Path top, Set<FileVisitOption> options, int depth, FileVisitor<? super Path> visitor)
+      throws IOException {
+    Optional<FolderWalk> walk = walkOf(STACK.getCallerClass(), top);
+    return Files.walkFileTree(
+        top, options, depth, walk.isEmpty() ? visitor : walk.get().around(visitor));
+  }
+
+  private static Optional<FolderWalk> walkOf(Class<?> caller, Path top) {
+    return caller.getClassLoader() instanceof JobClasses job && job.isOwn(caller)
+        ? Optional.of(new FolderWalk(job.settings().reads(), top))
+        : Optional.empty();
+  }
+
+  /** Says that the JDK opens a file because of a call that this class has made. */
+  static void opensFor(Class<?> caller, URL url) {
+    if (caller.getClassLoader() instanceof JobClasses job
+        && !LOGGING.matcher(caller.getName()).lookingAt()) {
+      fileOf(url).ifPresent(it -> job.settings().reads().noteFile(Kind.FILE, it, false));
+    }
+  }
+
+  /** The JDK opens a jar, or a folder's files, whenever the job asks for a class that it lacks. */
+  private static void noteClassPath(JobReads reads, File place, int depth) {
+    File[] inside = depth > 0 ? place.listFiles() : null;
+    if (inside == null) {
+      reads.noteFile(Kind.FILE, place.getPath(), true);
+    } else if (!FolderWalk.isLeftOut(place.toPath())) {
+      for (File file : inside) {
+        if (file.isDirectory() || CODE_OR_TEXTS.matcher(file.getName()).matches()) {
+          noteClassPath(reads, file, depth - 1);
         }
       }
     }

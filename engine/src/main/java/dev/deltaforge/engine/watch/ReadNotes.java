@@ -33,6 +33,8 @@ final class ReadNotes extends MethodVisitor {
             + "|Boolean\\.getBoolean)\\(L"),
     LITERAL_SETTING("(?!)"),
     ALL_PROPERTIES("java/lang/System\\.getProperties\\("),
+    ALL_VARIABLES("java/lang/System\\.getenv\\(\\)"),
+    LOADS_CLASSES("java/net/URLClassLoader\\.(<init>|newInstance|addURL)\\("),
     OPENS(
         "java/(io/RandomAccessFile\\.<init>|nio/channels/\\w*FileChannel\\.open"
             + "|nio/file/Files\\.newByteChannel)"),
@@ -118,7 +120,8 @@ final class ReadNotes extends MethodVisitor {
       useOf(call).ifPresent(use -> note(use, operands));
     }
     constants = 0;
-    super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+    boolean walks = isJdk && Use.WALKS.calls.matcher(call).lookingAt();
+    super.visitMethodInsn(opcode, walks ? HOOKS : owner, name, descriptor, isInterface);
     boolean starts = isJdk && Use.STARTS_PROGRAM.calls.matcher(call).lookingAt();
     if (starts || (isJdk && MAKES_TEMPORARY.matcher(call).lookingAt())) {
       hasNote = true;

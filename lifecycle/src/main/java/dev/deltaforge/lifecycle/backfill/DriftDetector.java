@@ -3,6 +3,7 @@ package dev.deltaforge.lifecycle.backfill;
 import dev.deltaforge.api.codec.Codec;
 import dev.deltaforge.api.codec.RowReader;
 import dev.deltaforge.api.codec.RowWriter;
+import dev.deltaforge.engine.job.CostlyVersions;
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobLoader;
 import dev.deltaforge.engine.job.WorkerCheck;
@@ -11,6 +12,7 @@ import dev.deltaforge.engine.run.RunPhase.Start;
 import dev.deltaforge.engine.run.RunReads;
 import dev.deltaforge.engine.run.RunResult;
 import dev.deltaforge.engine.state.Note;
+import dev.deltaforge.engine.watch.SharedCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.lifecycle.backfill.Readings.Reading;
@@ -35,6 +37,9 @@ import java.util.stream.Collectors;
 public final class DriftDetector {
   private static final Note<List<Reading>> NOTE =
       new Note<>("readings 3", Codec.of(Reading.class).list());
+
+  private static final Note<List<Long>> SHARED =
+      new Note<>("shared code", Codec.of(Long.class).list());
 
   /** How often the job is loaded again to get one that agrees with its own inspection. */
   private static final int RELOADS = 2;
@@ -87,11 +92,14 @@ public final class DriftDetector {
       choice = change.map(why -> new ModeChoice(start.choice().mode(), why, true)).orElse(choice);
     }
     List<Reading> binding = settled.readings.stream().filter(Reading::binding).toList();
+    Optional<SharedCode> shared = sharedCode(settled.job, start.state(), isOwnState, choice);
     JobCode running =
         settled
             .job
             .borrowing(job.graph().borrowed())
-            .requiring(Same.as(binding, hasClosedValue(settled.readings)));
+            .requiring(
+                Same.as(
+                    binding, hasClosedValue(settled.readings), shared.orElse(SharedCode.UNKNOWN)));
     State state = choice.jobChanged() ? forBackfill(start.state(), running) : start.state();
     RunResult outcome = rest.apply(start.with(start.run().with(running)).with(state).with(choice));
     List<Reading> changed = Readings.lackedBy(running, binding);
@@ -101,7 +109,20 @@ public final class DriftDetector {
           "During the run, %s changed. Nothing was published, and the batches stay pending. Run again."
               .formatted(changed.get(0)));
     }
-    return outcome.withState(NOTE.savedIn(outcome.state(), settled.readings));
+    State next = NOTE.savedIn(outcome.state(), settled.readings);
+    return outcome.withState(shared.map(it -> SHARED.savedIn(next, it.facts())).orElse(next));
+  }
+
+  /** It is saved, so that a run which rebuilds nothing need not inspect the job. */
+  private static Optional<SharedCode> sharedCode(
+      JobCode job, State state, boolean isOwnState, ModeChoice choice) {
+    return CostlyVersions.mapsOf(job.graph()).isEmpty()
+        ? Optional.empty()
+        : SHARED
+            .readFrom(state)
+            .filter(it -> isOwnState && !choice.isFull() && !choice.jobChanged())
+            .map(SharedCode::new)
+            .or(() -> Optional.of(Signatures.sharedCodeOf(job)));
   }
 
   /** Nothing is known of a job that cannot be inspected. */
@@ -181,24 +202,31 @@ public final class DriftDetector {
 
     private final byte[] encoded;
     private final boolean hasClosedValue;
+    private final SharedCode shared;
 
     /** A task may ask for its job many times. */
     private transient volatile JobCode passed;
 
-    private Same(byte[] encoded, boolean hasClosedValue) {
+    private Same(byte[] encoded, boolean hasClosedValue, SharedCode shared) {
+      this.shared = shared;
       this.hasClosedValue = hasClosedValue;
       this.encoded = encoded;
     }
 
-    static Same as(List<Reading> readings, boolean hasClosedValue) {
+    static Same as(List<Reading> readings, boolean hasClosedValue, SharedCode shared) {
       RowWriter out = new RowWriter();
       NOTE.codec().write(out, readings);
-      return new Same(out.toArray(), hasClosedValue);
+      return new Same(out.toArray(), hasClosedValue, shared);
     }
 
     @Override
     public boolean needsReadsOfDefine() {
       return hasClosedValue;
+    }
+
+    @Override
+    public SharedCode sharedCode() {
+      return shared;
     }
 
     @Override

@@ -20,6 +20,7 @@ import dev.deltaforge.engine.plan.Plan;
 import dev.deltaforge.engine.plan.PlannedStep;
 import dev.deltaforge.engine.state.SetNames.AnswerSets;
 import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.watch.SharedCode;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.lifecycle.backfill.Readings.Reading;
 import dev.deltaforge.lifecycle.codehash.CodeHash;
@@ -44,7 +45,7 @@ import org.slf4j.LoggerFactory;
 /** Computes the signatures of a job's steps. */
 public final class Signatures {
   /** By the job's class loader. A job is inspected once, and only if it has to build state. */
-  private static final Map<ClassLoader, Found> KNOWN =
+  private static final Map<ClassLoader, Inspection> KNOWN =
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private static final String UNSTABLE = "it holds other values each time that the job is loaded";
@@ -89,23 +90,36 @@ public final class Signatures {
     plan.steps().forEach(step -> steps.put(step.declaration(), step));
   }
 
+  /** The shared code is no part of {@link Found}, whose hash must stay as it is for a job. */
+  private record Inspection(Found found, SharedCode shared) {
+    static final Inspection NONE = new Inspection(Found.NOTHING, SharedCode.UNKNOWN);
+  }
+
   public static Found of(JobCode job) {
+    return inspect(job).found;
+  }
+
+  static SharedCode sharedCodeOf(JobCode job) {
+    return inspect(job).shared;
+  }
+
+  private static Inspection inspect(JobCode job) {
     return KNOWN.computeIfAbsent(job.graph().loader(), loader -> compute(job));
   }
 
-  private static Found compute(JobCode job) {
+  private static Inspection compute(JobCode job) {
     try {
       return JobCopy.of(job)
           .map(copy -> new Signatures(copy.graph()).all(job, copy))
-          .orElse(Found.NOTHING);
+          .orElse(Inspection.NONE);
     } catch (DeltaForgeException e) {
       LoggerFactory.getLogger(Signatures.class)
           .warn("A change of this job will rebuild all of its steps. {}", e.getMessage());
-      return Found.NOTHING;
+      return Inspection.NONE;
     }
   }
 
-  private Found all(JobCode job, JobCopy copy) {
+  private Inspection all(JobCode job, JobCopy copy) {
     CodeHasher hasher = new CodeHasher(copy);
     try (var unused = ContextLoader.set(graph.loader())) {
       List<Hashed> hashes = hasher.hashEach(parts());
@@ -120,7 +134,11 @@ public final class Signatures {
         }
         signatures.add(signatureOf(step, hash, together));
       }
-      return new Found(signatures, values.stable(), together, functions(job, hasher));
+      Found found = new Found(signatures, values.stable(), together, functions(job, hasher));
+      List<?> costly = CostlyVersions.mapsOf(graph).stream().map(CostlyMap::function).toList();
+      List<Object> ofSteps = parts().stream().flatMap(List::stream).toList();
+      return new Inspection(
+          found, costly.isEmpty() ? SharedCode.UNKNOWN : hasher.sharedCode(ofSteps, costly));
     } finally {
       discard(copy.asJob());
     }

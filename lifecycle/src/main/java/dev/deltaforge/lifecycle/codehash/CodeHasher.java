@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.graph.ContextLoader;
 import dev.deltaforge.engine.job.JobCopy;
 import dev.deltaforge.engine.job.ValueHasher;
+import dev.deltaforge.engine.watch.SharedCode;
 import dev.deltaforge.lifecycle.codehash.ReachableCode.Ability;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -90,6 +91,23 @@ public final class CodeHasher {
    */
   public Hashed hashWithInitializers(List<?> roots) {
     return hashEach(List.of(roots), Set.of()).get(0);
+  }
+
+  /** Returns the code by which costly maps' functions may leave something for these steps. */
+  public SharedCode sharedCode(List<?> ofSteps, List<?> functions) {
+    try (var unused = ContextLoader.set(loader)) {
+      Group steps = new Group(ofSteps, new StaticWrites(), initializedByDefine);
+      Group costly = new Group(functions, new StaticWrites(), initializedByDefine);
+      steps.attempt(steps::addRoots);
+      costly.attempt(costly::addRoots);
+      SharedMethods shared = new SharedMethods(jars, steps.reachable, costly.reachable);
+      shared.addThoseThatKeep(costly.isKnownWhole());
+      steps.attempt(() -> steps.addInitializersAmong(costly.reachable.initialized()));
+      if (steps.isKnownWhole()) {
+        shared.addUnsharedInitializers();
+      }
+      return shared.code();
+    }
   }
 
   /** Returns whether these functions may change a list, a set or a map that they are given. */
@@ -192,6 +210,7 @@ public final class CodeHasher {
     private final List<ExternalRead> reads = new ArrayList<>();
     private final List<ExternalRead> mayRead = new ArrayList<>();
     private long values;
+    private boolean hasFailed;
 
     Group(List<?> roots, StaticWrites writes, Set<String> notFollowed) {
       this.roots = roots;
@@ -206,10 +225,19 @@ public final class CodeHasher {
       } catch (ThreadDeath stopped) {
         throw stopped;
       } catch (ReflectiveOperationException | RuntimeException | Error e) {
+        hasFailed = true;
         // Reading a static field runs its class's initializer, which can throw anything.
         reachable.unknownDependency(
             "its code cannot be inspected (" + e.getClass().getName() + ")");
       }
+    }
+
+    /** Returns whether it can run no code but that which was found. */
+    boolean isKnownWhole() {
+      return !hasFailed
+          && !reachable.reachesAnyClass()
+          && !objects.metClosedFunction()
+          && !objects.metClosedObjectOr(type -> false);
     }
 
     void addRoots() throws ReflectiveOperationException {

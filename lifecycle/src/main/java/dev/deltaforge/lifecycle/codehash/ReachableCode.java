@@ -65,6 +65,7 @@ final class ReachableCode {
   private final Jars jars;
   private final StaticWrites writes;
   private final Set<MethodNode> reached = new HashSet<>();
+  private final List<CodeLocation> methods = new ArrayList<>();
   private final Deque<CodeLocation> unread = new ArrayDeque<>();
   private final Set<String> initialized = new HashSet<>();
   private final Set<String> instantiated = new HashSet<>();
@@ -183,6 +184,10 @@ final class ReachableCode {
 
   boolean reaches(ClassFile file, String selector) {
     return reached.contains(file.body(selector).code());
+  }
+
+  List<CodeLocation> methods() {
+    return methods;
   }
 
   Set<String> initialized() {
@@ -551,6 +556,7 @@ final class ReachableCode {
       note(file.name() + "." + (file.isLambda(selector) ? "lambda" : selector), body.hash());
       lines += body.lines();
       unread.add(new CodeLocation(file, selector, null, current));
+      methods.add(unread.getLast());
       if (Modifier.isNative(body.code().access)) {
         unknownDependency(
             "%s can call native code in %s".formatted(place(), file.name().replace('/', '.')));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.deltaforge.engine.job.JobCode;
 import dev.deltaforge.engine.job.JobName;
+import dev.deltaforge.engine.watch.JobClasses;
+import dev.deltaforge.engine.watch.JobRead;
 import dev.deltaforge.lifecycle.backfill.BackfillReport;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.protocol.RunReport;
@@ -14,6 +16,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -317,6 +320,10 @@ class RedeployTest {
         "return Files.readString(FILE);",
         "System.getenv().keySet().size(); return System.getProperty(\"REDEPLOY.TEST\".toLowerCase(Locale.ROOT), \"old\");",
         "try (var all = Files.walk(FILE.getParent().getParent().resolve(\"tree\"))) { return all.filter(Files::isRegularFile).filter(it -> read(it).isEmpty()).count() > 1 ? \"new\" : \"old\"; }",
+        "try (var all = Files.walk(FILE.getParent().getParent().resolve(\"bare\"))) { return all.count() > 2 ? \"new\" : \"old\"; }",
+        "try (var all = Files.find(FILE.getParent().getParent().resolve(\"tree\"), 2, (it, about) -> it.endsWith(\"rule\"))) { return all.count() > 0 ? \"new\" : \"old\"; }",
+        "String[] word = {\"old\"}; Files.walkFileTree(FILE.getParent().getParent().resolve(\"tree\"), new SimpleFileVisitor<Path>() { public FileVisitResult visitFile(Path it, java.nio.file.attribute.BasicFileAttributes about) { if (it.endsWith(\"rule\")) word[0] = \"new\"; return FileVisitResult.CONTINUE; } }); return word[0];",
+        "return javax.xml.parsers.DocumentBuilderFactory.newInstance().newDocumentBuilder().parse(new org.xml.sax.InputSource(new java.io.StringReader(\"<!DOCTYPE a [<!ENTITY w SYSTEM '\" + FILE.toUri() + \"'>]><a>&w;</a>\"))).getDocumentElement().getTextContent();",
         "FILE.toFile().createNewFile(); return Files.readString(FILE);",
         "interface In { String of(Path file) throws Exception; } In in = Files::readString; return in.of(FILE);",
         "interface In { java.io.Reader of(java.io.File file) throws Exception; } In in = java.io.FileReader::new; try (var all = new Scanner(in.of(FILE.toFile()))) { return all.next(); }",
@@ -345,6 +352,7 @@ class RedeployTest {
     Files.writeString(list, "new");
     Files.writeString(Path.of(list + ".new"), "");
     Files.writeString(folder.resolve("tree/below/rule"), "");
+    Files.writeString(folder.resolve("bare/below/rule"), "");
     System.setProperty(SETTING, "new");
     if (body.contains("\"rw\"")) {
       // To the process that has opened it, such an edit looks like its own.
@@ -439,6 +447,129 @@ class RedeployTest {
     words.tick();
 
     assertThat(words.words()).contains("[{\"word\":\"new\",\"count\":2}]");
+  }
+
+  /** In each, {@code text()} is what the function and the step call, and LOAD reads the file. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static String text; static synchronized String text() { if (text == null) text = LOAD; return text; }",
+        "static final Map<String, String> ALL = new java.util.concurrent.ConcurrentHashMap<>(); static String text() { return ALL.computeIfAbsent(\"en\", it -> LOAD); }",
+        "static class Lazy { String text; synchronized String get() { return text == null ? text = LOAD : text; } } static final Lazy ONE = new Lazy(); static String text() { return ONE.get(); }",
+        "static class Lazy { static final String TEXT = LOAD; } static String text() { return Lazy.TEXT; }"
+      })
+  void norDoesOneThatItKeepsForAStep(String members) throws IOException {
+    buildAsking(members, "\"\" + text().length()", "text()");
+    restart();
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    write("new");
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new\",\"count\":3}]");
+  }
+
+  /** The step uses the same helpers, for a file that stays. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static class Service { static final String TOKEN = LOAD; } static String token() { return Service.TOKEN; }",
+        "static String token; static synchronized String token() { if (token == null) token = LOAD; return token; }",
+        "static String token() { return parsed(FILE).get(0); }",
+        "static class Service { static final Memo TOKEN = new Memo(() -> LOAD); } static String token() { return Service.TOKEN.get(); }"
+      })
+  void aTokenThatNoStepCanGetIsNoReasonToRebuild(String members) throws IOException {
+    String helpers =
+        """
+        static List<String> parsed(Path file) { var all = new ArrayList<String>(); all.add(read(file)); return all; }
+        static class Memo {
+          java.util.function.Supplier<String> loader; String value;
+          Memo(java.util.function.Supplier<String> loader) { this.loader = loader; }
+          synchronized String get() { return value == null ? value = loader.get() : value; }
+        }
+        static class Dictionary { static final Memo WORDS = new Memo(() -> parsed(Path.of("%s")).get(0)); }
+        """
+            .formatted(Files.writeString(folder.resolve("dictionary"), "same"));
+    buildAsking(helpers + members, "token()", "Dictionary.WORDS.get()");
+    for (String token : List.of("new", "newer")) {
+      write(token);
+      restart();
+
+      assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    }
+  }
+
+  private void buildAsking(String members, String answer, String word) throws IOException {
+    String job =
+        """
+        import java.nio.file.*;
+        public class Mine implements Job {
+          record Note(String id, String text) {}
+          record Word(String word, long count) {}
+          %s
+          %s
+          public void define(Pipeline job) {
+            var map = dev.deltaforge.api.costly.CostlyMap.of("ask", String.class, String.class, id -> %s).version("1");
+            job.output("words", job.input(Input.of("notes", Note.class, "id"))
+                .costlyMap(map, Note::id, Note.class, (note, answer) -> new Note(note.id(), %s))
+                .groupBy(String.class, Note::text).reduce("count", Reducers.count()).map(Word.class, Word::new), "word");
+          }
+        }"""
+            .formatted(READ, members, answer, word)
+            .replace("LOAD", "read(FILE)")
+            .replace(
+                "FILE", "Path.of(\"%s\", \"PREFIX\".toLowerCase(Locale.ROOT))".formatted(folder));
+    jar = JobJars.build(folder, folder.resolve("mine.jar"), job);
+    new Deployer("Mine", List.of(jar), Map.of()).deployTo(store);
+    words.tick();
+  }
+
+  @Test
+  void aClassThatAStepLoadsFromAnotherJarMixesNoRows() throws IOException {
+    String source = "public class Rule { public String toString() { return \"%s\"; } }";
+    Path plugIn =
+        Files.move(
+            JobJars.of(folder, "old.jar", Map.of("Rule.java", source.formatted("old")), List.of()),
+            folder.resolve("old.jar"));
+    buildReading(
+        """
+        var url = FILE.getParent().resolveSibling("OLD.JAR".toLowerCase(Locale.ROOT)).toUri().toURL();
+        try (var loader = new java.net.URLClassLoader(new java.net.URL[] {url})) {
+          return loader.loadClass("Rule").getConstructor().newInstance().toString();
+        }""");
+    Files.move(
+        JobJars.of(folder, "new.jar", Map.of("Rule.java", source.formatted("new")), List.of()),
+        plugIn,
+        StandardCopyOption.REPLACE_EXISTING);
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  /** A test cannot change its process's variables, so it asks what would be compared. */
+  @Test
+  void theVariablesThatAStepPicksByAPrefixAreCompared() throws IOException {
+    buildReading(
+        "return \"\" + System.getenv().keySet().stream().filter(it -> it.startsWith(\"RATE_\")).count();");
+    List<JobCode> ran = new ArrayList<>();
+    words.submit("notes", "fox");
+
+    words.publishOn(ran::add);
+
+    assertThat(((JobClasses) ran.get(0).graph().loader()).settings().reads().hashes(false).keySet())
+        .extracting(JobRead::toString)
+        .contains("one of the environment variables RATE_*");
+  }
+
+  @Test
+  void aJobMayWalkAllOfACheckoutThatHoldsItsStore() throws IOException {
+    Path objects = Files.createDirectories(folder.resolve(".git/objects"));
+    buildReading(
+        "try (var all = Files.walk(FILE.getParent().getParent())) { return \"\" + all.filter(it -> it.endsWith(\"first\")).count(); }");
+    Files.createFile(objects.resolve("fetched"));
+
+    assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
   }
 
   @Test
@@ -557,6 +688,7 @@ class RedeployTest {
   }
 
   private Path buildReading(String body) throws IOException {
+    Files.createDirectories(folder.resolve("bare/below"));
     Files.createFile(Files.createDirectories(folder.resolve("tree/below")).resolve("first"));
     Path list =
         Files.writeString(Files.createDirectory(folder.resolve("conf")).resolve("words"), "old");
