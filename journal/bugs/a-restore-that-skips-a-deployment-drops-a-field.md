@@ -6,7 +6,14 @@
 
 **Cause.** A repeat is compared in the schema of its first try, and its answer did not say that this schema kept less.
 
-**Fix.** The answer has `lacks_new_fields`, and `submit` warns and says how to add the values. That ends the silence, and not the drop, which is still open (`a-restore-that-skips-a-deployment-never-gets-its-field`). The restored store never saw the deployment, so the batch is to it like any other with an undeclared field, which must be accepted and ignored. To apply the repeat would count a batch twice, over newer records, and to refuse it would make producers send accepted batches under new ids. One fix is left to try: a restored store could refuse undeclared fields until the operator ends the replay. It would also refuse every producer that always sends some.
+**Fix.** The answer has `lacks_new_fields`, and `submit` warns and says how to add the values. That ends the silence, and not the drop, which is still open (`a-restore-that-skips-a-deployment-never-gets-its-field`). The restored store never saw the deployment, so the batch is to it like any other with an undeclared field, which must be accepted and ignored. To apply the repeat would count a batch twice, over newer records, and to refuse it would make producers send accepted batches under new ids.
+
+**Why the restored store cannot fix it.** After one backup, suppose two originals. The first deploys the new job and then accepts Tuesday's batch, so it has the colour. The second does so in the other order, so it [rightly lacks it](../../docs/guides/schemas.md#changing-an-inputs-schema), and a repeat changes nothing.
+The script's commands are a mistaken replay of the first and a faithful one of the second. The restored store gets the same backup and the same requests in both, so whatever it does is wrong for one. Three ways round that were weighed, and not built:
+
+- To fill the field in from the repeat can write an old value over a newer one. If Wednesday's batch made the colour blue, that was dropped too, and the kept record is the same as Tuesday's.
+- To refuse undeclared fields during a replay refuses the faithful one, and every producer that always sends some, which `webindex` must accept.
+- To ask the original for its later deployments works only if it has survived, and a backup does not say where it is. That would be a new step for the operator who has already skipped one.
 
 **Test.** `RepeatedBatchesTest.aRepeatIsToldOfFieldsThatItsFirstTryCouldNotKeep`.
 
