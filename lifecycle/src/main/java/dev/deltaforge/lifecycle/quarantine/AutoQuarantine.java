@@ -113,7 +113,7 @@ public final class AutoQuarantine {
             Stream.concat(batches.stream(), attempts.quarantines.stream()).toList(), outcome);
       }
       // Other batches were accepted in between, and may have changed the very same keys.
-      batches = store.batches(head.inputVersion(), catchUp(tried, attempts.took));
+      batches = store.batches(head.inputVersion(), catchUp(tried, attempts));
       choice = attempts.choice;
     }
   }
@@ -122,11 +122,11 @@ public final class AutoQuarantine {
    * Quarantines the poison records that follow an input version, until no other batch has come
    * before the last quarantine. Returns an input version up to which all that it found are named.
    */
-  private long catchUp(long tried, Duration took) {
+  private long catchUp(long tried, Attempts last) {
     try {
       for (int step = 0; ; step++) {
-        if (took.compareTo(BRIEF) < 0 || step >= STEPS_WITHOUT_HOLD) {
-          Duration longest = LEAST_HOLD.plus(took.multipliedBy(2));
+        if (last.successTook.compareTo(BRIEF) < 0 || step >= STEPS_WITHOUT_HOLD) {
+          Duration longest = LEAST_HOLD.plus(last.took.multipliedBy(2));
           store.holdOnUploads().place(Collections.min(List.of(longest, LONGEST_HOLD)));
         }
         long end = store.accepted();
@@ -137,7 +137,7 @@ public final class AutoQuarantine {
           return end + attempts.quarantines.size();
         }
         tried = end;
-        took = attempts.took;
+        last = attempts;
       }
     } finally {
       store.holdOnUploads().lift();
@@ -241,6 +241,9 @@ public final class AutoQuarantine {
     private ModeChoice choice;
     private Duration took = Duration.ZERO;
 
+    /** The part of that time which depends on how much has arrived, and not on its poison. */
+    private Duration successTook = Duration.ZERO;
+
     Attempts(List<Batch> logged, ModeChoice choice) {
       this.pending =
           logged.stream().map(it -> own.contains(it.id()) ? it : seenByOthers(it)).toList();
@@ -307,7 +310,9 @@ public final class AutoQuarantine {
     private Optional<RunResult> attempt() {
       long begin = System.nanoTime();
       try {
-        return Optional.of(rest.apply(start.with(batches()).with(choice)));
+        RunResult outcome = rest.apply(start.with(batches()).with(choice));
+        successTook = Duration.ofNanos(System.nanoTime() - begin);
+        return Optional.of(outcome);
       } catch (PoisonRecordException e) {
         boolean progress = false;
         for (FailedRecord record : e.records()) {
