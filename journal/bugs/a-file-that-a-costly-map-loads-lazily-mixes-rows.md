@@ -6,8 +6,8 @@
 
 **Cause.** What such a function read counted only [in a static initializer](a-costly-maps-token-file-makes-runs-full.md).
 
-**Fix.** The inspection of the job finds the methods that a step can call and that keep something beyond the call (`SharedMethods`). A read of the function counts like a step's if one of them is on the stack (`SharedCode`).
-A helper that only reads and returns is not among them, so a token or a file for each value still does not count. A loader that hands the work to another thread is not seen.
+**Fix.** The inspection of the job finds the methods that a step can call and that keep something beyond the call, or look at what is kept (`SharedMethods`). A read of the function counts like a step's if one of them is on the stack (`SharedCode`).
+A helper that only reads and returns is not among them, so a token or a file for each value still does not count. On another thread, whose stack does not show for whom it works, a read counts if a step can reach all of the job's methods there.
 
 **Test.** `RedeployTest.norDoesOneThatItKeepsForAStep` and `aTokenThatNoStepCanGetIsNoReasonToRebuild`, and the script.
 

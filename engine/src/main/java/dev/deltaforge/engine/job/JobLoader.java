@@ -1,5 +1,6 @@
 package dev.deltaforge.engine.job;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.deltaforge.api.Job;
 import dev.deltaforge.api.Pipeline;
 import dev.deltaforge.api.costly.CostlyMap;
@@ -59,7 +60,10 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   }
 
   private final List<JarFile> jars = new ArrayList<>();
-  private final List<String> jarNames = new ArrayList<>();
+
+  /** A job that is being deployed has other names for its jars than the store gives them. */
+  private final List<Long> jarHashes = new ArrayList<>();
+
   private final Set<String> defined = ConcurrentHashMap.newKeySet();
   private final JobSettings settings = new JobSettings();
   private volatile Definition definition;
@@ -143,7 +147,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   JobLoader copy() {
     JobLoader copy = new JobLoader();
     copy.jars.addAll(jars);
-    copy.jarNames.addAll(jarNames);
+    copy.jarHashes.addAll(jarHashes);
     return copy;
   }
 
@@ -169,7 +173,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
   public boolean supersedes(JobClasses other) {
     return !yields
         && other instanceof JobLoader load
-        && jarNames.equals(load.jarNames)
+        && jarHashes.equals(load.jarHashes)
         && definition.equals(load.definition);
   }
 
@@ -232,7 +236,7 @@ public final class JobLoader extends ClassLoader implements JobClasses {
       try {
         int mode = JarFile.OPEN_READ | JarFile.OPEN_DELETE;
         jars.add(new JarFile(file, false, mode, Runtime.version()));
-        jarNames.add(name);
+        jarHashes.add(Hashing.xxh3_64().hashBytesToLong(bytes));
       } finally {
         Files.deleteIfExists(file.toPath());
       }

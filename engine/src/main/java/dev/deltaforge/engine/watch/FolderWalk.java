@@ -6,6 +6,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.FileVisitResult;
 import java.nio.file.FileVisitor;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +23,10 @@ import java.util.stream.Stream;
  */
 final class FolderWalk {
   private static final Set<String> OF_VERSION_CONTROL = Set.of(".git", ".hg", ".svn");
+
+  private static final Pattern INSTALLED =
+      Pattern.compile(
+          "/|/etc|(/usr)?(/local)?/(s?bin|lib\\w*|share/(X11/)?fonts)(/.*)?|/var/(tmp|cache)(/.*)?");
 
   private final JobReads reads;
   private final Path top;
@@ -84,6 +90,26 @@ final class FolderWalk {
       leftOut.add(folder);
     } else {
       reads.noteFile(Kind.LISTING, folder.toString(), false);
+    }
+  }
+
+  /**
+   * Returns whether libraries list a folder for their own ends: for what other processes have left,
+   * their caches, or what the machine has installed.
+   */
+  static boolean isOfLibraries(String name) {
+    try {
+      Path folder = Path.of(name).toAbsolutePath().normalize();
+      Path temporary = Path.of(System.getProperty("java.io.tmpdir")).toAbsolutePath().normalize();
+      return List.of(temporary, Path.of("/tmp"), Path.of("").toAbsolutePath()).contains(folder)
+          || temporary.equals(folder.getParent())
+          || folder.toString().startsWith(System.getProperty("user.home") + "/.")
+          || folder.startsWith(System.getProperty("java.home"))
+          || INSTALLED.matcher(folder.toString()).matches()
+          || Stream.iterate(folder, Objects::nonNull, Path::getParent)
+              .anyMatch(FolderWalk::isLeftOut);
+    } catch (InvalidPathException noFolder) {
+      return true;
     }
   }
 

@@ -45,7 +45,14 @@ public final class JobReads {
               + "|java\\.vm\\.info|spark\\.(app|driver|executor)\\..*|SPARK_.*|deltaforge\\..*|DELTAFORGE_.*"
               + "|_|OLDPWD|SHLVL|CONTAINER_ID|NM_.*|LOCAL_DIRS|LOG_DIRS|JVM_PID");
 
-  private static final InheritableThreadLocal<Boolean> COSTLY = new InheritableThreadLocal<>();
+  /** True on a thread that calls a costly map's function, and false on those that it starts. */
+  private static final InheritableThreadLocal<Boolean> COSTLY =
+      new InheritableThreadLocal<>() {
+        @Override
+        protected Boolean childValue(Boolean ofParent) {
+          return ofParent == null ? null : Boolean.FALSE;
+        }
+      };
 
   /** The files that jobs in this process have last written, as absolute paths. */
   private static final Set<String> WRITTEN = new LinkedHashSet<>();
@@ -284,7 +291,7 @@ public final class JobReads {
     // The threads of a fork-join pool work for anybody, whoever started them.
     boolean isOfPool = Thread.currentThread() instanceof ForkJoinWorkerThread;
     boolean isOfStep = isOfPool ? callingTasks.get() == 0 : COSTLY.get() == null;
-    return isOfStep ? Sharing.SHOWN : shared.ofThisCall();
+    return isOfStep ? Sharing.SHOWN : shared.ofThisCall(isOfPool || !COSTLY.get());
   }
 
   private void note(JobRead read, Sharing sharing) {

@@ -76,11 +76,13 @@ public final class ReadHooks {
           fileOf(second).ifPresent(reads::noteWritten);
         }
         case OPENS -> file.ifPresent(it -> opens(reads, it, counts ? second : "w"));
-        // Libraries look for what sets a machine apart, and for their own files of other processes.
-        case FINDS, LISTS, WALKS -> {
-          Kind kind = USES[use] == ReadNotes.Use.FINDS ? Kind.ABSENCE : Kind.LISTING;
-          file.filter(it -> job.isOwn(caller)).ifPresent(it -> reads.noteFile(kind, it, false));
-        }
+        // Libraries look for what sets a machine apart.
+        case FINDS ->
+            file.filter(it -> job.isOwn(caller))
+                .ifPresent(it -> reads.noteFile(Kind.ABSENCE, it, false));
+        case LISTS, WALKS ->
+            file.filter(it -> listingCounts(caller, job, it))
+                .ifPresent(it -> reads.noteFile(Kind.LISTING, it, false));
         case LOADS_CLASSES -> {
           // A loader's name, if it has one, comes first.
           Stream.of(first, second)
@@ -173,9 +175,15 @@ public final class ReadHooks {
   }
 
   private static Optional<FolderWalk> walkOf(Class<?> caller, Path top) {
-    return caller.getClassLoader() instanceof JobClasses job && job.isOwn(caller)
+    return caller.getClassLoader() instanceof JobClasses job
+            && listingCounts(caller, job, top.toString())
         ? Optional.of(new FolderWalk(job.settings().reads(), top))
         : Optional.empty();
+  }
+
+  private static boolean listingCounts(Class<?> caller, JobClasses job, String folder) {
+    return job.isOwn(caller)
+        || !(LOGGING.matcher(caller.getName()).lookingAt() || FolderWalk.isOfLibraries(folder));
   }
 
   /** Says that the JDK opens a file because of a call that this class has made. */

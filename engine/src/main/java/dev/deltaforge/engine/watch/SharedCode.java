@@ -64,7 +64,11 @@ public final class SharedCode implements Serializable {
     return facts.length == 0;
   }
 
-  Sharing ofThisCall() {
+  /**
+   * The stack of a helper thread does not show for whom it works. So its read counts if it runs
+   * only code that a step can have it run.
+   */
+  Sharing ofThisCall(boolean isHelper) {
     Sharing sharing = Sharing.NONE;
     // One cache's class may serve a step's loader and the function's, which are not the same.
     boolean stepsComeHere = true;
@@ -83,7 +87,7 @@ public final class SharedCode implements Serializable {
         sharing = Sharing.POSSIBLE;
       }
     }
-    return sharing;
+    return isHelper && hasOwnLoader && stepsComeHere ? Sharing.SHOWN : sharing;
   }
 
   private boolean holds(Fact fact, StackFrame frame) {

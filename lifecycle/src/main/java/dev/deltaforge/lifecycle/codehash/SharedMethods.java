@@ -3,11 +3,13 @@ package dev.deltaforge.lifecycle.codehash;
 import dev.deltaforge.engine.watch.SharedCode;
 import dev.deltaforge.engine.watch.SharedCode.Fact;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -30,6 +32,10 @@ final class SharedMethods {
               + "|updateAndGet|getAndUpdate|lazySet|complete$|run$)"
               + "|java/lang/(ThreadLocal\\.[gs]et|ClassValue\\.get)");
 
+  private static final Pattern CONTAINER =
+      Pattern.compile(
+          "Ljava/(util/[\\w/]*(List|Set|Map|Collection|Queue|Deque|Properties|Atomic\\w+)|lang/StringBu\\w+);");
+
   /** Stands for an object that a method is given. */
   private static final Member GIVEN = new Member("", "", "");
 
@@ -37,6 +43,7 @@ final class SharedMethods {
   private final ReachableCode steps;
   private final ReachableCode costly;
   private final List<Long> facts = new ArrayList<>();
+  private final Set<Member> assigned = new HashSet<>();
 
   SharedMethods(Jars jars, ReachableCode steps, ReachableCode costly) {
     this.jars = jars;
@@ -50,6 +57,7 @@ final class SharedMethods {
 
   /** Unless all that the functions reach is known, they may call any method of the steps. */
   void addThoseThatKeep(boolean isCostlyKnown) {
+    steps.methods().forEach(this::addAssigned);
     for (CodeLocation method : steps.methods()) {
       if (!isCostlyKnown || costly.reaches(method.file(), method.selector())) {
         addOfStep(method);
@@ -79,9 +87,31 @@ final class SharedMethods {
       add(Fact.REACHED, method);
     }
     Set<Member> targets = targetsOf(method);
-    if (!targets.isEmpty()) {
+    if (!targets.isEmpty() || (isOwn && readsWhatChanges(method))) {
       add(!isOwn && targets.equals(Set.of(GIVEN)) ? Fact.CACHES : Fact.KEEPS, method);
     }
+  }
+
+  private void addAssigned(CodeLocation method) {
+    if (jars.isOwn(method.file().name()) && !method.selector().startsWith("<")) {
+      fieldsOf(method, Opcodes.PUTSTATIC, Opcodes.PUTFIELD).forEach(assigned::add);
+    }
+  }
+
+  /** Another method may do the storing, but one that loads on first use must ask if it has. */
+  private boolean readsWhatChanges(CodeLocation method) {
+    return fieldsOf(method, Opcodes.GETSTATIC, Opcodes.GETFIELD)
+        .anyMatch(
+            field ->
+                assigned.contains(field)
+                    || (jars.isOwn(field.owner())
+                        && CONTAINER.matcher(field.descriptor()).matches()));
+  }
+
+  private static Stream<Member> fieldsOf(CodeLocation method, int opcode, int other) {
+    return Arrays.stream(method.file().body(method.selector()).code().instructions.toArray())
+        .filter(it -> it.getOpcode() == opcode || it.getOpcode() == other)
+        .map(SharedMethods::fieldOf);
   }
 
   private void add(Fact fact, CodeLocation method) {

@@ -456,6 +456,9 @@ class RedeployTest {
         "static String text; static synchronized String text() { if (text == null) text = LOAD; return text; }",
         "static final Map<String, String> ALL = new java.util.concurrent.ConcurrentHashMap<>(); static String text() { return ALL.computeIfAbsent(\"en\", it -> LOAD); }",
         "static class Lazy { String text; synchronized String get() { return text == null ? text = LOAD : text; } } static final Lazy ONE = new Lazy(); static String text() { return ONE.get(); }",
+        "static final List<String> ALL = new ArrayList<>(); static synchronized String text() { if (ALL.isEmpty()) LOAD.lines().forEach(ALL::add); return ALL.get(0); }",
+        "static String text; static void keep(String it) { text = it; } static synchronized String text() { if (text == null) keep(LOAD); return text; }",
+        "static String text; static synchronized String text() { if (text == null) text = java.util.concurrent.CompletableFuture.supplyAsync(() -> LOAD, it -> new Thread(it).start()).join(); return text; }",
         "static class Lazy { static final String TEXT = LOAD; } static String text() { return Lazy.TEXT; }"
       })
   void norDoesOneThatItKeepsForAStep(String members) throws IOException {
@@ -545,6 +548,37 @@ class RedeployTest {
     words.tick();
 
     assertThat(words.words()).contains("[{\"word\":\"new-fox\",\"count\":2}]");
+  }
+
+  @Test
+  void aFolderThatALibraryListsMixesNoRows() throws IOException {
+    Path rules = Files.createDirectory(folder.resolve("rules"));
+    String library =
+        """
+        package org.library;
+        public class Folders {
+          public static int count(String name) {
+            new java.io.File(System.getProperty("java.io.tmpdir")).list();
+            return new java.io.File(name).list().length;
+          }
+        }""";
+    String job = SOURCE.formatted("org.library.Folders.count(\"" + rules + "\")");
+    jar =
+        JobJars.of(
+            folder, "mine.jar", Map.of("Mine.java", job, "Folders.java", library), List.of());
+    deployer().deployTo(store);
+    words.tick();
+    Path ofAnotherProcess = Files.createTempFile("", "");
+    try {
+      assertThat(words.tick().mode()).isEqualTo(Mode.INCREMENTAL);
+    } finally {
+      Files.delete(ofAnotherProcess);
+    }
+    Files.createFile(rules.resolve("first"));
+
+    words.tick();
+
+    assertThat(words.words()).contains("[{\"word\":\"1-fox\",\"count\":3}]");
   }
 
   /** A test cannot change its process's variables, so it asks what would be compared. */

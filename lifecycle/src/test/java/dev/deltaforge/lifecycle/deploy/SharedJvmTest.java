@@ -253,6 +253,18 @@ class SharedJvmTest {
     ((JobClasses) job.graph().loader()).settings().pools().close();
   }
 
+  @Test
+  void defineMayKeepALock() throws IOException {
+    deploy(
+        "try { KEPT.add(new java.io.FileOutputStream(\"%s\").getChannel().lock()); } catch (java.io.IOException e) { throw new IllegalStateException(e); }"
+            .formatted(folder.resolve("lock")),
+        "return true;",
+        "");
+    submit();
+
+    assertThat(run(Mode.FULL)).isEqualTo(1);
+  }
+
   private void assertEachLoadPublishes() {
     for (int load = 0; load < 3; load++) {
       assertThat(run(Mode.FULL)).isEqualTo(1);
