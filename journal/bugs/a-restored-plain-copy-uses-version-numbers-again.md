@@ -8,7 +8,7 @@
 
 **Fix.** A store carries a mark that a rename keeps and no copy does (`OriginalMark`; on HDFS the id of `logs/`). The local mark is renewed with each version, so `rsync --delete` over the original shows too. The first process that is about to publish on a copy adds a jump to its metadata. A false alarm, as after `chown -R`, may come while servers run, so every process checks its numbers against each newest entry, and a cancellation orders itself against any claim of a later version.
 
-Still open: a disk that is rolled back to a snapshot is, bit for bit, the store as it was (`a-disk-that-is-rolled-back-uses-version-numbers-again`). Only numbers that never count by one, or a token that every follower sends, could cover that, and either breaks every client. The same holds for a copy that was made before the store had a mark, and for `distcp -update` over the original.
+A disk that is rolled back to a snapshot, a copy that was made before the store had a mark, and `distcp -update` over the original show nothing in the store, and [have a page of their own](a-disk-that-is-rolled-back-uses-version-numbers-again.md).
 
 **Test.** `PlainCopyTest.aCopyNeverUsesItsOriginalsVersionNumbersAndARenamedStoreCountsOn` and `aWriterFromBeforeTheJumpMayWinOrLoseTheVersion`; `HdfsStorageIT.aCopiedFolderIsToldFromARenamedOne`.
 

@@ -30,6 +30,7 @@ import dev.deltaforge.cli.command.sample.GenerateCommand;
 import dev.deltaforge.cli.terminal.Output;
 import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.Product;
+import dev.deltaforge.store.metadata.Witness;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -80,6 +81,7 @@ public final class Main {
 
   public static void main(String[] args) {
     bindLogger();
+    Witness.keepInHome();
     System.exit(run(Output.standard(), Output.standardError(), args));
   }
 

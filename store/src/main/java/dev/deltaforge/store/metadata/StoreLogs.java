@@ -129,6 +129,7 @@ public record StoreLogs(
               log.apply(VERSIONS),
               new Origin.Place(storage, logs),
               origin,
+              new Witness(storage.location(), metadata.summary()),
               () -> raiseFormat(batches, retentionState, deployment)),
           retentionState,
           deployment);

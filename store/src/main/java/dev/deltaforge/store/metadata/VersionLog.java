@@ -29,16 +29,19 @@ public final class VersionLog {
   private final Cache<Long, Optional<TableDelta>> deltas;
   private final String lineage;
   private final Origin.Place place;
+  private final Witness witness;
   private final AtomicReference<Checked> checked;
   private volatile boolean isReadyToPublish;
 
   /** Numbers that the entry in {@code slot} has shown to be right up to there. */
   private record Checked(VersionNumbers numbers, long slot) {}
 
-  VersionLog(CommitLog log, Origin.Place place, Origin origin, Runnable beforeAppend) {
+  VersionLog(
+      CommitLog log, Origin.Place place, Origin origin, Witness witness, Runnable beforeAppend) {
     this.beforeAppend = beforeAppend;
     this.log = log;
     this.place = place;
+    this.witness = witness;
     checked = new AtomicReference<>(new Checked(origin.numbers(), 0));
     lineage = origin.lineageOrNumbers();
     versions = Caffeine.newBuilder().maximumSize(CACHED_VERSIONS).build();
@@ -122,8 +125,8 @@ public final class VersionLog {
   }
 
   /**
-   * Must come before a process asks which number it is to publish. A plain copy of a store skips
-   * numbers here, as a backup does when it is made.
+   * Must come before a process asks which number it is to publish. A plain copy of a store, or one
+   * whose disk was rolled back, skips numbers here, as a backup does when it is made.
    */
   public void prepareToPublish(Instant now) {
     if (isReadyToPublish) {
@@ -133,10 +136,12 @@ public final class VersionLog {
       if (isReadyToPublish) {
         return;
       }
-      if (place.isPlainCopy()) {
-        VersionNumbers ofCopy = numbersOfCopy(now);
+      // Read before the log, which in a sound store can then only be further on.
+      long used = witness.highest();
+      if (mustJump(used)) {
+        VersionNumbers ofCopy = numbersOfCopy(now, used);
         // A rival marks the store before it publishes, so this never jumps after its version.
-        if (place.isPlainCopy()) {
+        if (mustJump(used)) {
           place.save(ofCopy);
         }
       }
@@ -146,15 +151,23 @@ public final class VersionLog {
     }
   }
 
+  private boolean mustJump(long used) {
+    return place.isPlainCopy() || (used > 0 && numberIn(log.headUnshared() + 1) <= used);
+  }
+
   /**
    * Returns numbers that go on with one that neither the original nor an earlier copy will reach.
    * It is the time in microseconds, which outruns any store, and which a JSON number holds exactly.
    */
   VersionNumbers numbersOfCopy(Instant now) {
+    return numbersOfCopy(now, 0);
+  }
+
+  private VersionNumbers numbersOfCopy(Instant now, long used) {
     long head = log.head();
     VersionNumbers numbers = numbers();
-    return numbers.jumpingAt(
-        head + 1, Math.max(now.toEpochMilli() * 1000, numbers.numberIn(head) + LEAST_JUMP));
+    long highest = Math.max(numbers.numberIn(head), used);
+    return numbers.jumpingAt(head + 1, Math.max(now.toEpochMilli() * 1000, highest + LEAST_JUMP));
   }
 
   /** Returns a published version, unless its entry is gone. */
@@ -182,6 +195,7 @@ public final class VersionLog {
       // Copies, which the caller cannot change, and which equal what any other process reads.
       versions.put(version.number(), SavedJson.read(summary, Version.class));
       states.put(version.number(), StateCodec.decode(body));
+      witness.note(version.number());
       place.markAsOriginal();
     }
     return outcome;

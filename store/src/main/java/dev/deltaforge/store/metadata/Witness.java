@@ -1,0 +1,106 @@
+package dev.deltaforge.store.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Remembers, outside a store, the highest version number that this machine has published there. A
+ * disk that is rolled back to a snapshot is bit for bit the store as it was, so only something off
+ * that disk can say that its next numbers have been used. Thread-safe.
+ *
+ * <p>The note is an empty file that is named after the store and the number. It is made once its
+ * version is durable, and deleted only after a higher one. So a note may be behind or missing, but
+ * is never ahead of a sound store. Nothing is synced, and nothing here fails.
+ */
+public final class Witness {
+  /** Null if this process keeps no notes. */
+  private static volatile Path folderOfProcess;
+
+  private final Path folder = folderOfProcess;
+  private final String prefix;
+  private long noted = -1;
+
+  /**
+   * @param store tells this store from others that were made at its location
+   */
+  Witness(String location, byte[] store) {
+    prefix = UUID.nameUUIDFromBytes((location + new String(store, UTF_8)).getBytes(UTF_8)) + ".";
+  }
+
+  /** Keeps the notes where the XDG Base Directory Specification puts a user's state. */
+  public static void keepInHome() {
+    String state = System.getenv("XDG_STATE_HOME");
+    if (state == null || !state.startsWith("/")) {
+      state = System.getProperty("user.home") + "/.local/state";
+    }
+    try {
+      // The home of a user without a name is "?".
+      keepIn(state.startsWith("/") ? Path.of(state, "deltaforge", "published") : null);
+    } catch (InvalidPathException notInThisLocale) {
+      keepIn(null);
+    }
+  }
+
+  /** Says where stores that are opened from now on keep their notes, or null for nowhere. */
+  public static void keepIn(Path folder) {
+    folderOfProcess = folder;
+  }
+
+  /** Returns the highest number that was noted, or -1. */
+  synchronized long highest() {
+    List<Long> numbers = numbers();
+    numbers.forEach(number -> noted = Math.max(noted, number));
+    // Those of processes that were killed, or that worked side by side.
+    numbers.stream().filter(number -> number < noted).forEach(this::forget);
+    return noted;
+  }
+
+  synchronized void note(long number) {
+    if (folder == null || number <= noted) {
+      return;
+    }
+    try {
+      if (!Files.isDirectory(folder)) {
+        Files.createDirectories(folder);
+      }
+      Files.createFile(folder.resolve(prefix + number));
+      forget(noted);
+      noted = number;
+    } catch (IOException e) {
+      // The note before it stays, as on a full disk.
+    }
+  }
+
+  private void forget(long number) {
+    try {
+      Files.deleteIfExists(folder.resolve(prefix + number));
+    } catch (IOException e) {
+      // Only the highest counts.
+    }
+  }
+
+  private List<Long> numbers() {
+    if (folder == null) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.startsWith(prefix))
+          .map(name -> name.substring(prefix.length()))
+          .filter(number -> number.matches("[0-9]{1,16}"))
+          .map(Long::valueOf)
+          .toList();
+    } catch (IOException | UncheckedIOException none) {
+      return List.of();
+    }
+  }
+}
