@@ -24,6 +24,9 @@ public final class BatchFiles {
   private static final Pattern JSON_LINES =
       Pattern.compile("\\.jsonl(?i)(\\.(gz|gzip|zst|zstd|bz2|xz|lz4|snappy))?$");
 
+  /** What marks the folder of a Delta Lake or a Hudi table. */
+  private static final List<String> TABLE_LOGS = List.of("_delta_log", ".hoodie");
+
   private BatchFiles() {}
 
   /** Returns these files and those under these folders, in the byte order of their full names. */
@@ -75,6 +78,21 @@ public final class BatchFiles {
         && (!name.startsWith("_") || name.contains("=") || JSON_LINES.matcher(name).find());
   }
 
+  /** Refuses a folder with these entries if only a log that we do not read tells its live files. */
+  public static void checkNoTable(String folder, List<String> names) {
+    for (String log : TABLE_LOGS) {
+      if (names.contains(log)) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            """
+            %s is a table whose %s says which of its files count. That is not read, so deleted \
+            and replaced rows would come back. None of the batch was accepted. Write the table's \
+            rows to a plain folder, or name the files that count."""
+                .formatted(folder, log));
+      }
+    }
+  }
+
   /** Returns the refusal of a file whose name Java has decoded with a loss. */
   public static DeltaForgeException badlyNamed(String name) {
     return unreadable(name, "its name is not valid UTF-8, so rename it", null);
@@ -117,8 +135,11 @@ public final class BatchFiles {
   }
 
   private static List<Path> entries(Path folder) throws IOException {
-    try (Stream<Path> entries = Files.list(folder)) {
-      return entries.filter(entry -> isData(entry.getFileName().toString())).toList();
+    try (Stream<Path> listing = Files.list(folder)) {
+      List<Path> entries = listing.toList();
+      checkNoTable(
+          folder.toString(), entries.stream().map(it -> it.getFileName().toString()).toList());
+      return entries.stream().filter(entry -> isData(entry.getFileName().toString())).toList();
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.deltaforge.protocol;
 
+import dev.deltaforge.errors.DeltaForgeException;
+import dev.deltaforge.errors.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,11 @@ public final class LocalPaths {
     Path plain = whole.getRoot();
     for (Path name : whole) {
       boolean leavesLink = name.toString().equals("..") && Files.isSymbolicLink(plain);
+      if (leavesLink && !Files.isDirectory(plain)) {
+        throw new DeltaForgeException(
+            ErrorCode.BAD_USAGE,
+            "%s leads nowhere, since the link %s reaches no folder.".formatted(path, plain));
+      }
       plain = (leavesLink ? real(plain) : plain).resolve(name).normalize();
     }
     return plain;

@@ -21,16 +21,29 @@ public final class HdfsProvider implements StorageProvider {
 
   @Override
   public Storage connect(String location) {
+    return new HdfsStorage(location, settingsIn(System.getenv("HADOOP_CONF_DIR")));
+  }
+
+  /** Takes what the folder lacks, or all if that is null, from the class path. */
+  static Configuration settingsIn(String folder) {
     Configuration settings = defaults();
-    String folder = System.getenv("HADOOP_CONF_DIR");
     for (String site : List.of("core-site.xml", "hdfs-site.xml")) {
       if (folder != null && new File(folder, site).isFile()) {
-        settings.addResource(new Path(new File(folder, site).toURI()));
+        settings.addResource(new Path(new File(withoutDots(folder), site).toURI()));
       } else {
         settings.addResource(site);
       }
     }
-    return new HdfsStorage(location, settings);
+    return settings;
+  }
+
+  /** Hadoop would strike out {@code link/..} as text, and so read another folder. */
+  private static File withoutDots(String folder) {
+    try {
+      return folder.contains("..") ? new File(folder).getCanonicalFile() : new File(folder);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns Hadoop's defaults under ours. Resources that are added later win over both. */

@@ -104,7 +104,9 @@ final class FileSources {
     if (size.isPresent()) {
       return List.of(new StoredFile(storage.location(), path, size.getAsLong(), stamp.getAsLong()));
     }
-    List<String> names = storage.list(path).stream().filter(BatchFiles::isData).sorted().toList();
+    List<String> entries = storage.list(path);
+    BatchFiles.checkNoTable(storage.location() + "/" + path, entries);
+    List<String> names = entries.stream().filter(BatchFiles::isData).sorted().toList();
     for (String name : names) {
       if (name.indexOf(UNDECODABLE) >= 0
           && (Collections.frequency(names, name) > 1

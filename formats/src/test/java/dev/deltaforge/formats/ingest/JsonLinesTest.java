@@ -54,6 +54,26 @@ class JsonLinesTest extends SiteTest {
   }
 
   @Test
+  void twoDotsAfterALinkThatLeadsNowhereNameNoOtherStore() throws IOException {
+    Path link = Files.createSymbolicLink(site.folder.resolve("bin"), Path.of("unmounted/bin"));
+
+    assertRefused(() -> new LocalStorage(link.resolve("../store")), BAD_USAGE, "leads nowhere");
+  }
+
+  @Test
+  void aTableWhoseLogNamesItsFilesIsRefused() throws IOException {
+    site.file("lake/delta/part", Site.page("a", ""));
+    site.file("lake/delta/_delta_log/0.json", "{}");
+    site.file("store/inbox/hudi/part", Site.page("b", ""));
+    site.file("store/inbox/hudi/.hoodie/hoodie.properties", "");
+
+    assertRefused(() -> site.submit("lake"), BAD_USAGE, "_delta_log");
+    assertRefused(() -> site.submit("store/inbox/hudi"), BAD_USAGE, ".hoodie");
+    site.submit("lake/delta/part");
+    assertThat(site.publish()).containsOnlyKeys("a");
+  }
+
+  @Test
   void lastLineWinsAcrossFilesInTheByteOrderOfTheirNames() throws IOException {
     site.file("in/B.jsonl", page("a", "first") + page("b", "first") + page("c", "first"));
     site.file("in/a/deep.jsonl.zst", page("a", "second") + delete("b") + delete("absent"));
