@@ -6,7 +6,7 @@
 
 **Cause.** The mark had only the directory's inode, which is the same for the roots of all volumes.
 
-**Fix.** It also has the time at which the link last changed. A store is a copy if that differs and its logs seem copied too. A block-level clone keeps all of these, and is refused only while its original is at the marked path. That is still open (`a-cloned-volume-deletes-its-originals-input`). One fix is left to try: the mark could also name the newest version, which would refuse a clone that has fallen behind.
+**Fix.** It also has the time at which the link last changed. A store is a copy if that differs and its logs seem copied too. A block-level clone keeps all of these, and needed [a fix of its own](a-cloned-volume-deletes-its-originals-input.md).
 
 **Test.** `PlainCopyTest.aCopyIsNotKnownByItsDirectorysInodeAlone`.
 

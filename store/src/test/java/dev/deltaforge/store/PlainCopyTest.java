@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What an operator's own tools, and root, do to a store. */
 class PlainCopyTest {
@@ -139,6 +141,28 @@ class PlainCopyTest {
     run("sh", "-c", "sleep 0.05 && mv \"$0\"/* \"$1\" && cp -a \"$1\"/* \"$0\"", original, aside);
 
     assertThatThrownBy(() -> open(original).clean(1)).hasMessageContaining("cp -aL");
+  }
+
+  /** Only its logs tell a clone of a volume from its original. Entry 32 begins a new folder. */
+  @ParameterizedTest
+  @CsvSource({"1, versions/0/2", "31, versions/32", "1, batches/0/3"})
+  void aCloneThatIsBehindItsLinkedFolderChangesNothing(int cloned, String later) throws Exception {
+    Path store = storeWithLinkedInput();
+    advance(open(store), "monday", cloned);
+    Store running = open(store);
+    running.clean(100);
+    advance(open(store), "tuesday", 1);
+    Fixtures.submit(open(store), "pending");
+    Files.move(store.resolve("logs/" + later), folder.resolve("unknown"));
+
+    assertThatThrownBy(() -> open(store).clean(1)).hasMessageContaining("take-over-links");
+    assertThatThrownBy(() -> running.storage().delete(List.of("input/any")))
+        .hasMessageContaining("take-over-links");
+
+    Files.createFile(store.resolve("take-over-links"));
+    open(store).clean(100);
+    assertThat(store.resolve("take-over-links")).doesNotExist();
+    open(store).clean(100);
   }
 
   @Test

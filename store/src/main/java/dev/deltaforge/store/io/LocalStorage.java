@@ -118,6 +118,7 @@ public final class LocalStorage implements Storage {
         Files.deleteIfExists(staged);
       }
       syncFolder(target.getParent());
+      ownership.made(target);
       return true;
     } catch (IOException e) {
       if (e instanceof FileAlreadyExistsException || Files.notExists(target.getParent())) {
@@ -142,6 +143,7 @@ public final class LocalStorage implements Storage {
         throw e;
       }
       syncFolder(target.getParent());
+      ownership.made(target);
       return true;
     } catch (IOException e) {
       throw failure("rename", source, e);

@@ -29,7 +29,8 @@ import java.util.stream.Stream;
  * <p>A top folder may be a link, which a plain copy of the store then shares, and each would clean
  * up the other's files. So the folder behind a link is marked with the inode of its store's
  * directory, which a rename keeps and a copy does not, and with its path. Another store changes
- * nothing, unless the operator says that the marked one is gone.
+ * nothing, unless the operator says that the marked one is gone. Nor does a store whose logs are
+ * behind the folder's {@link LogMark}s.
  *
  * <p>What root makes in the store of another user is given to that user, whose server could
  * otherwise never write there again.
@@ -56,6 +57,11 @@ final class Ownership {
   /** The user and group to give new files to, which may be none. Null until the first change. */
   private volatile Map<String, Object> heir;
 
+  /** Those of all linked folders. Empty until the store is claimed. */
+  private volatile List<LogMark> logMarks = List.of();
+
+  private volatile boolean isClaimed;
+
   /**
    * The numbers are null in the mark of an earlier build.
    *
@@ -69,13 +75,15 @@ final class Ownership {
 
   /** Must come before each change. Throws if a top folder is another store's. */
   void claim() {
-    if (heir != null) {
+    if (isClaimed) {
+      refuseIfBehind(logMarks);
       return;
     }
     Path logs = root.resolve(Folders.LOGS);
     // Any folder can be a storage, as for an export.
     if (!Files.exists(logs.resolve("charter"))) {
       heir = Map.of();
+      isClaimed = true;
       return;
     }
     try {
@@ -89,17 +97,59 @@ final class Ownership {
       for (String top : linked) {
         refuseIfAnothers(top, self(top), takesOver);
       }
+      List<LogMark> marks =
+          linked.stream()
+              .filter(top -> !top.equals(Folders.LOGS))
+              .flatMap(
+                  top ->
+                      LogMark.LOGS.stream()
+                          .map(log -> new LogMark(root.resolve(top), logs.resolve(log))))
+              .toList();
+      refuseIfBehind(takesOver ? List.of() : marks);
+      Map<String, Object> ids = IS_ROOT ? Files.readAttributes(logs, "unix:uid,gid") : Map.of();
+      heir = ids.getOrDefault("uid", 0).equals(0) ? Map.of() : ids;
       boolean isMarked = true;
+      for (LogMark mark : marks) {
+        isMarked &= mark.renew(this);
+      }
       for (String top : linked) {
         isMarked &= mark(top, self(top));
       }
       if (takesOver && isMarked) {
         Files.deleteIfExists(root.resolve(TAKE_OVER));
       }
-      Map<String, Object> ids = IS_ROOT ? Files.readAttributes(logs, "unix:uid,gid") : Map.of();
-      heir = ids.getOrDefault("uid", 0).equals(0) ? Map.of() : ids;
+      logMarks = isMarked || !takesOver ? marks : List.of();
+      isClaimed = true;
     } catch (IOException e) {
       throw LocalFiles.failure("look at", root, e);
+    }
+  }
+
+  /** Must follow the durable making of a file or folder, which may be an entry of a log. */
+  void made(Path path) {
+    for (LogMark mark : logMarks) {
+      if (path.startsWith(mark.log())) {
+        mark.renew(this);
+      }
+    }
+  }
+
+  private void refuseIfBehind(List<LogMark> marks) {
+    for (LogMark mark : marks) {
+      try {
+        if (mark.isAhead()) {
+          throw new DeltaForgeException(
+              ErrorCode.BAD_USAGE,
+              """
+              %s is a link to a folder whose store has %s that this one lacks, so nothing was \
+              changed. This seems to be a clone of that store's volume, or a disk that was rolled \
+              back. Copy a store with `backup` or `cp -aL`. If no other store needs that folder, \
+              run `touch %s` and repeat."""
+                  .formatted(mark.folder(), mark.log().getFileName(), root.resolve(TAKE_OVER)));
+        }
+      } catch (IOException e) {
+        throw LocalFiles.failure("look at", mark.folder(), e);
+      }
     }
   }
 
