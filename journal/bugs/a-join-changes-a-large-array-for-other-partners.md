@@ -6,7 +6,7 @@
 
 **Cause.** A large value that many rows share was looked at for only a few of them, and each look took what it found for the original.
 
-**Fix.** `SharedArrays` keeps one copy, and compares with it once the value is out of use, or the task ends. A difference may also come from a sound map that refills its buffer, so it is no error: the task is repeated with every row noted. A change that a later row undoes exactly still escapes.
+**Fix.** `SharedArrays` keeps one copy, and compares with it once the value is out of use, or the task ends. A difference may also come from a sound map that refills its buffer, so it is no error: the task is repeated with every row noted. A change that a later row undoes [needed another fix](a-change-to-a-large-array-that-a-later-row-undoes-is-seen.md).
 
 **Test.** `JobMistakesTest.aLargeArrayThatIsChangedForOneOfManyRowsIsWholeForTheOthers` and `aMapMayFillOneLargeArrayAgainForSomeOfItsRows`.
 

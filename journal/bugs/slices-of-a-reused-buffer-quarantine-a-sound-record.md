@@ -10,4 +10,4 @@
 
 **Test.** `JobMistakesTest.norDoTheyIfItIsFilledAgain`.
 
-**Cost.** Such a task still runs twice. A forbidden change that comes only later can escape, like `a-change-to-a-large-array-that-a-later-row-undoes-is-seen`. To compare when the producing call returns would narrow both, and is the fix left to try.
+**Cost.** Such a task still runs twice. A forbidden change that comes only later could escape, [until that was fixed](a-change-to-a-large-array-that-a-later-row-undoes-is-seen.md).

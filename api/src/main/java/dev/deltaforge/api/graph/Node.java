@@ -58,6 +58,8 @@ public sealed interface Node<T> {
     String PREFIX = "tried ";
 
     boolean threw();
+
+    List<?> results();
   }
 
   /** One saved answer for each distinct value of the rows, by the value's key. */

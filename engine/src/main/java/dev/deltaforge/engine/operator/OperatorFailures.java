@@ -15,6 +15,9 @@ public final class OperatorFailures {
 
   private static final int DEEPEST_CAUSE = 20;
 
+  /** How many frames the JVM puts into a stack trace. */
+  private static final int FULL_TRACE = 1024;
+
   /** Explains a null from one of the job's functions, which no codec can write. */
   public static final String NULL_RESULT =
       "The function returned null. Use filter or flatMap to drop a row, or a record with an Optional";
@@ -63,10 +66,24 @@ public final class OperatorFailures {
    */
   public static boolean isOfRecord(Throwable thrown) {
     return thrown instanceof StackOverflowError
-        || !(thrown instanceof DeltaForgeException
+        ? !isOfChain(thrown)
+        : !(thrown instanceof DeltaForgeException
             || thrown instanceof VirtualMachineError
             || thrown instanceof ThreadDeath
             || failureToLoadIn(thrown).isPresent());
+  }
+
+  /**
+   * A trace has only the innermost frames. If rows are passed on even in the outer half of those,
+   * it is the chain of maps that has filled the stack, and not one function's work on its row.
+   */
+  private static boolean isOfChain(Throwable overflow) {
+    StackTraceElement[] frames = overflow.getStackTrace();
+    return frames.length >= FULL_TRACE
+        && Stream.of(frames)
+            .limit(FULL_TRACE)
+            .skip(FULL_TRACE / 2)
+            .anyMatch(frame -> frame.getClassName().equals(CallbackGuard.class.getName()));
   }
 
   /** Returns what the job's own code threw. */
@@ -127,6 +144,17 @@ public final class OperatorFailures {
     return new Inconsistent(
         ErrorCode.NON_DETERMINISTIC,
         "the job is non-deterministic, as this record gave different rows twice in a row. An exception that tryMap collected may have left a buffer dirty: reset it before use");
+  }
+
+  /** Says that a function under {@code tryMap} gave different results for one row. */
+  static DeltaForgeException triesDifferently(String map) {
+    return new DeltaForgeException(
+        ErrorCode.NON_DETERMINISTIC,
+        """
+        The job is non-deterministic: its map to %s gave different results for one row twice in a \
+        row. Nothing was published, and the batches stay pending. An exception that tryMap \
+        collected may have left a buffer dirty: reset it before use."""
+            .formatted(map));
   }
 
   /** Says that a costly map was never called for a value that a row now has. */

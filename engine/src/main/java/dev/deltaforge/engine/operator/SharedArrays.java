@@ -31,11 +31,10 @@ import java.util.TreeSet;
  * engine also hands to another. The row itself is not copied, as that would call its constructor
  * again.
  *
- * <p>Many rows may point to one large value, and must not each pay for it. So such a value is noted
- * for its first two rows, and compared with that copy once it is no longer in use. If it has
- * changed by then, some rows may have seen that, and the task is repeated with every row noted. The
- * change may be a sound refill, so that is kept up only for so long, and then for the 4th, 8th,
- * 16th row and so on, unless a function has been seen to change anything. For one thread.
+ * <p>Many rows may point to one large value, and each pays for it as long as that comes to 64 KB a
+ * row on average. Beyond that the step takes a <em>short cut</em>: it keeps one copy, and compares
+ * with it once the rows since have paid for it. A difference may be a function's change or a sound
+ * refill, so the task is repeated with every row of that stretch noted. For one thread.
  */
 public final class SharedArrays {
   private static final int DEEPEST = 64;
@@ -69,21 +68,24 @@ public final class SharedArrays {
   /** How much work the copies of large values may stand for, unless one row needs them all. */
   private static final long MOST_WATCHED = 1 << 19;
 
+  /** How much work on recurring values each row pays for: 64 KB. */
+  private static final long CREDIT_A_ROW = 1 << 12;
+
+  /** The credit with which a step starts, and the most that it saves up: 512 MB. */
+  private static final long MOST_CREDIT = 1 << 25;
+
   /** A large value that a row has had. */
   private static final class Recurring extends WeakReference<Object> {
     /** What was noted of it for an earlier row, or null. */
     List<Object> copy;
 
     long work;
-    final long size;
-    long rows = 1;
     long lastRow;
     boolean wasSkipped;
 
-    Recurring(Object value, long size, long row) {
+    Recurring(Object value, long row) {
       super(value);
       this.lastRow = row;
-      this.size = size;
     }
   }
 
@@ -109,11 +111,12 @@ public final class SharedArrays {
   private long watchedWork;
   private long rows;
   private boolean hasSeenChange;
-  private boolean hasMissedChange;
-  private boolean watches = monitor.mayRepeat();
+  private boolean hasNotedRecurring;
+  private boolean isCopying;
+  private long credit = MOST_CREDIT;
 
-  /** What it may still spend on noting large values for every row: about 512 MB of copies. */
-  private long spareWork = 1 << 25;
+  /** The number of the short cut that is under way, or of the last one. */
+  private int shortCut;
 
   /** Returns a sink that leaves each row's arrays as it found them. */
   public static <T> Sink<T> restoredAfter(Sink<T> sink) {
@@ -136,6 +139,7 @@ public final class SharedArrays {
 
   /** Puts back what was noted, and forgets it. */
   public void restore() {
+    long start = hasNotedRecurring ? TaskMonitor.cpuNanos() : 0;
     for (int i = 0; i < noted.size(); i += 2) {
       if (!isUnchanged(noted, i)) {
         hasSeenChange = true;
@@ -147,6 +151,10 @@ public final class SharedArrays {
       }
     }
     noted.clear();
+    if (hasNotedRecurring) {
+      hasNotedRecurring = false;
+      monitor.excuseSince(start);
+    }
     for (int left = watched.size(); left > 0 && watchedWork > MOST_WATCHED; left--) {
       Recurring oldest = watched.remove();
       if (oldest.lastRow == rows) {
@@ -156,6 +164,10 @@ public final class SharedArrays {
       }
     }
     rows++;
+    credit = Math.min(MOST_CREDIT, credit + CREDIT_A_ROW);
+    if (credit >= 0) {
+      settleAll();
+    }
   }
 
   private static boolean isUnchanged(List<Object> pairs, int at) {
@@ -174,37 +186,57 @@ public final class SharedArrays {
   }
 
   private void settle(Recurring value) {
-    hasMissedChange |= value.wasSkipped && !isUnchanged(value);
+    if (value.wasSkipped) {
+      long start = TaskMonitor.cpuNanos();
+      if (!isUnchanged(value)) {
+        monitor.shortCuts().noteWrong(shortCut);
+      }
+      monitor.excuseSince(start);
+    }
     watchedWork -= value.work;
     value.copy = null;
     value.wasSkipped = false;
   }
 
-  private boolean hasMissedChange() {
+  private void settleAll() {
     while (!watched.isEmpty()) {
       settle(watched.remove());
     }
-    return hasMissedChange;
   }
 
-  private boolean maySkip(Recurring value) {
-    value.lastRow = rows;
-    value.rows++;
-    if (hasSeenChange) {
-      return false;
-    } else if (watches && value.copy != null) {
-      // Whoever makes the rows may fill one buffer for each. That is no reason to repeat the task.
-      watches = value.wasSkipped || isUnchanged(value);
-      value.wasSkipped = watches;
-      return watches;
-    } else if (value.rows == 2) {
-      return false;
-    } else if (spareWork > 0) {
-      spareWork -= value.size;
-      return false;
+  /** Keeps the same accounts whether it skips or not, so that a repeat meets the same stretches. */
+  private void visitAgain(Object value, Recurring known, int depth) {
+    known.lastRow = rows;
+    if (isCopying) {
+      // The copy of what holds this value must be whole.
+      visitParts(value, depth);
+      return;
+    } else if (known.copy != null
+        && credit < 0
+        && !hasSeenChange
+        && monitor.shortCuts().mayTake(shortCut)) {
+      known.wasSkipped = true;
+      return;
     }
-    watches = false;
-    return Long.bitCount(value.rows) > 1;
+    long start = TaskMonitor.cpuNanos();
+    long before = work;
+    int first = noted.size();
+    isCopying = true;
+    visitParts(value, depth);
+    isCopying = false;
+    if (known.copy == null) {
+      known.copy = List.copyOf(noted.subList(first, noted.size()));
+      known.work = work - before;
+      watchedWork += known.work;
+      watched.add(known);
+      if (credit >= 0 && credit < known.work) {
+        shortCut = monitor.shortCuts().next();
+      }
+      credit -= known.work;
+    }
+    work = before;
+    hasNotedRecurring = true;
+    monitor.excuseSince(start);
   }
 
   private void visit(Object value, int depth) {
@@ -214,26 +246,22 @@ public final class SharedArrays {
     } else if (value instanceof Record && FIELDS.get(value.getClass()).length == 0) {
       return;
     }
+    if (!isNew(value, depth)) {
+      return;
+    }
     Recurring known = large == null ? null : large[slotOf(value)];
-    boolean recurs = known != null && known.refersTo(value);
-    if ((recurs && maySkip(known)) || !isNew(value, depth)) {
+    if (known != null && known.refersTo(value)) {
+      visitAgain(value, known, depth + 1);
       return;
     }
     long before = work;
-    int first = noted.size();
     visitParts(value, depth + 1);
-    if (recurs && known.copy == null && watches && !hasSeenChange) {
-      known.copy = List.copyOf(noted.subList(first, noted.size()));
-      known.work = work - before + LARGE;
-      watchedWork += known.work;
-      watched.add(known);
-      work = before;
-    } else if (!recurs && work - before >= LARGE) {
+    if (!isCopying && work - before >= LARGE) {
       if (large == null) {
         large = new Recurring[LARGE_VALUES];
-        monitor.repeatIf(this::hasMissedChange);
+        monitor.shortCuts().checkAtEnd(this::settleAll);
       }
-      large[slotOf(value)] = new Recurring(value, work - before, rows);
+      large[slotOf(value)] = new Recurring(value, rows);
       // What holds this value counts as large only by its other parts.
       work = before;
     }
@@ -319,13 +347,13 @@ public final class SharedArrays {
   }
 
   /** Takes the JDK's unmodifiable ones too. To walk one of the job's own would run its code. */
-  private static boolean isPlain(Object collection) {
+  static boolean isPlain(Object collection) {
     Class<?> type = collection.getClass();
     return MODIFIABLE.contains(type)
         || (type.getClassLoader() == null && !Modifier.isPublic(type.getModifiers()));
   }
 
-  private static Object read(Field field, Object record) {
+  static Object read(Field field, Object record) {
     try {
       return field.get(record);
     } catch (IllegalAccessException e) {

@@ -16,6 +16,9 @@ final class MapRule {
 
   static <T> void planUnion(StepBuilder step, Node.Union<T> union) {
     Flow<T> all = step.output();
-    union.parts().forEach(part -> step.flowOf(part).into(all, all));
+    // This recurses for each union in a row, and a lambda would take more of the stack.
+    for (Node<T> part : union.parts()) {
+      step.flowOf(part).into(all, all);
+    }
   }
 }

@@ -4,12 +4,9 @@ import dev.deltaforge.errors.DeltaForgeException;
 import dev.deltaforge.errors.ErrorCode;
 import dev.deltaforge.errors.FailedRecord;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -20,7 +17,9 @@ import java.util.function.Supplier;
 public final class TaskMonitor implements AutoCloseable {
   private static final ThreadLocal<TaskMonitor> CURRENT =
       ThreadLocal.withInitial(
-          () -> new TaskMonitor(new TaskSupervisor(null, () -> {}, null, never -> {}), false));
+          () ->
+              new TaskMonitor(
+                  new TaskSupervisor(null, () -> {}, null, never -> {}), false, new ShortCuts()));
 
   /** Why the record under way had to stop. */
   public enum Alarm {
@@ -57,8 +56,8 @@ public final class TaskMonitor implements AutoCloseable {
   private volatile JobClasses classes;
   private volatile DeltaForgeException stall;
   private volatile JvmDefaults defaults;
-  private final List<BooleanSupplier> reasonsToRepeat = new ArrayList<>();
-  private boolean mayRepeat;
+  private final AtomicLong excusedNanos = new AtomicLong();
+  private final ShortCuts shortCuts;
   private boolean resultStands;
   private boolean hasCollected;
   private Runnable release;
@@ -76,15 +75,17 @@ public final class TaskMonitor implements AutoCloseable {
   private Supplier<FailedRecord> currentRecord;
   private long nextToReport;
 
-  private TaskMonitor(TaskSupervisor supervisor, boolean isolated) {
+  private TaskMonitor(TaskSupervisor supervisor, boolean isolated, ShortCuts shortCuts) {
+    this.shortCuts = shortCuts;
     this.isolated = isolated;
     this.supervisor = supervisor;
     nextToReport = supervisor.crashReporter() == null ? Long.MAX_VALUE : 0;
   }
 
   /** Starts to watch this thread. {@code release} is run if the task is given up. */
-  static TaskMonitor start(TaskSupervisor supervisor, boolean isolated, Runnable release) {
-    TaskMonitor monitor = new TaskMonitor(supervisor, isolated);
+  static TaskMonitor start(
+      TaskSupervisor supervisor, boolean isolated, Runnable release, ShortCuts shortCuts) {
+    TaskMonitor monitor = new TaskMonitor(supervisor, isolated, shortCuts);
     monitor.release = release;
     monitor.watchdog = Watchdog.start(monitor, supervisor, isolated);
     CURRENT.set(monitor);
@@ -168,27 +169,25 @@ public final class TaskMonitor implements AutoCloseable {
     return before;
   }
 
-  /** Returns whether the task may take a short cut, and ask to be repeated if that was wrong. */
-  public boolean mayRepeat() {
-    return mayRepeat;
+  public ShortCuts shortCuts() {
+    return shortCuts;
   }
 
-  /** Has the task repeated without short cuts, if the condition holds when it ends in any way. */
-  public void repeatIf(BooleanSupplier condition) {
-    reasonsToRepeat.add(condition);
+  /** Returns how much CPU time this thread has used. */
+  public static long cpuNanos() {
+    return Watchdog.cpuNanosOfThisThread();
   }
 
-  void allowRepeat() {
-    mayRepeat = true;
+  /**
+   * Says that the time since that reading of {@link #cpuNanos} went into a check of the engine's,
+   * and so does not count against the record's budget.
+   */
+  public void excuseSince(long cpuNanos) {
+    excusedNanos.setRelease(excusedNanos.getPlain() + cpuNanos() - cpuNanos);
   }
 
-  /** They hold on to rows, and a cancelled watchdog may hold on to this monitor. */
-  void forgetReasonsToRepeat() {
-    reasonsToRepeat.clear();
-  }
-
-  boolean mustRepeat() {
-    return reasonsToRepeat.stream().anyMatch(BooleanSupplier::getAsBoolean);
+  long excusedNanos() {
+    return excusedNanos.get();
   }
 
   /** Returns whether no other task runs in this process. */

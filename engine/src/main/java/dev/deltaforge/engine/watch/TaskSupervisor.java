@@ -98,21 +98,21 @@ public record TaskSupervisor(
   }
 
   private <R> R watched(Supplier<R> attempt, boolean isolated, Runnable release) {
-    TaskMonitor first = TaskMonitor.start(this, isolated, release);
-    first.allowRepeat();
-    try {
-      R result = watched(attempt, first);
-      if (!first.mustRepeat()) {
-        return result;
+    for (ShortCuts shortCuts = new ShortCuts(); ; shortCuts = shortCuts.forNextAttempt()) {
+      TaskMonitor monitor = TaskMonitor.start(this, isolated, release, shortCuts);
+      try {
+        R result = watched(attempt, monitor);
+        if (shortCuts.wereRight()) {
+          return result;
+        }
+      } catch (DeltaForgeException e) {
+        if (monitor.stall() != null || shortCuts.wereRight()) {
+          throw e;
+        }
+      } finally {
+        shortCuts.forgetChecks();
       }
-    } catch (DeltaForgeException e) {
-      if (first.stall() != null || !first.mustRepeat()) {
-        throw e;
-      }
-    } finally {
-      first.forgetReasonsToRepeat();
     }
-    return watched(attempt, TaskMonitor.start(this, isolated, release));
   }
 
   private <R> R watched(Supplier<R> attempt, TaskMonitor monitor) {

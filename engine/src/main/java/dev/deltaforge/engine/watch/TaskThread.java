@@ -1,15 +1,21 @@
 package dev.deltaforge.engine.watch;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * A thread that runs a job's code. An interrupt may break what the job's classes share, as it does
  * a static {@code FileChannel}. So whoever interrupts a task first taints its {@link JobClasses}.
  */
 public final class TaskThread extends Thread {
+  /** Each map calls the next, so the longest chain has 10 KB for each of its steps. */
+  private static final long STACK_BYTES = Math.max(8 << 20, configuredStackBytes());
+
   private volatile TaskMonitor monitor;
   private volatile boolean metTaint;
 
   public TaskThread(Runnable work) {
-    super(work, "deltaforge-task");
+    super(null, work, "deltaforge-task", STACK_BYTES);
     setDaemon(true);
   }
 
@@ -32,6 +38,12 @@ public final class TaskThread extends Thread {
       thread.metTaint |= thread.monitor != null && thread.monitor.isTainted();
       thread.monitor = task;
     }
+  }
+
+  /** Returns what {@code -Xss} gives other threads. */
+  private static long configuredStackBytes() {
+    var options = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return 1024 * Long.parseLong(options.getVMOption("ThreadStackSize").getValue());
   }
 
   private void taintFromOutside() {

@@ -335,7 +335,10 @@ public final class Signatures {
         all.addAll(List.of(map.name(), CostlyVersions.of(map), map.values(), map.answers()));
       } else if (component instanceof List<?> list) {
         all.add(list.size());
-        list.forEach(element -> add(element, upstream));
+        // This recurses for each union in a row, and a lambda would take more of the stack.
+        for (Object element : list) {
+          add(element, upstream);
+        }
       } else {
         all.add(component);
       }

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -136,6 +137,49 @@ class JobMistakesTest {
     assertThat(branches).hasSize(72).filteredOn(it -> !it.equals("0")).hasSize(3).containsOnly("1");
   }
 
+  /** The second starts only after 512 MB of the array have been passed on. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 70_000})
+  void aChangeToALargeArrayThatALaterRowUndoesIsSeenByNoOtherRow(int culprit) {
+    assertThat(rowsThatSeeAChange(8192, culprit, culprit + 3)).containsExactly("" + culprit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1001, 3003})
+  void aChangeToAHugeArrayIsSeenByNoOtherRowHoweverLateItComes(int culprit) {
+    assertThat(rowsThatSeeAChange(4 << 20, culprit, -1)).containsExactly("" + culprit);
+  }
+
+  private static List<String> rowsThatSeeAChange(int size, int changedAt, int undoneAt) {
+    record Slice(byte[] whole, int at) {}
+    return notes(
+        1,
+        sales -> {
+          Rows<Slice> slices =
+              sales.flatMap(
+                  Slice.class,
+                  (sale, out) -> {
+                    byte[] whole = new byte[size];
+                    IntStream.range(0, changedAt + 20)
+                        .forEach(at -> out.accept(new Slice(whole, at)));
+                  });
+          Rows<Slice> changed =
+              slices.filter(
+                  slice -> {
+                    if (slice.at() == changedAt || slice.at() == undoneAt) {
+                      slice.whole()[0] = (byte) (slice.at() == changedAt ? 1 : 0);
+                    }
+                    return slice.whole()[0] != 0;
+                  });
+          return changed
+              .map(Note.class, slice -> new Note("" + slice.at()))
+              .union(
+                  slices
+                      .filter(slice -> slice.whole()[0] != 0)
+                      .map(Note.class, slice -> new Note("other")));
+        });
+  }
+
   @Test
   void aMapMayFillOneLargeArrayAgainForSomeOfItsRows() {
     record Frame(byte[] buffer) {}
@@ -192,6 +236,63 @@ class JobMistakesTest {
         assertThatThrownBy(driver::run).hasMessageContaining("buffer dirty");
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"behind a reducer", "within a record", "from another task"})
+  void soDoesOneThatNoNextRecordShows(String where) {
+    StringBuffer buffer = new StringBuffer(where.equals("from another task") ? "left" : "");
+    Function<Note, Note> copy =
+        note -> {
+          synchronized (buffer) {
+            String text = buffer.append(note.text()).toString();
+            if (note.text().equals("bad")) {
+              throw new IllegalArgumentException();
+            }
+            buffer.setLength(0);
+            return new Note(text);
+          }
+        };
+    List<Note> parts =
+        IntStream.range(0, 200)
+            .mapToObj(n -> new Note(n == 0 && buffer.isEmpty() ? "bad" : "good" + n))
+            .toList();
+
+    assertThatThrownBy(
+            () ->
+                notes(
+                    1,
+                    sales -> {
+                      Rows<Note> all = sales.flatMap(Note.class, (sale, out) -> parts.forEach(out));
+                      return (where.equals("behind a reducer") ? all.distinct() : all)
+                          .tryMap(Note.class, copy)
+                          .results();
+                    }))
+        .hasMessageContaining("buffer dirty");
+  }
+
+  @Test
+  void aTriedFunctionMayUseUpItsArgumentAndReturnAnyObject() {
+    record Words(List<String> left) {}
+    record Open(Iterator<String> words) {}
+    record Parsed(String word, Object tree, Set<Object> nodes) {}
+
+    assertThat(
+            notes(
+                1,
+                sales ->
+                    sales
+                        .map(Words.class, sale -> new Words(new ArrayList<>(List.of("a", "b"))))
+                        .tryMap(Open.class, it -> new Open(List.of(it.left().remove(0)).iterator()))
+                        .results()
+                        .tryMap(
+                            Parsed.class,
+                            it ->
+                                new Parsed(
+                                    it.words().next(), new Object(), Set.of(new Object(), 1)))
+                        .results()
+                        .map(Note.class, it -> new Note(it.word()))))
+        .containsExactly("a");
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.deltaforge.api.Rows;
 import dev.deltaforge.api.input.Input;
 import dev.deltaforge.api.reduce.Reducers;
 import dev.deltaforge.engine.local.ThreadRunner;
+import dev.deltaforge.errors.PoisonRecordException;
 import dev.deltaforge.protocol.Mode;
 import dev.deltaforge.store.Store;
 import dev.deltaforge.store.io.LocalStorage;
@@ -19,6 +20,7 @@ import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -49,6 +51,49 @@ class LargeShapesTest {
 
       driver.checkAgainstRerun();
     }
+  }
+
+  @Test
+  void soDoesTheLongestChainOfFunctionsThatUseStreams() {
+    try (JobDriver driver = JobDriver.of(chainWithFrames(40))) {
+      driver.submit("items", items(5));
+      driver.run();
+
+      assertThat(driver.rows("items", Item.class)).hasSize(5);
+    }
+  }
+
+  @Test
+  void noRecordIsBlamedForAChainThatOverflowsTheStack() {
+    try (JobDriver driver = JobDriver.of(chainWithFrames(480))) {
+      driver.submit("items", items(5));
+
+      assertThatThrownBy(driver::run)
+          .isNotInstanceOf(PoisonRecordException.class)
+          .hasMessageContaining("StackOverflowError");
+    }
+  }
+
+  private static Job chainWithFrames(int frames) {
+    return pipeline -> {
+      Rows<Item> items = pipeline.input(ITEMS);
+      for (int i = 0; i < 745; i++) {
+        items = items.flatMap(Item.class, (item, out) -> passOn(item, out, frames));
+      }
+      pipeline.output("items", items, "id");
+    };
+  }
+
+  /** Keeps its arguments across the call, so that compiled frames are not much smaller. */
+  private static long passOn(Item item, Consumer<Item> out, int frames) {
+    if (frames == 0) {
+      out.accept(item);
+      return 0;
+    }
+    long a = item.id() + frames;
+    long b = item.code() * frames;
+    long c = a ^ (b >> 3);
+    return ((passOn(item, out, frames - 1) * a) ^ b) * c + out.hashCode() + item.id();
   }
 
   @Test
