@@ -21,14 +21,12 @@ Their authors know of these, and [the bugs' pages](bugs/README.md) say more.
 
 ## Operating
 
-- Read: a backup of a store in an earlier format only warns of damage to an older version's input, since it may be a restore.
 - Not tried: a cluster that goes back to an earlier build on a backup from before its last restore, and is upgraded again, may be refused that store until it is copied to a new name.
-- Seen: a pending inbox file with U+F03A in its name makes `backup` from HDFS to a local disk fail, and may come back as `unaccepted-…`. `Hdfs` writes a colon as that character and so reads both as a colon. An escape would have to leave existing names as they are.
+- Read: a file with U+F03A in its name, inside a pending folder from a local inbox, makes `backup` fail if the store goes to HDFS and back before its next run. `Hdfs` lists that character as a colon.
 - Not tried: a run without the shuffle plug-in on links below the 1 Mbit/s [at which it ends](stock-spark.md#slow-links-and-frozen-peers).
 
 ## The cluster
 
-- Read: on HDFS, an older backup that is renamed onto a deleted store's name, and then renamed again, is refused because of the dead store's claim.
 - Read: an inbox name that is used again may be read by an executor from a deposed NameNode. It held in four tries.
 
 ## Unexplained
@@ -60,3 +58,5 @@ YARN and a real Spark installation under faults; TLS on a cluster; the console i
 - `submit --spark` parses on executors only if every location is a URL. A confirmed snapshot deletes pages whose fetch got a 503 because that is what `--confirm` asks for; without it, it is refused.
 - A quarantine without a fingerprint makes one pass over the pending keys: 5 s for 3,000 batches of 1,000 records, on a busy machine.
 - A costly map whose service always refuses one value fails each run within its attempts, and says so. Once the record is quarantined by hand, the next run publishes.
+- By reading only: on HDFS, an older backup that is renamed onto a deleted store's name, and then renamed again, is refused because of the dead store's claim. The claims are the same if the replaced store itself comes back, which must be refused. The message names the way out, a `backup` to a new name.
+- By reading only: a backup of a store in an earlier format only warns of damage to an older version's input. It cannot be told from a restore, which [must go on](bugs/an-earlier-releases-backup-is-refused-by-the-restore.md), and a read of that input fails in the copy as in its source.

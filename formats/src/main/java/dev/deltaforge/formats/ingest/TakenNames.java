@@ -34,12 +34,17 @@ final class TakenNames {
     while (end.getBytes(UTF_8).length > LONGEST_END) {
       end = end.substring(end.offsetByCodePoints(0, 1));
     }
-    return ofPaths + paths.indexOf(path) + "-" + end;
+    return ofPaths + paths.indexOf(path) + "-" + listable(end);
+  }
+
+  /** A store on HDFS, which any store may become, lists U+F03A as a colon. */
+  private static String listable(String name) {
+    return name.replace('\uF03A', '_');
   }
 
   /** Returns whether a try with the same id and paths would have taken this path under the name. */
   boolean isOf(String path, String name) {
-    return name.equals(of(path))
+    return listable(name).equals(of(path))
         || name.equals(former + paths.indexOf(path) + "-" + Folders.nameOf(path));
   }
 
